@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from experiments.checks.awkward import AWKWARD
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, random_scan
 from slicefarm.engine import find_center
 from slicefarm.engine.check import check_scan, report_of
@@ -32,7 +33,7 @@ def report(source: Source, settings: ScanSettings | None = None) -> Report:
 
 def trial(name: str, seed: int) -> tuple[list[str], float, float, float]:
     """The findings, and the errors of the centre, the tilt and, for a troubled scan, the centre search."""
-    scan = ((GOOD | TROUBLED).get(name) or FAULTY[name][0])(random_scan(seed))
+    scan = ((GOOD | AWKWARD | TROUBLED).get(name) or FAULTY[name][0])(random_scan(seed))
     found, searched, thin = report(scan), np.nan, scan.but(rows=16)
     center, tilt_deg = (np.nan if value is None else value for value in (found.center, found.tilt_deg))
     with contextlib.suppress(Problem):
@@ -82,9 +83,11 @@ def main() -> None:
     seeds, totals = range(given.first_seed, given.first_seed + given.seeds), Counter[str]()
     print("| Scan | Wrong | Findings | Centre's error, px (known) | Tilt's, degrees | The search's, px | Over 1 px |")
     with ProcessPoolExecutor(given.processes) as pool:
-        for name in (name for name in [*GOOD, *TROUBLED, *FAULTY] if re.search(given.only, name)):
+        for name in (name for name in [*GOOD, *AWKWARD, *TROUBLED, *FAULTY] if re.search(given.only, name)):
             codes, *errors = zip(*pool.map(trial, [name] * len(seeds), seeds), strict=True)
-            kind = "false alarms" if name in GOOD else "misses, wide" if name.startswith("wide:") else "misses"
+            kind = (
+                "false alarms" if name in GOOD | AWKWARD else "misses, wide" if name.startswith("wide:") else "misses"
+            )
             kind, off = "false alarms, troubled" if name in TROUBLED else kind, sum(error > 1 for error in errors[2])
             wrong = sum(FAULTY[name][1].isdisjoint(some) if name in FAULTY else bool(some) for some in codes)
             totals.update({kind: wrong, f"{kind}: scans": len(seeds), f"{kind}: silent": codes.count([])})

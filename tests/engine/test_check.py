@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from experiments.checks.awkward import AWKWARD, porous
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
 from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
@@ -278,3 +279,74 @@ def test_a_full_turn_has_its_centre_after_half_of_it(kind):
         sinogram.add(frames, scan.read_band(frames, range(count), range(32, 33)))
     found = report_of([examine(sinogram, 32)], scan.settings)
     assert (found.center, found.findings) == (pytest.approx(scan.center, abs=0.3), [])
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [
+        ("starved, centred", 101),
+        ("starved, centred", 123),
+        ("starved, wide", 0),
+        ("centred, in a drifting beam", 143),
+        ("fibres", 8),
+        ("fibres", 14),
+        ("wide plates", 2),
+    ],
+)
+def test_the_angles_of_an_awkward_but_good_scan_are_not_blamed(kind, seed):
+    assert report(AWKWARD[kind](random_scan(seed))).findings == []
+
+
+@pytest.mark.parametrize("kind", ["starved", "fibres", "porous", "centred, in a drifting beam"])
+def test_an_awkward_scan_with_shuffled_angles_is_still_refused(kind):
+    assert codes(report(FAULTY["shuffled"][0](AWKWARD[kind](SCAN)))) == ["wrong_angles"]
+
+
+@pytest.mark.parametrize(("seed", "tilt_deg"), [(2, 1.87), (3, -2.95), (7, -2.48)])
+def test_the_tilt_of_a_porous_sample_is_named_and_is_no_finding_once_corrected(seed, tilt_deg):
+    scan = porous(random_scan(seed), tilt_deg)
+    found = report(scan)
+    assert codes(found) == ["tilt"]
+    assert found.center == pytest.approx(scan.center, abs=0.7)
+    assert report(scan, tilt_deg=tilt_deg).findings == []
+
+
+@pytest.mark.parametrize(("seed", "tilt_deg"), [(2002, 1), (2, 0), (4, 0)])
+def test_a_wide_samples_tilt_is_right_or_unknown(seed, tilt_deg):
+    found = report(GOOD["wide"](random_scan(seed)).but(rows=256, grain_height=0.03, tilt_deg=tilt_deg))
+    assert found.tilt_deg is None or found.tilt_deg == pytest.approx(tilt_deg, abs=0.1)
+
+
+def test_one_row_that_mirrors_by_chance_names_no_centre():
+    found = report(GOOD["wide"](random_scan(9)).but(rows=256, grain_height=0.03, tilt_deg=-1.36))
+    assert "wrong_center" not in codes(found)
+
+
+def test_a_tilt_that_moves_the_axis_by_over_a_column_is_a_finding():
+    found = report(Made(rows=256, tilt_deg=0.3, grain_height=0.1, given_px=None))
+    assert found.tilt_deg == pytest.approx(0.3, abs=0.03)  # 1.3 columns, from the first row to the last
+    assert "tilt" in codes(found)
+
+
+@pytest.mark.parametrize("center_px", [8, -20])
+def test_a_full_turn_about_an_axis_off_the_middle_gets_its_move(center_px):
+    scan = GOOD["full turn"](Made()).but(center_px=center_px, size=0.35, off_axis=0.9)
+    found = report(scan)
+    assert (codes(found), found.move_is_lower_bound) == (["leaves_view"], True)
+    assert complex(found.move_x_px, found.move_y_px) == pytest.approx(-128 * scan.place, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [("five stripes: round", 3046), ("a stripe: round", 3028), ("a stripe: faint", 3069), ("a furnace: round", 3061)],
+)
+def test_a_centre_behind_stripes_is_right_or_doubted(kind, seed):
+    scan = TROUBLED[kind](random_scan(seed)).but(rows=16)
+    search = engine.find_center(scan.settings, scan.read_band)
+    assert search.doubt or search.center == pytest.approx(scan.center, abs=1)
+
+
+@pytest.mark.parametrize("kind", ["five stripes: round", "a furnace: round"])
+def test_the_report_names_no_centre_that_something_still_has_drawn_aside(kind):
+    found = report(TROUBLED[kind](random_scan(4)))
+    assert (found.center, found.findings) == (None, [])

@@ -135,3 +135,9 @@ def test_stripes_that_creep_by_a_column_are_still_removed(strength):
     settings, clean = replace(scene.settings, center=scene.center), slice_of(scene, frames, False)
     before, after = ((slices_of(replace(settings, ring_strength=k), striped) - clean).std() for k in (None, strength))
     assert after < before / 2
+
+
+def test_a_ring_strength_leaves_a_small_tube_of_grains_alone():
+    made, density = tubes.random_scan("tube", 23)
+    change = tubes.slice_of(made, ring_strength=3, bin=2) - tubes.slice_of(made, bin=2)
+    assert np.abs(change).max() < 0.1 * density

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from experiments.checks.scans import Made
 from slicefarm.blobs.bands import pack_frame, row_shape
+from slicefarm.coordinator.core.checks import Checks
 from slicefarm.engine.check import check_scan
 from slicefarm.model.messages import Task
 from slicefarm.model.scan import FRAME_KINDS
@@ -36,6 +37,26 @@ async def test_last_answers_do_not_depend_on_tasks_or_on_the_order_of_frames(che
             checker.staged(job, {p: cut_band(BLOBS[p], job.task.rows) for p in chunk.tolist()}, now_s=0)
         answers += [await checker.last_answer(job, row) for row in job.task.rows]
     assert list(filter(None, answers)) == check_scan(SETTINGS, MADE.read_band)
+
+
+async def test_a_task_that_begins_after_the_search_answers_as_one_that_began_before(checker):
+    made = MADE.but(size=0.2, off_axis=0.95, center_px=6, given_px=None)
+    frames = np.concatenate([made.read_band(kind, range(made.settings.count(kind)), range(8)) for kind in FRAME_KINDS])
+    blobs = [pack_frame("a", frame.tobytes(), row_shape(SETTINGS)) for frame in frames]
+    job = Job(Task("id", 0, 8), scan := KnownScan("id", made.settings), 64, [])
+    scan.settings = replace(scan.settings, center=made.center + 3)
+    checker.staged(job, {position: cut_band(blob, range(8)) for position, blob in enumerate(blobs)}, now_s=0)
+    answers = [await checker.last_answer(job, row) for row in range(8)]
+    assert list(filter(None, answers)) == check_scan(made.settings, made.read_band)
+
+
+@pytest.mark.parametrize("seen", [59, 60, 89])
+def test_an_answer_from_before_frames_of_zeros_were_skipped_gives_way(seen):
+    skipping = replace(MADE.settings, skip_projections=tuple(range(60, 90)))
+    early, last = (check_scan(settings, MADE.read_band)[0] for settings in (MADE.settings, skipping))
+    checks, early = Checks(), replace(early, projections=seen)
+    assert [checks.take(check, skipping) for check in (early, last, early)] == [True, True, False]
+    assert checks.stored == [last]
 
 
 async def test_early_answers_come_when_a_row_has_grown_enough_or_frames_stop(checker):

@@ -145,8 +145,8 @@ class Stretch(NamedTuple):
     """What the residual could account for."""
 
 
-def fit_stretch(radians: np.ndarray, values: np.ndarray) -> Stretch:
-    """By the Gauss-Newton method."""
+def fit_stretch(radians: np.ndarray, values: np.ndarray, drift: float = 0) -> Stretch:
+    """By the Gauss-Newton method. The values may have drifted by so much from the first to the last."""
     radians, share = radians - radians.mean(), 0.0
     for _ in range(6):
         terms = np.stack([np.ones_like(radians), np.cos(radians * (1 + share)), np.sin(radians * (1 + share))])
@@ -160,7 +160,8 @@ def fit_stretch(radians: np.ndarray, values: np.ndarray) -> Stretch:
         if abs(step) < 0.015:
             break
     slow, noise = max(left[1:] @ left[:-1], 0), left @ left / len(left)
-    return Stretch(float(share), math.sqrt((slow / 4 + noise) / weight))
+    drifted = drift * (np.linspace(0, 1, len(change)) @ change) / weight
+    return Stretch(float(share), math.sqrt((slow / 4 + noise) / weight + drifted * drifted))
 
 
 def best_scale(angles_deg: np.ndarray, position: np.ndarray) -> tuple[float, float]:

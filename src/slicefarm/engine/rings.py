@@ -27,7 +27,9 @@ REAL_SIGMAS = 3
 PASS_PIXELS = 1 << 18
 SPLITS, LASTING = 4, 4
 """Parts to an eighth, and how many on either side of a part have a say in whether it has a stripe."""
-PLAIN_SIGMAS, TRUSTED = 7, 0.7
+PLAIN_SIGMAS, TRUSTED, OVER_TEXTURE = 7, 0.7, 3
+LINGERING = 20
+"""Within so many columns of the axis, a detail can stay on one column for all the parts that have a say."""
 DEAD, LEAST_SWING = 0.2, 0.03
 """A dead column follows less than this share of its neighbours' changes, if those are at least so large in p."""
 
@@ -115,9 +117,13 @@ def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:
     mended = _beside(means)
     jumps = np.diff(mended, prepend=mended[:, :1])
     jumps -= running_median(jumps, 2 * LEAST_REACH)
+    # The sample's own details are sharp too, and linger near the axis. But they are all about, and they pass.
+    texture = running_median(np.abs(jumps - middle(jumps.T).T), 2 * LEAST_REACH)
     windows = sliding_window_view(jumps, 2 * LASTING + 1, axis=0)
     jumps, trust = (some[(np.arange(len(means)) - LASTING).clip(0, len(windows) - 1)] for some in _lasting(windows))
     plain = (np.abs(jumps) > PLAIN_SIGMAS * scatter(jumps)) & (trust > TRUSTED)
+    near = np.abs(np.arange(means.shape[1]) - center) < LINGERING
+    plain &= np.abs(jumps) > OVER_TEXTURE * middle(texture.T).T * near
     stripes = _rebuilt(plain * jumps, reach)
     real = _is_real(stripes, center)
     if stripes.any():

@@ -100,6 +100,8 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     row: int
     projections: int
     """How many were examined, from the first on."""
+    skipped: int = 0
+    """Flats and projections. Frames of zeros join them during a scan, and an answer from before that is outdated."""
     has_sample: bool = False
     varies: bool = False
     """The sample looks different from different sides, so it can tell on the angles."""

@@ -13,6 +13,8 @@ from collections.abc import Iterable, Mapping
 from concurrent.futures import Executor
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check import Sinogram, examine
 from slicefarm.engine.check.sinogram import half_turn
@@ -35,7 +37,7 @@ class _Watch:
     """The checked rows of one job."""
 
     def __init__(self, job: Job[Pixels]) -> None:
-        settings = job.scan.settings
+        settings = replace(job.scan.settings, center=job.scan.declared.center)  # However far the search has got.
         rows = [] if job.scan.sweep else [row for row in checked_rows(settings.slices) if row in job.task.rows]
         self.sinograms = {row: Sinogram(settings) for row in rows}
         self.last: dict[int, asyncio.Future[RowCheck | None]] = {}

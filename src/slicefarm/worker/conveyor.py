@@ -52,7 +52,7 @@ class KnownScan:
         self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
         """By position. With `owner_id`, they say where the stores keep each frame."""
         self.frames: dict[int, Record] = {}
-        self._declared, self._blanks, self._has_new_blanks = settings, set[int](), False
+        self.declared, self._blanks, self._has_new_blanks = settings, set[int](), False
         self.cursor = ("", 0)
         self.published: set[int] = set()
         self.awaited: set[int] = set()
@@ -98,7 +98,7 @@ class KnownScan:
         if not self._has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
             return False
         before = self.settings
-        self.settings = skipping_blanks(replace(self._declared, center=before.center), self._blanks)
+        self.settings = skipping_blanks(replace(self.declared, center=before.center), self._blanks)
         self._has_new_blanks = False
         return self.settings != before
 

@@ -21,7 +21,8 @@ class Checks:
     def take(self, check: RowCheck, settings: ScanSettings) -> bool:
         """Returns whether it is news. A worker that takes a row over starts again from its first projection."""
         known = self.by_row.get(check.row)
-        if check.row not in checked_rows(settings.slices) or (known and known.projections >= check.projections):
+        is_old = known and (known.skipped, known.projections) >= (check.skipped, check.projections)
+        if is_old or check.row not in checked_rows(settings.slices):
             return False
         self.by_row[check.row] = check
         self._reports.clear()

@@ -20,7 +20,7 @@ from slicefarm.engine.outliers import without_outliers
 ROW_EVIDENCE, MANY_VIEWS = 14, 16
 TURNING_EVIDENCE, TURNING_CORRELATION = 2 * 12, 0.6
 """A difference meets each of its columns twice, which doubles the evidence."""
-STILL_MISMATCH, RIVAL_SLACK, UNMIRRORED_SHARE = 3, 1.25, 0.05
+STILL_MISMATCH, RIVAL_SLACK, UNMIRRORED_SHARE, UNEVEN_SHARE = 3, 1.25, 0.05, 0.01
 LEAST_LIKENESS, BORNE_OUT = 0.5, 0.85
 """Correlations of the views themselves."""
 RIM = 0.03
@@ -90,6 +90,11 @@ class Facing(NamedTuple):
         """Whether the views' sum mirrors much worse than their difference. Noise and motion spoil both alike."""
         of_sum, of_difference = (self._powers(sign, turning.center, turning.blur) for sign in (1, -1))
         return of_sum.mismatch > STILL_MISMATCH * of_difference.mismatch
+
+    def is_still_and_uneven(self, center: float) -> bool:
+        """Whether much more fails to mirror about this centre than turns at all. It may then have drawn the match."""
+        of_sum, of_difference = (self._powers(sign, center, max(2, len(self.lit) // 64)) for sign in (1, -1))
+        return of_sum.mismatch > max(UNEVEN_SHARE * of_sum.paired, STILL_MISMATCH * of_difference.paired)
 
     def innermost_match(self, center: float) -> Match | None:
         """If nothing turns, and yet much has no mirror image about this centre, then a stripe or a tube may have won.

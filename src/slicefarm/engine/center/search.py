@@ -38,6 +38,8 @@ FEW_DIRECTIONS, MANY_DIRECTIONS = 4, 48
 JOINT_EVIDENCE = 11
 WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
 USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
+DRAWN_ASIDE = 0.6
+"""In columns."""
 LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
@@ -144,7 +146,21 @@ def _search(
     if inner and abs(inner.center - search.center) > SURE_WITHIN:
         reason = f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f}"
         search = found(inner.center, reason)
+    if not search.doubt and (reason := _drawn_aside(search.center, seen, shifts, turning)):
+        search = found(search.center, reason, search.spread, search.by_row)
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival
+
+
+def _drawn_aside(center: float, seen: dict[int, _Row], shifts: dict[int, float], turning: dict[int, Match]) -> str:
+    """Why something that stands still may have moved this centre, if it may."""
+    if not turning:
+        uneven = sum(own.facing.is_still_and_uneven(center + shifts[row]) for row, own in seen.items())
+        return "nothing is seen to turn, and a stripe or a tube may have drawn it aside" * (2 * uneven > len(seen))
+    if abs((other := verdict(list(turning.values()), turning).center) - center) <= DRAWN_ASIDE:
+        return ""
+    own = {row: match._replace(center=match.center + shifts[row]) for row, match in turning.items() if row in seen}
+    still = sum(seen[row].facing.has_still_part(match) for row, match in own.items())
+    return f"something in view stands still, and what turns suggests {other:.2f}" * (2 * still >= len(own))
 
 
 def view_choices(angles_deg: Sequence[float], directions: list[float], columns: int) -> list[Opposites]:

@@ -22,6 +22,9 @@ _WIDEST_STEP_DEG = 4.5
 _LEAST_PAIRS = 12
 _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST = 0.01**2
+_DENSE, _FEW_COUNTS, _PATCHY = 2, 10, 10
+"""Beyond the first p, noise is measured by its mean. Few counts are mended and clamped in patches, which makes their
+noise up to so many times what the finest detail shows."""
 _LEAST_IN_A_TURN, _MOST_TURNS = 32, 64
 _JUMP_WINDOW, _MISSED_OUTLIERS = 7, 0.1
 _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
@@ -41,7 +44,9 @@ class Steps(NamedTuple):
 
 
 class Views:
-    def __init__(self, angles_deg: np.ndarray, lines: np.ndarray, flat_lines: np.ndarray, outliers: np.ndarray) -> None:
+    def __init__(
+        self, angles_deg: np.ndarray, lines: np.ndarray, flat_lines: np.ndarray, outliers: np.ndarray, beam: float
+    ) -> None:
         """`outliers` is what was taken out of some lines. Others that are like them may have been missed."""
         self.angles_deg = angles_deg
         gaps = np.diff(np.unique(np.mod(angles_deg, 360).round(3)))
@@ -54,15 +59,16 @@ class Views:
         self.bin = max(1, round(lines.shape[1] / bins))
         """The sinogram's bins to a coarse one."""
         coarse = binned(lines, self.bin)
-        self.lines = _smoothed(coarse)
+        self.lines, self._fine = _smoothed(coarse), lines
         self.variation = _variation(self.lines)
         # Photon noise shows in the finest detail, and a flickering beam in the flats.
-        fine = np.diff(np.diff(lines[:: math.ceil(len(lines) / 64)], axis=0), 3)
-        self.noise = float(np.median(fine * fine)) / 0.455 / 20 / self.bin * 3 / 8
-        self.drift = 0.0
-        """How far the flats differ from each other over a good part of the row, in p."""
+        self.noise = _fine_noise(lines[:: math.ceil(len(lines) / 64)], beam) / self.bin * 3 / 8
+        self.drift = self.trend = 0.0
+        """How far the flats differ over a good part of the row, in p: from each other, and the later from the rest."""
         if len(flat_lines) > 1:
-            self.drift = float(np.ptp(_levelled(binned(flat_lines, flat_lines.shape[1] // 8)), axis=0).max())
+            parts = _levelled(binned(flat_lines, flat_lines.shape[1] // 8))
+            self.drift = float(np.ptp(parts, axis=0).max())
+            self.trend = float(np.ptp([half.mean(axis=0) for half in np.array_split(parts, 2)], axis=0).max())
             flicker = _levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
             self.noise = max(self.noise, float(np.quantile(flicker, 0.75)))
         taken = _smoothed(binned(outliers, self.bin)).var(axis=1) if len(outliers) else np.zeros(1)
@@ -74,6 +80,8 @@ class Views:
         slopes = np.gradient(self.lines, axis=1)
         self.sharpness, self.turning_sharpness = float(slopes.var(axis=1).mean()), float(slopes.var(axis=0).mean())
         """The difference that a shift by one coarse bin makes, of the whole picture or of what turns in it."""
+        self.usual_sharpness = float(np.median(slopes.var(axis=1)))
+        """A laminate's is far less than the mean, which its few views edge on make."""
 
     @functools.cached_property
     def turns(self) -> list[np.ndarray]:
@@ -154,20 +162,25 @@ class Views:
 
     def has_still_part(self, opposite: int) -> bool:
         """Whether this projection is no mirror image of the first, although what differs between them mirrors."""
-        difference = self.lines[0] - self.lines[opposite]
-        whole = self.mirror_misfits(self.lines[0], self.lines[[opposite]], 0.5)[0]
-        turning = self.mirror_misfits(difference, -difference[None], 0.5)[0]
+        difference = self.lines[opposite] - self.lines[0]
+        whole = self.mirror_misfits([opposite], 0.5)[0]
+        turning = self._misfits(self._fine[0] - self._fine[opposite], difference[None], 0.5)[0]
         turns = self.difference(0, opposite) > self.variation / 10
         return bool(turns and whole > 3 * self.noise + 5 * turning + self.variation / 20)
 
-    @staticmethod
-    def mirror_misfits(line: np.ndarray, others: np.ndarray, least_overlap: float) -> np.ndarray:
-        """How much each of the others differs from this line's mirror image, about the axis that suits best."""
-        bins, lines = len(line), others.astype(np.float64)
+    def mirror_misfits(self, others: Sequence[int], least_overlap: float) -> np.ndarray:
+        """How much each of these projections differs from the first's mirror image, about the axis that suits best."""
+        return self._misfits(self._fine[0], self.lines[list(others)], least_overlap)
+
+    def _misfits(self, fine: np.ndarray, others: np.ndarray, least_overlap: float) -> np.ndarray:
+        """The fine line is binned anew for each axis. Interpolating between coarse bins would alias a regular array."""
+        bins, lines = others.shape[1], others.astype(np.float64)
+        line = np.convolve(fine, np.repeat([1, 2, 1], self.bin) / (4 * self.bin), "valid")
         u, reach = np.arange(bins), min(bins * (1 - least_overlap), bins - 5)
         places = bins - 1 - u + np.arange(-reach, reach, 0.25)[:, None]  # (axis, bin)
         overlap = (places >= 0) & (places <= bins - 1)
-        mirrored, count = np.interp(places, u, line) * overlap, overlap.sum(axis=1, keepdims=True)
+        mirrored = np.interp(places * self.bin, np.arange(len(line)), line) * overlap
+        count = overlap.sum(axis=1, keepdims=True)
         squares = (lines * lines) @ overlap.T - 2 * lines @ mirrored.T + (mirrored * mirrored).sum(axis=1)
         ramp = (u - overlap @ u[:, None] / count) * overlap
         for drift in (overlap / np.sqrt(count), ramp / np.linalg.norm(ramp, axis=1, keepdims=True)):
@@ -178,6 +191,13 @@ class Views:
 def full_turns(angles_deg: Sequence[float]) -> list[range]:
     """Those with enough projections for a slice."""
     return [turn for turn in turns_of(angles_deg) if len(turn) >= _LEAST_IN_A_TURN]
+
+
+def _fine_noise(lines: np.ndarray, beam: float) -> float:
+    """The variance of a bin's change from one line to the next. In a dense sample it is far above its median."""
+    fine, depth = np.diff(np.diff(lines, axis=0), 3) ** 2 / 20, lines[1:, 1:-2]
+    weights = (depth > _DENSE) * np.where(depth > math.log(max(beam / _FEW_COUNTS, 1)), _PATCHY, 1)
+    return float(max(np.median(fine) / 0.455, (fine * weights).mean()))
 
 
 def _variation(lines: np.ndarray) -> float:

@@ -16,6 +16,7 @@ _FAINT, _CUT = 0.02, 0.1
 _LEAST_MOVE = 1.0
 """In pixels."""
 _LEAN_DEG = 0.5, 15
+_ASLANT_ROWS = 2
 _LEAST_SWAY = 0.002
 """Of a row's mass."""
 
@@ -40,6 +41,11 @@ def by_height(checks: Mapping[int, RowCheck]) -> dict[float, RowCheck]:
         widening = np.gradient([weight.inertia for weight in weights.values()], list(weights), edge_order=2).tolist()
         shifts = {row: more / weight.mass for (row, weight), more in zip(weights.items(), widening, strict=True)}
     return {row + shifts.get(row, 0): check for row, check in checks.items()}
+
+
+def is_aslant(tilt_deg: float, columns: int) -> bool:
+    """Whether a row cuts the sample at plainly other heights from opposite sides, so that its views need not mirror."""
+    return abs(math.tan(math.radians(tilt_deg))) * columns > _ASLANT_ROWS
 
 
 def least_offset(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> tuple[complex, float] | None:

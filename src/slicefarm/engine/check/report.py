@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from slicefarm.engine.check.agreement import full_turns
-from slicefarm.engine.check.placing import by_height, lean_of, move_of
+from slicefarm.engine.check.placing import by_height, is_aslant, lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
@@ -22,7 +22,9 @@ _KNOWN_WITHIN = 1.0
 _HARMLESS = 1.0
 """In columns: the error of a centre, or its change from the first row to the last."""
 _KNOWN_TILT_DEG = 0.25
-_SIGMAS = 3
+_SIGMAS, _SAME_SCALE = 3, 0.1
+_MANY_ROWS = 4
+"""If just one of so many rows with a sample mirrors, it may do so by chance."""
 _LEAN_SIGMAS = 8
 """So many are needed for a lean if no other symptom bears it out."""
 _OF_A_LEAN: set[Symptom] = {"mass", "stretch", "shifts", "unmirrored"}
@@ -82,9 +84,9 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     ),
     "unmirrored": (
         "unmirrored",
-        "Projections from opposite sides are not mirror images, though the picture never jumps. The axis leans along "
-        "the beam, or the angles are off, or the sample crept or changed, or the flats show it, or something in view "
-        "does not turn. To tell which, scan a small sample that stays in view.",
+        "Projections from opposite sides are not mirror images, though the picture never jumps. The axis is tilted "
+        "or leans along the beam, or the angles are off, or the sample crept or changed, or the flats show it, or "
+        "something in view does not turn. To tell which, scan a small sample that stays in view.",
     ),
     "leaves": (
         "leaves_view",
@@ -114,12 +116,13 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
     least = least_beam(check.beam for check in checks)
     lit, partners = [check for check in checks if check.beam >= least], partner_rows(len(slices))
-    checks = [check for check in lit if check.row not in partners]
+    checks = _with_agreed_scale([check for check in lit if check.row not in partners])
     findings = list(_symptoms(checks))
+    if any(finding.code == "unmirrored" for finding in findings) and _is_tilted(checks, settings):
+        findings = list(_symptoms(checks := _without(checks, {"unmirrored"})))
     explained = any(finding.code in ("motion", "unmirrored", "changing_sample") for finding in findings)
     if lean_deg := lean_of(lit, _SIGMAS if explained else _LEAN_SIGMAS, settings.bin):
-        others = [replace(c, symptoms={s: c.symptoms[s] for s in c.symptoms.keys() - _OF_A_LEAN}) for c in checks]
-        findings = list(_symptoms(others))
+        findings = list(_symptoms(_without(checks, _OF_A_LEAN)))
     if any(finding.code == "blended_turns" for finding in findings) and len(full_turns(settings.chosen.angles_deg)) < 2:
         findings = [Finding(one.code, _BLENDED_STRETCHES) if one.code == "blended_turns" else one for one in findings]
     sound = all(finding.code == "leaves_view" for finding in findings)
@@ -215,6 +218,33 @@ def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
             yield Finding(code, words.format(statistics.median_low(sizes.values())))
 
 
+def _without(checks: Collection[RowCheck], explained: set[Symptom]) -> list[RowCheck]:
+    return [replace(c, symptoms={s: size for s, size in c.symptoms.items() if s not in explained}) for c in checks]
+
+
+def _with_agreed_scale(checks: list[RowCheck]) -> list[RowCheck]:
+    """All rows have the same angles. If each fits another scale, those are chance matches of unmirrored views."""
+    scales = [check.symptoms["scale"] for check in checks if "scale" in check.symptoms]
+    agreeing = max((sum(abs(other / one - 1) < _SAME_SCALE for other in scales) for one in scales), default=0)
+    able = sum(check.varies for check in checks)
+    if any(check.weight for check in checks) or (2 * agreeing > len(scales) and agreeing >= min(2, able)):
+        return checks
+    return [
+        replace(c, symptoms={"unmirrored" if s == "scale" else s: size for s, size in c.symptoms.items()})
+        for c in checks
+    ]
+
+
+def _is_tilted(checks: Collection[RowCheck], settings: ScanSettings) -> bool:
+    """By the centres of mass, which need no mirror image."""
+    by_row = by_height({check.row * settings.bin: check for check in checks})
+    by_mass = {row: check.by_mass for row, check in by_row.items() if check.by_mass and _is_known(check.by_mass)}
+    if 2 * len(by_mass) <= sum(check.has_sample for check in checks):
+        return False
+    _, _, slope, error = _line(by_mass, settings.rows)
+    return abs(slope) > _SIGMAS * error and is_aslant(math.degrees(math.atan(slope)), settings.columns)
+
+
 def _is_known(estimate: Estimate) -> bool:
     return math.hypot(estimate.noise, estimate.bias) <= _KNOWN_WITHIN
 
@@ -229,6 +259,8 @@ def _axis(
     disputed = [check for check in checks if check.by_mirror and check.by_mirror.noise >= settings.columns / 4]
     by_mirror = by_mirror if len(by_mirror) > len(disputed) else {}  # Rows in which several centres fit.
     turning = {row: check.by_turning for row, check in by_row.items() if check.by_turning}
+    samples = sum(check.has_sample for check in checks)
+    by_mirror, turning = (some if len(some) > 1 or samples < _MANY_ROWS else {} for some in (by_mirror, turning))
     if len(turning) > 1 or any(map(_is_known, turning.values())):
         by_mass, by_mirror = (_uncontradicted(some, _line(turning, rows), rows) for some in (by_mass, by_mirror))
         by_mirror = by_mirror if by_mass or by_mirror else turning
@@ -259,14 +291,23 @@ def _axis(
         if not turning and not any(check.varies for check in checks):
             advice = "But nothing is seen to turn, so that may be the middle of a tube or a stripe. Try a sweep."
         findings.append(Finding("wrong_center", f"{detail} {advice}"))
-    if (abs(slope - corrected) - _SIGMAS * slope_error) * rows > _HARMLESS:
+    swing, swing_error = abs(slope - corrected) * rows, _SIGMAS * slope_error * rows
+    if swing > _HARMLESS and swing - swing_error > _HARMLESS / 2:
         detail = (
             f"The axis is tilted by {tilt_deg:.2f} degrees, so slices far from the middle row are blurred, by up to "
             f"{abs(slope - corrected) * rows / 2:.1f} columns. Align the stage, or re-run with the tilt {tilt_deg:.3f} "
             f"and the centre {center - above * slope:.2f}."
         )
         findings.append(Finding("tilt", detail))
-    known = slope_error < math.radians(_KNOWN_TILT_DEG)
+    # Rows err by more than they show if their opposite views cut other grains, and a few cannot show it at all.
+    margin = (
+        _SIGMAS
+        if len(by_mass) < 3 and len(by_mirror) <= _MANY_ROWS
+        else 2
+        if is_aslant(tilt_deg, settings.columns)
+        else 1
+    )
+    known = margin * slope_error < math.radians(_KNOWN_TILT_DEG)
     return center if error <= _KNOWN_WITHIN else None, tilt_deg if known else None, findings
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
 from slicefarm.engine.center.rivals import is_near
 from slicefarm.engine.check.agreement import Views
-from slicefarm.engine.check.placing import least_offset, weight_of
+from slicefarm.engine.check.placing import is_aslant, least_offset, weight_of
 from slicefarm.engine.check.sinogram import Sinogram, binned
 from slicefarm.engine.full_turn import is_one_sided, is_stitched
 from slicefarm.engine.medians import running_median
@@ -38,6 +38,8 @@ _LEAST_JOLT, _SHOULDER = 2, 0.25
 _DARKER = 2
 """In p = -ln T, as in native/engine.h."""
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
+_DRIFTING = 0.25
+"""The standard error that a drifting beam gives, as a share of the most that it can do."""
 _CLEAR_OVERLAP = 0.95
 """A few directions of a half acquisition often match by chance, but not with this correlation."""
 _MIRRORED = {"scale", "stretch", "unmirrored"}
@@ -50,7 +52,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     """Judges the projections so far. Other angles than the scan's own may be tried."""
     settings, lines = sinogram.settings, sinogram.lines
     lit = (sinogram.lit[0], sinogram.lit[-1]) if len(sinogram.lit) < _MOSTLY_LIT * settings.columns else None
-    plain = RowCheck(row=row, projections=len(lines), beam=sinogram.beam, lit=lit)
+    plain = RowCheck(row=row, projections=len(lines), skipped=sinogram.skipped, beam=sinogram.beam, lit=lit)
     if len(lines) < LEAST_PROJECTIONS or len(sinogram.lit) < LEAST_COLUMNS:
         return plain
     if symptoms := _unlike_transmissions(lines):
@@ -68,7 +70,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if len(used) < LEAST_PROJECTIONS:
         return replace(plain, blocked=runs)
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
-    views = Views(angles, lines, sinogram.flat_lines, outliers)
+    views = Views(angles, lines, sinogram.flat_lines, outliers, sinogram.beam)
     if not views.has_sample:
         return replace(plain, blocked=runs)
     moments = moments_of(lines, noise_of(lines))
@@ -102,7 +104,8 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         symptoms.pop("stretch", None)
         by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None
     is_wide, least = not contained and _is_wide(lines, far_side), None
-    if moments and not contained and not still and far_side is None and ("leaves" in symptoms or not is_wide):
+    is_halved = center is not None and far_side is not None and is_stitched(settings, center)
+    if moments and not contained and not still and not is_halved and ("leaves" in symptoms or not is_wide):
         least, _ = _least_offset(sinogram, angles, lines, center)
     return replace(
         plain,
@@ -213,6 +216,8 @@ def _mirror_centers(
     if turning and (turning.rivals or (is_stitched(settings, turning.center) and turning.correlation < _CLEAR_OVERLAP)):
         is_vague |= bool(match and not is_near(turning, match.center))  # It cannot overrule the views, only doubt them.
         turning = None
+    if not turning and (some := match or by_mass) and facing.is_still_and_uneven(some.center):
+        is_vague, by_mass = True, None
     match = match._replace(error=columns / 4) if match and is_vague else match
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
     closely = not _settles(by_mass, settings.center)
@@ -249,7 +254,8 @@ def _judge_moments(
         else:
             symptoms["shifts"] = path.residual * size
     if symptoms.keys() <= {"shifts"}:
-        symptoms |= _judge_stretch(np.radians(angles), position, moments.spread[seen])
+        faked = views.trend * 4 * moments.width / mass.mean()
+        symptoms |= _judge_stretch(np.radians(angles), position, moments.spread[seen], faked, moments.width)
     if symptoms.keys() - {"shifts"} or not 0 < path.center < bins:
         return symptoms, None, None
     slow = math.sqrt(path.residual**2 - path.jitter**2)
@@ -259,18 +265,22 @@ def _judge_moments(
     return symptoms, estimate, (path.x * size, path.y * size)
 
 
-def _judge_stretch(radians: np.ndarray, position: np.ndarray, spread: np.ndarray) -> Symptoms:
+def _judge_stretch(
+    radians: np.ndarray, position: np.ndarray, spread: np.ndarray, doubt: float, size: float
+) -> Symptoms:
     """Over half a turn the path absorbs a slightly wrong scale, by moving the centre. The shadow's width cannot, as it
-    repeats every half turn. But a sample may also swell, so the angles are only refused if the path agrees."""
+    repeats every half turn. But a sample may also swell, so the angles are only refused if the path agrees.
+
+    A drifting beam may fake the share `doubt` of the mass, of a sample whose RMS width is `size`.
+    """
     if np.ptp(radians) < 1.5:
         return {}
-    width = fit_stretch(2 * radians, spread)
+    width = fit_stretch(2 * radians, spread, _DRIFTING * doubt * size * size)
+    path = fit_stretch(radians, position, _DRIFTING * doubt * size)
     if width.error > _PLAIN_STRETCH:  # The sample is round.
-        path = fit_stretch(radians, position)
         return {"stretch": 1 + path.share} if 0.5 > abs(path.share) > max(_PLAIN_STRETCH, 7 * path.error) else {}
     if abs(width.share) < max(_LEAST_STRETCH, 4 * width.error) or width.share < -0.5:
         return {}
-    path = fit_stretch(radians, position)
     if abs(path.share - width.share) > 2 * math.hypot(path.error, width.error) + abs(width.share) / 5:
         return {}
     if abs(path.share) > 3.5 * path.error:
@@ -318,28 +328,32 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float)
         size = views.bin * sinogram.bin
         if len(jumps := np.r_[jumps, steps.later[views.jolts(steps) * size > _LEAST_JOLT]]):
             symptoms["jump"] = sinogram.numbers[used[jumps[0]]]
-        jitter = float(np.diff(steps.shift).std()) / math.sqrt(6)
+        changes = np.diff(steps.shift)  # Those of a laminate are large only while it is seen edge on.
+        jitter = float(min(changes.std(), np.quantile(np.abs(changes), 0.75))) / math.sqrt(6)
         turning = bins / 2 * math.radians(views.step_deg)
-        if jitter > max(0.7 / size, turning / 4, 4 * math.sqrt(views.noise / views.sharpness / bins)):
+        if jitter > max(0.7 / size, turning / 4, 4 * math.sqrt(views.noise / views.usual_sharpness / bins)):
             symptoms["shifts"] = jitter * size
-    return symptoms | _judge_opposites(views, arc, "jump" in symptoms)
+    aslant = is_aslant(sinogram.settings.tilt_deg, sinogram.settings.columns)
+    return symptoms | _judge_opposites(views, arc, "jump" in symptoms, aslant)
 
 
-def _judge_opposites(views: Views, arc: float, jumps: bool) -> Symptoms:
+def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool) -> Symptoms:
     """If the projection that should mirror the first does not, the one that does tells the angles' scale."""
     apart = np.abs(views.angles_deg - views.angles_deg[0])
     missed = views.missed_deg
     if views.opposite is None:
         return {}
     overlap = 0.1 if arc > 270 and not jumps else 0.5  # A full turn may have its axis near an edge.
-    misfit = views.mirror_misfits(views.lines[0], views.lines[[missed.argmin()]], overlap)[0]
+    misfit = views.mirror_misfits([views.opposite], overlap)[0]
     rim = views.turning_sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
     if views.difference(0, int(missed.argmin())) < min(misfit / 3 - views.noise, 0.05 * views.variation + 2 * rim):
         return {"scale": 2} if misfit > 0.03 * views.variation + 2 * rim else {}
+    if aslant:
+        return {}
     if (unexplained := (misfit - 3 * views.noise - 2 * rim - views.drift**2) / views.variation) < 0.01:
         return {}
     others = np.arange(len(apart))[:: math.ceil(len(apart) / 720)][::-1]
-    misfits = views.mirror_misfits(views.lines[0], views.lines[others], 0.5)
+    misfits = views.mirror_misfits(others.tolist(), 0.5)
     best = others[misfits.argmin()]
     is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
     if unexplained > 0.15:

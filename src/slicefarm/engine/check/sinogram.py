@@ -21,6 +21,7 @@ class Sinogram:
     def __init__(self, settings: ScanSettings) -> None:
         self.numbers = settings.used("projections")
         """What the scan calls each projection here."""
+        self.skipped = len(settings.skip_flats) + len(settings.skip_projections)
         self.settings = settings = settings.chosen
         self.lit, self.beam = range(settings.columns), 0.0
         """The columns that the flats show to be lit, which are the only ones that are binned, and their counts."""

@@ -3,7 +3,7 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, Script
+from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
     "A bare mount point can pass for a new archive": [
@@ -31,24 +31,13 @@ OPEN_BUGS = {
         ),
     ],
     "Slices can be wrong with no warning": [
-        Plain("test_science.py::test_a_centre_behind_stripes_is_right_or_doubted"),
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
-        Plain("test_science.py::test_a_ring_strength_leaves_a_small_tube_of_grains_alone"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [
-        Script("science/dense_sample_refused_for_its_angles"),
-        Script("science/regular_array_refused_for_its_angles"),
-        Script("science/drifting_beam_refused_for_its_angles"),
-        Script("science/tilt_of_porous_sample_misnamed"),
         Plain("test_science.py::test_half_a_turn_of_a_wide_array_gets_its_centre"),
-        Script("science/no_move_for_a_full_turn"),
-        Plain("test_science.py::test_a_wide_samples_tilt_is_right_or_unknown"),
         Plain("test_science.py::test_a_lean_of_three_degrees_is_named"),
-        Plain("test_science.py::test_a_tilt_that_moves_the_axis_by_over_a_column_is_a_finding"),
-        Script("control/report_stale_after_blank_frames", timed=True),
-        Script("control/report_depends_on_when_task_began", timed=True),
     ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),

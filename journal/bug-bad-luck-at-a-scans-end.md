@@ -7,8 +7,9 @@ A model that tested 0.7.0 from outside found both, on a lone scan with a deadlin
 | `worker_lost_late_in_scan` | 0.5 s | 20.8 s | The forecast's worker was missing from the start. One that is lost at the end takes its sums with it |
 | `frame_resent_last` | 0.0 s | 25.7 s | Frames are added in order, and the forecast took every saved frame to be computable |
 
-**Fix.** In the outlook with a lost machine, one share of each scan is added only after its last frame. The scheduler gives a live scan enough workers that such a share is
-small. In the outlook with bad data, the first missing frame comes last. Both scripts' scans are now refused, and the largest that are accepted end in time.
+**Fix.** In the outlook with a lost machine, one share of each scan is added only after its last frame. In the outlook with bad data, the first missing frame comes last. Both scripts' scans are now refused, and the largest that are accepted end in time.
+The scheduler gives a live scan enough workers that a share takes at most half the deadline. My first rule only let the others redo a lost share in time. That left a slow scan on
+too few workers for a frame that comes last, though the forecast counted on all.
 
 | Option | Why not |
 |---|---|

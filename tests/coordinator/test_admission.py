@@ -132,6 +132,17 @@ def test_a_scan_that_is_accepted_meets_its_deadline_if_its_first_projection_come
     assert accepted == 3
 
 
+@pytest.mark.parametrize(("workers", "rows"), [(8, 48), (12, 72), (20, 120)])
+def test_a_slow_scan_gets_the_workers_that_it_needs_if_its_first_projection_comes_last(workers, rows):
+    stage = BusyStage(workers, gups=0.02)
+    scan = stage.accept("g/a", settings(rows, 256, 675, fps=2, deadline_s=15, flats_last=False))
+    stage.save(scan, [slot for slot in scan.unsaved if slot != "projections/0"])
+    stage.run(1)
+    stage.save(scan)
+    stage.run(15)
+    assert scan.state == "complete"
+
+
 @pytest.mark.parametrize(
     ("workers", "rows", "accepted"), [(2, 10, True), (2, 12, False), (2, 20, False), (8, 40, True)]
 )

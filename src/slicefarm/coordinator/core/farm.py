@@ -525,7 +525,7 @@ class Farm:
             self._leasing.grant()
 
     def _reorder(self) -> None:
-        if not any(scan.needs_a_place for scan in self.catalog.open.values()):
+        if not any(scan.needs_a_place for scan in self.catalog.active()):
             return
         queue = [scan for scan in self._moving_scans() if not scan.header.is_patient]
         pairs = zip(queue, self.admission.reordered(queue), strict=True)

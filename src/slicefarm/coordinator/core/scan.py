@@ -67,7 +67,7 @@ class Scan(ScanRecords):
     @property
     def needs_a_place(self) -> bool:
         """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
-        return self.has_resumed or self.arrival.outran_s > self.reordered_s
+        return (self.has_resumed or self.arrival.outran_s > self.reordered_s) and not self.header.is_patient
 
     @property
     def can_be_sketched(self) -> bool:

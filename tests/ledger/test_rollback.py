@@ -10,7 +10,7 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE, Reply
 from slicefarm.model.errors import Problem
-from tests.ledger.rig import eventually, everything, running_rig, write_records
+from tests.ledger.rig import TIMEOUT_S, eventually, everything, running_rig, write_records
 
 
 async def restart(rig, between=lambda *members: None):
@@ -176,8 +176,11 @@ async def test_a_ledger_that_has_lost_a_write_does_not_serve_the_node_that_calls
         rig.copy_disks(*rig.members)
         await write_records(writer, "lost", 1)
         await restart(rig, rig.put_copies_back)
-        with pytest.raises(Problem, match="cannot be reached"):
-            await reader.read_prefix("")
+        async with asyncio.timeout(TIMEOUT_S):
+            refusal = None
+            while not (refusal and refusal.value.detail.endswith("Not yet heard: a, b.")):  # An attempt may time out.
+                with pytest.raises(Problem) as refusal:
+                    await reader.read_prefix("")
         await assert_refused(writer)
         await assert_refused(reader)
 

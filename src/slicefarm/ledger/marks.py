@@ -82,7 +82,7 @@ class MarkJudge:
         has_waited = self._clock() - roll_call.began > _ALL_CALL_WITHIN_S and len(places) > 1
         roll_call.is_over = request.token == token or not missing or has_waited  # Another member may have ended it.
         if not roll_call.is_over:
-            await self._back_end.last_stamp([])  # An alarm is the better answer.
+            await self._back_end.last_stamp([request.caller])  # An alarm is the better answer.
             raise unavailable(
                 "The ledger has just started, and waits to hear from the nodes of a second machine that it has not "
                 f"gone backwards. Not yet heard: {', '.join(missing[:5])}."

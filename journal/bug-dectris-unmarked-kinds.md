@@ -6,7 +6,8 @@ With `--order darks,flats,projections`, flats that were taken twice made the fir
 
 Only series ids and counts decided, and those are the same for "darks, flats" and "flats, flats". The pixels are not. The bridge now takes the mean of one image of each unmarked series, and of the first
 projection. If the darkest has under a tenth of the brightest, that decides the kinds. With less contrast, the ids and counts decide as before, and a series that cannot be of that kind is set aside.
-Closing series are placed from their first image on, so they are not measured against anything. One that only differs from the one given count can no longer overtake a series that is due.
+Closing series are placed from their first image on, so that image can only forbid a kind: darks must be darker than the projections, and flats have a tenth of their counts.
+Before, the next scan's darks stood in for closing flats that were left out. Now a scan whose first closing flat is blank goes without them.
 
 Two drafts were dropped on paper. One called every bright series flats, which would have let a still image of the sample replace flats of the given count. The other took a factor of two for proof,
 which flats that are taken again with another exposure also have.

@@ -247,6 +247,22 @@ def test_a_wrong_count_does_not_swap_closing_darks_and_flats(order, text, given)
     assert unmarked(order, text, **{given: 5}).scans() == ["- - - - - p1.0 p1.1 p1.2"]
 
 
+@pytest.mark.parametrize(
+    ("order", "text", "second"),
+    [("dfpf", "d f pp d f pp f", "d4.0 f5.0 f7.0 p6.0 p6.1"), ("fdpd", "f d pp f d pp d", "d5.0 d7.0 f4.0 p6.0 p6.1")],
+)
+def test_the_next_scans_series_of_the_other_kind_does_not_stand_in_for_a_closing_one(order, text, second):
+    first, later = unmarked(order, text).scans()
+    assert len(first.split()) == 4 and later == second
+
+
+def test_a_blank_first_projection_does_not_forbid_the_closing_darks():
+    detector = Detector("pdf")
+    detector.series("xpp", None, levels=LEVELS)
+    detector.take("d f", marked=None, goniometer={}, levels=LEVELS).assembly.end()
+    assert detector.assembly.scans[0].counts == {"darks": 1, "flats": 1, "projections": 3}
+
+
 def test_a_still_image_of_the_sample_does_not_replace_flats_of_the_given_count():
     assert unmarked("dfp", "d ff s ppp", flats=2).scans() == ["d1.0 f2.0 f2.1 p4.0 p4.1 p4.2"]
 

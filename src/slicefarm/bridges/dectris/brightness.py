@@ -22,6 +22,13 @@ def level_of(packed: Packed) -> float | None:
     return float(pixels.mean(dtype=np.float64, where=is_count)) if is_count.any() else None
 
 
+def may_close(kind: FrameKind, level: float | None, projection: float | None) -> bool:
+    """Whether a series after the projections can be of this kind. The beam may have faded meanwhile."""
+    if level is None or projection is None:
+        return True
+    return level < (1 - _BEAM_DRIFT) * projection if kind == "darks" else level >= projection / _CONTRAST
+
+
 class Brightness:
     """Of the unmarked series ahead of a scan, and of its first projection."""
 

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 import msgspec
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
-from slicefarm.bridges.dectris.brightness import Brightness
+from slicefarm.bridges.dectris.brightness import Brightness, may_close
 from slicefarm.bridges.dectris.messages import Axis, Image, Marker, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
@@ -91,6 +91,8 @@ class Memory(msgspec.Struct):
     waiting: list[Part] = []
     to_follow: list[tuple[FrameKind, int, int | None]] = []
     """Parts that the open scan still expects: kind, the series id that they would have, and first slot if declared."""
+    projection_level: float | None = None
+    """Of the open scan's brightest projection that was measured."""
 
 
 class Sorter:
@@ -120,12 +122,13 @@ class Sorter:
     def needs_level(self, image: Image) -> bool:
         """Whether to measure it. A shutter can spoil a series' first image, so the middle one replaces that."""
         series = self.memory.series
-        if not (series and series.start and self._given.order) or image.marker == "invalid":
+        if not (series and series.start and self._given.order):
             return False
-        if (image.marker or series.start.marker) in (None, "projections") and series.level is None:
+        if (image.marker or series.start.marker) not in (None, "projections"):
+            return False
+        if series.level is None:
             return not series.unsorted and all(part.first_slot is None for part in series.parts or ())
-        is_waiting = any(part.label == series.label and part.level is not None for part in self.memory.waiting)
-        return is_waiting and image.image_id == series.start.number_of_images // 2
+        return image.image_id == series.start.number_of_images // 2
 
     def image(self, image: Image, frame: Frame, when: str, level: float | None = None) -> None:
         if (series := self.memory.series) is None or series.key != image.series:
@@ -263,6 +266,8 @@ class Sorter:
             else:
                 self._begin_references(series, part, follows and self._may_close(series, frame))
         waiting = next((other for other in self.memory.waiting[::-1] if other.is_same(part)), None)
+        if part.kind == "projections" and series.level is not None:
+            self.memory.projection_level = max(series.level, self.memory.projection_level or 0)
         if part.kind and part.first_slot is not None:
             self._assembly.place(part.kind, part.first_slot + index, frame)
         elif waiting is None or index in waiting.frames:
@@ -285,10 +290,9 @@ class Sorter:
             in_turn = series_id == part.series_id
             if first_slot is None and scan and kind not in scan.uncounted:  # `deliver` has sent the scan without.
                 continue
-            # The one count that was given may be wrong, so a series that only differs from it overtakes none.
-            is_told = series.level_of_part is None or not place or len(part.ids) == self._given.counts.get(kind)
-            is_due = in_turn or (is_told and kind not in self._given.before)
-            if (part.kind is None and in_turn) or (part.kind == kind and is_due):
+            if not may_close(kind, series.level_of_part, self.memory.projection_level):
+                continue
+            if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._given.before)):
                 del to_follow[: place + 1]
                 part.kind, part.first_slot = kind, first_slot
                 if first_slot is None and scan:
@@ -407,7 +411,7 @@ class Sorter:
 
     def _end_scan(self) -> None:
         self._assembly.end()
-        self.memory.to_follow = []
+        self.memory.to_follow, self.memory.projection_level = [], None
 
     def _give_up(self, part: Part, why: str) -> None:
         self.memory.waiting.remove(part)

@@ -151,14 +151,17 @@ async def test_a_simulation_of_another_seed_adds_nothing(client, cluster_file, s
     assert await held(client, scan) == File().pixels()
 
 
-async def test_of_two_seeds_that_start_at_once_one_adds_nothing(client, scan):
+@pytest.mark.parametrize("darks", [0, 2])
+async def test_of_two_seeds_that_start_at_once_one_adds_nothing(client, scan, darks):
     async def send(seed):
-        read, share = functools.partial(read_frame, SyntheticScan(SETTINGS, seed)), schedule(SETTINGS, Share(seed, 2))
-        await open_and_stream(client, scan, SETTINGS, share, read, start_at, read, FRAMES[0])
+        read = functools.partial(read_frame, SyntheticScan(settings, seed))
+        share = schedule(settings, Share(seed, 2), flats_last=bool(seed))
+        await open_and_stream(client, scan, settings, share, read, start_at, read)
 
+    settings = replace(SETTINGS, darks=darks, flats=4)
     start_at = time.time() + 1
     outcomes = await asyncio.gather(send(0), send(1), return_exceptions=True)
     assert outcomes.count(None) == 1 and "Other pixels" in str(outcomes[0] or outcomes[1])
-    winner = SyntheticScan(SETTINGS, outcomes.index(None))
+    winner = SyntheticScan(settings, outcomes.index(None))
     saved = await held(client, scan)
     assert saved == {frame: read_frame(winner, *frame).tobytes() for frame in saved} != {}

@@ -69,19 +69,19 @@ async def open_and_stream(
     read: FrameReader,
     start_at: float,
     read_any: FrameReader | None = None,
-    first: Frame = ("projections", 0),
 ) -> list[Delivery]:
     """A detector cannot wait out a refusal, so a 429 ends it.
 
     `read_any` also gives other senders' frames. With it, a scan that holds another seed's is refused before any is
-    added. Seeds differ in every frame, so one is enough to tell. Every sender begins with the scan's `first` frame, so
-    of two seeds that race, one loses there.
+    added. Seeds differ in every frame, so one is enough to tell. Every sender begins with the same frame, so of
+    two seeds that race, one loses there.
     """
     await asyncio.sleep(start_at - OPENING_LEAD_S - time.time())
     if not await client.open(scan, settings) and read_any:
         for kind, index in (await saved_frames(client, scan, settings))[-1:]:
             await client.put_frame(scan, kind, index, read_any(kind, index))
     if read_any:
+        first: Frame = ("darks" if settings.darks else "projections", 0)  # Whenever its flats come.
         pixels = read_any(*first)
         await asyncio.sleep(start_at - time.time())
         await client.put_frame(scan, *first, pixels)
@@ -100,7 +100,6 @@ def _send_share(
     else:
         read = functools.partial(read_frame, SyntheticScan(simulation.settings, simulation.seed))
     declared = replace(simulation.settings, center=None) if simulation.hides_center else simulation.settings
-    first = schedule(declared, Share(), simulation.flats_last)[0][:2]
     start_at = agree_start()
 
     def read_any(kind: FrameKind, index: int) -> Pixels:
@@ -108,6 +107,6 @@ def _send_share(
 
     async def send() -> list[Delivery]:
         async with AsyncClient.from_file(simulation.cluster, simulation.patience_s) as client:
-            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at, read_any, first)
+            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at, read_any)
 
     return start_at, run_loop(send())

@@ -5,6 +5,8 @@ Found by a model that checked clients' records under faults. Script: `hung_disk_
 **How it showed.** After eight times `repair_after_s` nothing had been copied, no repair was pending, and health said that one more store could be lost.
 When one was, 5 of 27 acknowledged frames could not be read.
 
+In `hung_disk_never_drains`, a drain of such a store moved nothing, since listing its folders hung.
+
 **Cause.** The store listed its copies from memory and the kernel's caches. It knew that its writes hung, but that says nothing about reads.
 
 **Fix.** While writes hang, the store reads its folder's stamp from the medium. If that takes 5 s too, it stops reporting until either returns. So it is down like any other store:
@@ -12,6 +14,7 @@ readers go elsewhere, health counts it, and repair begins after the usual wait. 
 
 Calling every folder unreadable was the other option. It would copy the whole store after a short stall. Going by the writes alone would give up the readable copies on a frozen file system.
 
-**Cost.** It takes about 13 s to notice. Health then says only that the store is silent, and its log has the reason. A drive that takes writes and hangs only on reads is not noticed.
+**Cost.** It takes about 13 s to notice. Health then says only that the store is silent, and its log has the reason. A drain moves everything, but as with any silent store `scans_to_move` stays null, so the second script still fails.
+A drive that takes writes and hangs only on reads is not noticed.
 
 **Test.** `test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads`.

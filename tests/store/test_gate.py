@@ -198,6 +198,21 @@ async def test_one_groups_bodies_never_keep_another_out_of_an_idle_store(body_s,
     assert len(waits_s) > 55 and max(waits_s) < 0.6
 
 
+@pytest.mark.parametrize(("group", "later_s", "expected"), [("g", 1.2, "x+"), ("other", 1.2, "+."), ("g", 11, "+.")])
+async def test_no_frame_is_begun_that_its_sender_is_about_to_give_up(group, later_s, expected):
+    queue = Queue()
+    serving = [await queue.add(has_arrived=True) for _ in range(2)]
+    leaving = await queue.add(group=group, has_arrived=True)
+    queue.store.now_s += 2
+    queue.tasks.pop(leaving).cancel()
+    queue.gate.leave(leaving)
+    await queue.add(has_arrived=True)
+    queue.store.now_s += later_s
+    await queue.add(has_arrived=True)
+    queue.gate.leave(serving[0])
+    assert (await queue.after(0))[2:] == expected
+
+
 async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
     queue = Queue()
     first, _, leaving, staying = [await queue.add() for _ in range(4)]

@@ -108,6 +108,15 @@ async def test_commits_that_share_a_transaction_do_not_suffer_from_each_other(st
     assert [saved.scan_is_open for saved in outcomes] == [True, True, True, False, True]
 
 
+async def test_resent_frames_cost_a_batch_two_more_calls_however_many_they_are(store):
+    await store.save(*(("5c", index, "aa") for index in range(0, 40, 2)))
+    calls, commits = len(store.ledger.history), [Commit("5c", {f"flats/{n}": Record("bb", ())}) for n in range(40)]
+    outcomes = await asyncio.gather(*map(store.committer.commit, commits))
+    assert len(store.ledger.history) - calls == 3
+    answers = [(*(record.digest for record in saved.records.values()), len(saved.created)) for saved in outcomes]
+    assert answers == [("aa", 0), ("bb", 1)] * 20
+
+
 async def test_a_frames_turn_ends_when_it_has_two_copies_and_it_is_saved_only_with_its_record(store):
     seen = []
 

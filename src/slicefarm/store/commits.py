@@ -1,7 +1,7 @@
 """Writing the records of frames that have two copies. Whatever is ready, of all scans, shares one transaction."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -40,29 +40,42 @@ class Committer:
         self.commit, self.run = self._batcher.submit, self._batcher.run
 
     async def _commit_all(self, commits: list[Commit]) -> Sequence[Saved | Problem]:
-        """One slot that has a record fails a whole transaction, so then each half tries again."""
+        if len(commits) > 1 and sum(len(commit.records) for commit in commits) > _MOST_RECORDS:
+            half = len(commits) // 2
+            first, second = await asyncio.gather(self._commit_all(commits[:half]), self._commit_all(commits[half:]))
+            return [*first, *second]
         try:
-            if len(commits) == 1:
-                return [await self._commit_alone(commits[0])]
-            if sum(len(commit.records) for commit in commits) <= _MOST_RECORDS and await self._write(commits):
-                return [Saved(commit.records, set(commit.records)) for commit in commits]
+            return await self._commit_together(commits)
         except Problem as problem:
             self._outbox.complaints.add("Cannot record frames", problem)
             return [Problem(problem.status, problem.code, problem.detail) for _ in commits]  # Without the traceback.
-        half = len(commits) // 2
-        first, second = await asyncio.gather(self._commit_all(commits[:half]), self._commit_all(commits[half:]))
-        return [*first, *second]
 
-    async def _commit_alone(self, commit: Commit) -> Saved:
-        keys, new, found = ScanKeys(commit.scan_id), commit.records, dict[str, Record]()
-        while new and not await self._write([Commit(commit.scan_id, new)]):
-            values = (await self._ledger.transact(read=[keys.open, *(keys.records + slot for slot in new)])).values
-            found |= keys.records_in(values)
-            if keys.open not in values:
-                return Saved(found, set(), scan_is_open=False)
-            self._outbox.frames_saved(commit.scan_id, found)
-            new = {slot: record for slot, record in new.items() if slot not in found}
-        return Saved(found | new, set(new))
+    async def _commit_together(self, commits: list[Commit]) -> list[Saved]:
+        """One slot that has a record fails a whole transaction. One read then finds all such, and the rest go again."""
+        lasting = {commit.scan_id: dict[str, Record]() for commit in commits}
+        ended, created = set[str](), dict[int, Commit]()
+        while new := _unrecorded(commits, lasting, ended):
+            if await self._write(list(new.values())):
+                for commit in (created := new).values():
+                    lasting[commit.scan_id] |= commit.records
+                break
+            scans = {commit.scan_id: ScanKeys(commit.scan_id) for commit in new.values()}
+            slots = [scans[commit.scan_id].records + slot for commit in new.values() for slot in commit.records]
+            values = (await self._ledger.transact(read=[*(keys.open for keys in scans.values()), *slots])).values
+            for scan_id, keys in scans.items():
+                lasting[scan_id] |= (found := keys.records_in(values))
+                if keys.open in values:
+                    self._outbox.frames_saved(scan_id, found)
+                else:
+                    ended.add(scan_id)
+        return [
+            Saved(
+                {slot: record for slot in commit.records if (record := lasting[commit.scan_id].get(slot))},
+                set(created[place].records if place in created else ()),
+                commit.scan_id not in ended,
+            )
+            for place, commit in enumerate(commits)
+        ]
 
     async def _write(self, commits: list[Commit]) -> bool:
         put, expect = dict[str, bytes](), dict[str, bytes | None]()
@@ -70,9 +83,18 @@ class Committer:
             keys = ScanKeys(commit.scan_id)
             expect[keys.open] = OPEN
             put |= {keys.records + slot: msgspec.msgpack.encode(record) for slot, record in commit.records.items()}
-        if len(put) < sum(len(commit.records) for commit in commits):  # A slot has come twice.
-            return False
         if succeeded := (await self._ledger.transact(expect=expect | dict.fromkeys(put), put=put)).succeeded:
             for commit in commits:
                 self._outbox.frames_saved(commit.scan_id, commit.records)
         return succeeded
+
+
+def _unrecorded(commits: list[Commit], lasting: Mapping[str, Iterable[str]], ended: set[str]) -> dict[int, Commit]:
+    """By its place, what each commit has still to write. Of those that share a slot, the first does."""
+    new, taken = dict[int, Commit](), {scan_id: set(slots) for scan_id, slots in lasting.items()}
+    for place, commit in enumerate(commits):
+        records = {slot: record for slot, record in commit.records.items() if slot not in taken[commit.scan_id]}
+        if records and commit.scan_id not in ended:
+            new[place] = Commit(commit.scan_id, records)
+            taken[commit.scan_id].update(records)
+    return new

@@ -33,6 +33,8 @@ _SLOW_S, _IN_THE_WAY_S = 0.5, 0.1
 """A body is slow after so long, or sooner if it keeps another group out of a store that has little to do."""
 _QUITTER_S = 2.0
 """For so long a group's bodies are taken for slow, after it gave one up while another group waited."""
+_LEAST_PATIENCE_S, _IMPATIENT_FOR_S = 1.0, 10.0
+"""Once a group has hung up on a frame that waited so long, its others are begun only with half of that time left."""
 _LOOK_EVERY_S = 0.1
 
 
@@ -107,6 +109,8 @@ class Gate:
         self._slow: set[Turn] = set()
         self._slow_groups = Counter[str | None]()
         self._quit_s: dict[str | None, float] = {}
+        self._hang_ups: dict[str, tuple[float, float]] = {}
+        """By group, after how long a wait it last hung up, and when."""
         self._moved_s, self._needs_review = clock(), asyncio.Event()
 
     async def enter(self, turn: Turn) -> None:
@@ -126,6 +130,9 @@ class Gate:
             await self._wait(turn, deque.appendleft)
 
     def leave(self, turn: Turn) -> None:
+        has_hung_up = turn.granted and turn.granted.cancelled()
+        if has_hung_up and turn.group and (waited_s := self._clock() - turn.since_s) > _LEAST_PATIENCE_S:
+            self._hang_ups[turn.group] = waited_s, self._clock()
         if not turn.has_arrived:
             if turn in self._arriving and self._kept_out() - {turn.group}:
                 self._quit_s[turn.group] = self._clock()
@@ -134,6 +141,11 @@ class Gate:
             self._uncount(turn)
         if self._queues:
             self._admit_waiters()
+
+    def patience_s(self, group: str | None) -> float:
+        """For how long the group's senders wait. It is infinite unless one has lately hung up in the queue."""
+        waited_s, at_s = self._hang_ups.get(group or "", (math.inf, 0))
+        return waited_s if self._clock() - at_s < _IMPATIENT_FOR_S else math.inf
 
     async def run(self) -> None:
         """It rests while the gate is empty, since each of a store's processes has one."""
@@ -193,8 +205,10 @@ class Gate:
             if not self._queues[key]:
                 del self._queues[key]
             if turn.granted and not turn.granted.done():
-                self._admit(turn)
-                turn.granted.set_result(True)
+                # A frame that is saved after its sender has left comes again, and then costs more than the first time.
+                if is_in_time := self._clock() - turn.since_s <= self.patience_s(turn.group) / 2:
+                    self._admit(turn)
+                turn.granted.set_result(is_in_time)
         # Early layers take only what is spare, so their wait shows no shortage.
         self._tally.held_back.set_running(any(priority < Priority.EARLY for priority, _ in self._queues))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Mapping, Sequence
@@ -98,7 +99,9 @@ class Ingest:
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
-            saved = await self._saver.save(header.id, frames, in_service.close)
+            # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
+            is_patient = self._gate.patience_s(turn.group) == math.inf
+            saved = await self._saver.save(header.id, frames, in_service.close if is_patient else frames.clear)
         if not saved.scan_is_open:
             self._scans.pop(name, None)
         _compare(name, slots, digests, saved.records if saved.scan_is_open else await self._records(name, slots))

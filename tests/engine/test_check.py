@@ -350,3 +350,10 @@ def test_a_centre_behind_stripes_is_right_or_doubted(kind, seed):
 def test_the_report_names_no_centre_that_something_still_has_drawn_aside(kind):
     found = report(TROUBLED[kind](random_scan(4)))
     assert (found.center, found.findings) == (None, [])
+
+
+@pytest.mark.parametrize("flats", [range(160), range(200), range(190, 360)], ids=str)
+def test_of_many_flats_among_the_projections_the_flats_are_to_be_skipped(flats):
+    shown = ~np.isin(np.arange(360), flats)[:, None]
+    found = report(Made(spoil=lambda transmission: transmission**shown))
+    assert [(one.code, one.projections) for one in found.findings] == [("blocked_views", ((flats[0], flats[-1]),))]

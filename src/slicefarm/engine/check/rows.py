@@ -35,6 +35,7 @@ _MOST_RUNS, _MOSTLY_LIT = 100, 0.97
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _LEAST_JOLT, _SHOULDER = 2, 0.25
+_LONG_RUN = 0.3
 _DARKER = 2
 """In p = -ln T, as in native/engine.h."""
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
@@ -65,6 +66,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
     odd &= ~_turning_into_view(planned[: len(lines)], lines.mean(axis=1), odd)
+    odd = ~odd if _are_among_flats(lines, odd) else odd
     runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~odd)
     if len(used) < LEAST_PROJECTIONS:
@@ -153,6 +155,14 @@ def _odd_projections(lines: np.ndarray) -> np.ndarray:
         air = binned(lines, max(1, lines.shape[1] // 32)).min(axis=1)
         odd &= _odd_levels(lines - air[:, None]) | (air > np.quantile(air, 0.4) + _DARKER)
     return odd
+
+
+def _are_among_flats(lines: np.ndarray, odd: np.ndarray) -> bool:
+    """Whether the odd ones are a long run with the sample, and only seem odd beside many flats before or after it."""
+    if odd.mean() < _LONG_RUN or len(runs_of(np.flatnonzero(odd).tolist())) > 1:
+        return False
+    levels = lines.mean(axis=1)
+    return bool(np.abs(levels[~odd]).max() < levels[odd].min() / 4)
 
 
 def _turning_into_view(angles_deg: np.ndarray, level: np.ndarray, odd: np.ndarray) -> np.ndarray:

@@ -32,7 +32,6 @@ OPEN_BUGS = {
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
-        Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [

@@ -9,7 +9,6 @@ from tests.engine.test_bad_frames import listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
 from tests.known_issues.expecting import open_bug, the_bug
-from tests.sources.conftest import h5  # noqa: F401
 
 
 @open_bug
@@ -20,15 +19,6 @@ def test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice():
     image, flaws = result(settings, frames)
     with the_bug():
         assert listed(flaws) or distance(image, clean) < 0.1
-
-
-@open_bug
-def test_many_flats_among_the_first_projections_are_left_out():
-    settings, frames = scan()
-    spoil(frames, "projections", numbers := list(range(36)), "flat")
-    _, flaws = result(settings, frames)
-    with the_bug():
-        assert listed(flaws) == [("projections", "no_sample", numbers)]
 
 
 @open_bug

@@ -144,7 +144,7 @@ def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.nd
 
 
 def _leading_flats(lines: np.ndarray, counted: np.ndarray) -> np.ndarray:
-    """Marks a run at the start that would outvote the sample, if that appears at once and stays. All are (row, line)."""
+    """Marks a run at the start that would outvote the sample, if that appears at once and stays. As (row, line)."""
     before = np.maximum.accumulate(np.where(counted, lines["contrast"], 0), axis=1)[:, :-1]
     after = np.minimum.accumulate(np.where(counted, lines["inner_contrast"], np.inf)[:, ::-1], axis=1)[:, -2::-1]
     seen, whole = np.cumsum(counted, axis=1)[:, :-1], counted.sum(axis=1, keepdims=True)

@@ -19,13 +19,13 @@ from checker.lab.system import PRIVATE, why_unprivileged
 HISTORY = "history.jsonl"
 SCRATCH = Path("/dev/shm")
 RUN_WITHIN_S = 280
+_RARE_ANSWERS = ("in_use", "no_archive", "share", "forbidden", "unauthorized", "manifest_missing")
 LEDGER_FLAGS = {None: [], True: ["--ledger", "etcd"], False: ["--ledger", "sqlite"]}
 
 
 def run_seed(seed: int, kinds: list[str], out: Path, etcd: bool | None = None) -> tuple[History, Verdict]:
-    """Leaves the history, the plan and every node's log in `out`."""
-    shutil.rmtree(out, ignore_errors=True)
-    out.mkdir(parents=True)
+    """Leaves the history, the plan, every node's log and the whole verdict in `out`, which must be empty."""
+    out.mkdir(parents=True, exist_ok=True)
     private = why_unprivileged() is None
     with tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch, (out / "lab.log").open("w") as log:
         command = ["env", "CHECKER_LAYERS=1", sys.executable, "-m", "checker", "lab", "--seed", str(seed)]
@@ -37,7 +37,15 @@ def run_seed(seed: int, kinds: list[str], out: Path, etcd: bool | None = None) -
     verdict = judge(history)
     if code:
         verdict["run_failed"] = (out / "lab.log").read_text().splitlines()[-12:] or [f"exit code {code}"]
+    (out / "verdict.txt").write_text(evidence(history, verdict, examples=len(history.entries) + 12))
     return history, verdict
+
+
+def evidence(history: History, verdict: Verdict, examples: int = 3) -> str:
+    """With the faults, since the output may be all that outlasts the machine."""
+    faults = sorted(history.all(Fault), key=lambda fault: fault.start_s)
+    lines = [f"    {f.start_s:.2f} to {f.end_s:.2f}: {f.kind} {' '.join(f.nodes)} {f.detail}" for f in faults]
+    return "\n".join([describe(verdict, examples), "  faults", *lines])
 
 
 def describe(verdict: Verdict, examples: int = 3) -> str:
@@ -104,21 +112,26 @@ def _covered(history: History) -> dict[str, int]:
         "incomplete": sum(bool(story.declared.lacks) for story in accepted),
         "archived": sum(story.reports[-1][1].archive == "done" for story in accepted),
         "stores emptied": len(history.all(Drained)),
-    } | {f"`{code}`": answers[code] for code in ("in_use", "no_archive", "share", "forbidden", "unauthorized")}
+    } | {f"`{code}`": answers[code] for code in _RARE_ANSWERS}
 
 
 def run_campaign(seeds: range, kinds: list[str], out: Path, jobs: int, etcd: bool | None) -> Tally:
-    """Keeps a folder in `out` for each seed that failed."""
+    """Keeps a folder in `out` for each run that failed. No later run of its seed touches it."""
     tally = Tally()
+    out.mkdir(parents=True, exist_ok=True)
+
+    def run_apart(seed: int) -> tuple[Path, History, Verdict]:
+        folder = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=out))
+        return folder, *run_seed(seed, kinds, folder, etcd)
+
     with ThreadPoolExecutor(jobs) as pool:
-        runs = {pool.submit(run_seed, seed, kinds, out / f"seed-{seed}", etcd): seed for seed in seeds}
+        runs = {pool.submit(run_apart, seed): seed for seed in seeds}
         try:
             for run in as_completed(runs):
-                seed, (history, verdict) = runs.pop(run), run.result()
+                seed, (folder, history, verdict) = runs.pop(run), run.result()
                 tally.add(history, verdict)
-                folder = out / f"seed-{seed}"
                 if verdict:
-                    print(f"seed {seed} FAILED, see {folder}\n{describe(verdict)}", flush=True)
+                    print(f"seed {seed} FAILED, see {folder}\n{evidence(history, verdict)}", flush=True)
                 else:
                     print(f"seed {seed} kept every promise", flush=True)
                     shutil.rmtree(folder)

@@ -81,6 +81,10 @@ class Call(Entry, frozen=True, kw_only=True):
     file: str = ""
     """The digest of the whole `.npy` file received."""
     code: str = ""
+    holders: list[str] = []
+    """The stores on which a manifest was said to be missing. None, if that was the archive."""
+    is_probe: bool = False
+    """It was sent only to time the cluster."""
     retry_after: bool = False
     resource: str = ""
     partial: bool | None = None
@@ -135,6 +139,8 @@ class Fault(Entry, frozen=True, kw_only=True):
     one_machine_down: bool = False
     """It took out at most one machine, cleanly, so the time limits apply while no other fault is near."""
     detail: str = ""
+    unheard: list[str] = []
+    """The stores that it cut off from a coordinator."""
 
 
 class Repair(Entry, frozen=True, kw_only=True):
@@ -164,6 +170,7 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
     """Every checksum holds, and it unpacks to the digest in its name. Such copies may differ in their layers."""
     is_undescribed: bool = False
     """It is the pack or index of a folder with no blob, whose index marks bytes that nothing describes."""
+    store: str = ""
 
 
 class Archived(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from checker.history import Audit, Call, Declared, Drained, Fault, History, Remains
+from checker.history import Audit, Call, Declared, Drained, Fault, History, Remains, Restart
 from checker.judge.copies import UNSEEN, archive_matches, no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
@@ -31,7 +31,7 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         groups = Groups(client, seed, "group", workload.scans)
         async with _beside(groups, saboteur.run) as faults:
             await workload.run(faults)
-            await cluster.wait_for_repair(client, damaged={}, tidy=True)
+            await saboteur.wait_until_tidy()
         group.create_task(_add_references(workload, groups, at_once=3))
         if plan.last_copy:
             await settled_audit(cluster, client)  # Earlier damage must be mended first.
@@ -47,6 +47,7 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         else:
             store = random.Random(f"drain {seed}").choice(cluster.role("store"))
             history.add(await _drained(cluster, client, store.node.name))
+            history.add(await settled_audit(cluster, client))
         supervisor.cancel()
 
 
@@ -82,7 +83,7 @@ async def _drained(cluster: Cluster, client: Client, store: str) -> Drained:
         await asyncio.sleep(0.05)
         status = await client.cluster()
         done = bool(status and any(each.name == store and each.scans_to_move == 0 for each in status.stores))
-    # A pack with no blob may still hold a draft. If it stays, `no_orphans` says so.
+    # A pack with no blob may still hold a draft. If it stays, the next audit shows it.
     copies = [copy for copy in cluster.copies(without=store) if copy.file not in ("pack", "index")]
     return Drained(store=store, at_s=history.now_s(), done=done, copies=copies)
 
@@ -94,7 +95,9 @@ async def settled_audit(cluster: Cluster, client: Client) -> Audit:
     deadline_s = history.now_s() + REPAIR_WITHIN_S
     while True:
         audit = Audit(at_s=history.now_s(), copies=cluster.copies(), archive=cluster.archived())
-        trial = History([*history.all(Declared), *history.all(Call), audit])
+        trial = History(
+            [*(each for each in history.entries if isinstance(each, Declared | Call | Fault | Restart)), audit]
+        )
         if audit.at_s > deadline_s or not [*two_copies(trial), *no_orphans(trial), *archive_matches(trial)]:
             return audit
         await asyncio.sleep(1)

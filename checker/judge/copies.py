@@ -1,9 +1,10 @@
 """Promises about what is on the stores' disks once the cluster has settled."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from checker.history import Audit, Call, Copy, Declared, Drained, Fault, History, Remains, Repair
+from checker.history import Audit, Call, Copy, Declared, Drained, Fault, History, Remains, Repair, Restart
 from checker.judge.story import Story, cite, missing, stories
 from checker.judge.timing import RECOVERY_S
 from slicefarm.model.records import MANIFEST_SLOT
@@ -11,8 +12,10 @@ from slicefarm.model.scan import FRAME_KINDS
 
 UNSEEN = "unseen"
 """The kind of a fault that stands for any that someone else injects."""
-_HIDE_BOTH_COPIES = ("partition", "one_way", "unmount", "power", "last_copy", UNSEEN)
-_LASTING = ("empty", "old", "flip", "last_copy")
+_HIDE_THE_ARCHIVE = ("unmount", "power", "last_copy")
+_LASTING = ("empty", "old", "flip")
+_LEAVE_A_STORE_RUNNING = ("clock", "full_shared", "partition", "one_way", "pair")
+_LEAVE_A_DISK_ALONE = ("clock", "pause", "slow", "partition", "one_way", "pair")
 
 
 def two_copies(history: History) -> Iterator[str]:
@@ -30,12 +33,17 @@ def two_copies(history: History) -> Iterator[str]:
 
 
 def no_orphans(history: History) -> Iterator[str]:
+    hurt = {node for fault in history.all(Fault) if fault.kind not in _LEAVE_A_DISK_ALONE for node in fault.nodes}
+    hurt |= {restart.node for restart in history.all(Restart)}
     for audit in history.all(Audit):
         for (folder, blob), copies in _by_blob(audit).items():
             if len(copies) > 2:
                 yield f"{folder}/{blob} has {len(copies)} copies at {audit.at_s:.1f}: {copies}"
         for blobs in _held(audit) - _expected(history, audit):
             yield f"a folder with {_summary(blobs)} matches no scan at {audit.at_s:.1f}"
+        for copy in audit.copies:
+            if copy.is_undescribed and copy.store not in hurt:
+                yield f"{copy} has bytes that nothing describes, although its store was never hurt"
 
 
 def archive_matches(history: History) -> Iterator[str]:
@@ -74,18 +82,32 @@ def rollback_removes_nothing(history: History) -> Iterator[str]:
 
 
 def no_false_alarm(history: History) -> Iterator[str]:
-    """Only `last_copy` leaves data without a known sound copy. A manifest is missing only if both copies are hit."""
+    """Only `last_copy` leaves data without a known sound copy. A manifest is missing only while both copies are hit."""
     faults = history.all(Fault)
     for call in history.all(Call):
         if call.report and call.report.lost:
-            if not any(fault.kind in ("last_copy", UNSEEN) and fault.start_s < call.end_s for fault in faults):
+            if not any(fault.kind == "last_copy" and fault.start_s < call.end_s for fault in faults):
                 yield f"{cite(call)} reports a loss: {call.report.lost}"
         elif call.code == "manifest_missing":
-            begun = [fault for fault in faults if fault.start_s < call.end_s]
-            near = [fault for fault in begun if fault.kind in _LASTING or call.start_s < fault.end_s + RECOVERY_S]
-            stores = {node for fault in near for node in fault.nodes if node.startswith("store")}
-            if len(stores) < 2 and not any(fault.kind in _HIDE_BOTH_COPIES for fault in near):
-                yield f"{cite(call)} calls its manifest missing, though no faults hit both copies"
+            near = [fault for fault in faults if fault.start_s < call.end_s and call.start_s < _over_s(history, fault)]
+            if not _hide_both_copies(near, call.holders):
+                yield f"{cite(call)} calls its manifest missing, though no faults hit {call.holders or 'the archive'}"
+
+
+def _over_s(history: History, fault: Fault) -> float:
+    """Lost and damaged copies count until they have been repaired."""
+    if fault.kind not in _LASTING:
+        return fault.end_s + RECOVERY_S
+    return min((r.end_s for r in history.all(Repair) if r.done and r.start_s >= fault.end_s), default=math.inf)
+
+
+def _hide_both_copies(faults: list[Fault], holders: list[str]) -> bool:
+    if any(fault.kind == UNSEEN for fault in faults):
+        return True
+    if not holders:
+        return any(fault.kind in _HIDE_THE_ARCHIVE for fault in faults)
+    hit = {node for fault in faults if fault.kind not in _LEAVE_A_STORE_RUNNING for node in fault.nodes}
+    return len(set(holders)) >= 2 and set(holders) <= hit.union(*(fault.unheard for fault in faults))
 
 
 def _slot(file: str) -> str:

@@ -25,8 +25,8 @@ def lone_outages(history: History) -> Iterator[tuple[Fault, float]]:
 
 
 def longest_silence_s(history: History, from_s: float, until_s: float) -> float:
-    """The longest time in which no endpoint gave the operator a scan's status, which only a leading coordinator can."""
-    statuses = [call for call in history.all(Call) if call.report and not call.token]
+    """The longest time in which no endpoint gave a probe a scan's status, which only a leading coordinator can."""
+    statuses = [call for call in history.all(Call) if call.report and call.is_probe]
     answers = sorted(call.end_s for call in statuses if from_s < call.end_s < until_s)
     return max(later - earlier for earlier, later in pairwise([from_s, *answers, until_s]))
 

@@ -213,6 +213,7 @@ class Cluster:
                 digest(content),
                 is_its_slice(copy.name, content),
                 is_undescribed(copy),
+                store.node.name,
             )
             for store in self.role("store")
             if store.node.name != without

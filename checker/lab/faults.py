@@ -5,7 +5,7 @@ import contextlib
 import random
 import shutil
 import signal
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 
 from checker.history import Fault, Repair
 from checker.lab.cluster import Cluster, Process
@@ -38,6 +38,9 @@ class Saboteur:
         async with asyncio.TaskGroup() as group:
             for step in self._plan.steps:
                 group.create_task(self._take(step))
+
+    async def wait_until_tidy(self) -> None:
+        await self._cluster.wait_for_repair(self._client, dict(self._damaged.items()), tidy=True)
 
     @contextlib.asynccontextmanager
     async def rollback(self, restart_everything: bool) -> AsyncIterator[None]:
@@ -82,7 +85,7 @@ class Saboteur:
         elif step.kind == "cut_then_kill":
             one, other, dead = ledgers = rng.sample(self._cluster.role("ledger"), 3)
             ends = one.node.machine, other.node.machine
-            with self._recorded(step.kind, ledgers, f"{dead.node.name} is killed"):
+            with self._recorded(step.kind, ledgers, f"{dead.node.name} is killed", links=[ends]):
                 async with self._cut(step, [ends, ends[::-1]]):
                     await asyncio.sleep(self._plan.layout.ledger_dead_after_s + 4)
                     await asyncio.to_thread(dead.kill)
@@ -147,7 +150,7 @@ class Saboteur:
         sent, received = [(machine, other) for other in others], [(other, machine) for other in others]
         links = rng.choice([sent, received]) if step.kind == "one_way" else sent + received
         cut_off = [process for process in self._cluster.processes if process.node.machine == machine]
-        with self._recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone):
+        with self._recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone, links):
             async with self._cut(step, links):
                 await asyncio.sleep(step.for_s)
 
@@ -209,7 +212,9 @@ class Saboteur:
         return process.start
 
     @contextlib.contextmanager
-    def _recorded(self, kind: str, targets: list[Process], detail: str, lone: bool = False) -> Iterator[None]:
+    def _recorded(
+        self, kind: str, targets: list[Process], detail: str, lone: bool = False, links: Sequence[tuple[str, str]] = ()
+    ) -> Iterator[None]:
         history = self._client.history
         start_s, names = history.now_s(), [process.node.name for process in targets]
         self._announce(f"{start_s:.3f} {kind} {names} {detail}")
@@ -219,9 +224,21 @@ class Saboteur:
         self._announce(f"{end_s:.3f} healed {kind} {names}")
         history.add(
             Fault(
-                kind=kind, roles=roles, nodes=names, start_s=start_s, end_s=end_s, one_machine_down=lone, detail=detail
+                kind=kind,
+                roles=roles,
+                nodes=names,
+                start_s=start_s,
+                end_s=end_s,
+                one_machine_down=lone,
+                detail=detail,
+                unheard=self._unheard(links),
             )
         )
+
+    def _unheard(self, links: Sequence[tuple[str, str]]) -> list[str]:
+        leading = {process.node.machine for process in self._cluster.role("coordinator")}
+        far = {other for link in links for one, other in (link, link[::-1]) if one in leading}
+        return [store.node.name for store in self._cluster.role("store") if store.node.machine in far]
 
     def _announce(self, text: str) -> None:
         """Puts the history's clock into every node's log."""

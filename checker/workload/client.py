@@ -5,6 +5,7 @@ import contextlib
 import copy
 import io
 import random
+import re
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
@@ -27,7 +28,7 @@ RETRY_PAUSE_S = 0.1
 OVERVIEW_ROWS = 3
 REVOCATION_S = 2.0
 """For how long the answer to a revocation is held back."""
-Pool = type[aiohttp.TCPConnector]
+Pool = Callable[..., aiohttp.TCPConnector]
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -84,8 +85,8 @@ class Client:
     async def recipe(self, url: str, scan: str) -> Call:
         return await self._call("recipe", "GET", url, scan, "/recipe")
 
-    async def status(self, url: str, scan: str) -> Call:
-        return await self._call("status", "GET", url, scan)
+    async def status(self, url: str, scan: str, is_probe: bool = False) -> Call:
+        return await self._call("status", "GET", url, scan, is_probe=is_probe)
 
     async def held_status(self, url: str, scan: str, wait_s: int) -> Call:
         return await self._call(
@@ -224,7 +225,9 @@ class Client:
     def _understand(self, action: Action, name: str, reply: aiohttp.ClientResponse, content: bytes) -> dict[str, Any]:
         if reply.status >= 300:
             problem, retry_after = msgspec.json.decode(content), "Retry-After" in reply.headers
-            return {"code": problem["code"], "resource": problem.get("resource", ""), "retry_after": retry_after}
+            facts = {"code": problem["code"], "resource": problem.get("resource", ""), "retry_after": retry_after}
+            named = re.search("manifest on (.+?) cannot be read", problem.get("detail", ""))
+            return facts | {"holders": named[1].split(" and ") if named else []}
         match action:
             case "open" if "/reruns/" not in reply.url.path:
                 self.ingest[name] = msgspec.json.decode(content, type=Accepted).ingest

@@ -2,7 +2,7 @@
 
 import pytest
 
-from checker.campaign import describe, run_seed
+from checker.campaign import evidence, run_seed
 from checker.history import Fault
 from checker.lab.system import why_impossible
 
@@ -25,5 +25,5 @@ def test_faults_break_no_promise(seed, kinds, etcd, tmp_path):
         if reason := why_impossible(kind):
             pytest.skip(reason)
     history, verdict = run_seed(seed, kinds.split(","), tmp_path / "run", etcd)
-    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{describe(verdict)}"
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))

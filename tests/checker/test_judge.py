@@ -9,8 +9,12 @@ from slicefarm.model.api import Absent, Publication
 from tests.checker import group_cases
 from tests.checker.histories import COPIES, FEED, FRAMES, audited, call, cancelled, fault, good, put, read, status
 
-UNDESCRIBED = [Copy("c", COPIES[0].folder, file, "x", is_undescribed=True) for file in ("index", "pack")]
-MISSING = call(33, "slice", 503, row=0, code="manifest_missing")
+UNDESCRIBED = [
+    Copy("c", COPIES[0].folder, file, "x", is_undescribed=True, store="store-2") for file in ("index", "pack")
+]
+MISSING = call(33, "slice", 503, row=0, code="manifest_missing", holders=["store-0", "store-1"])
+NOT_IN_THE_ARCHIVE = replace(MISSING, holders=[])
+PROBE = status(30, "complete", final=2, is_probe=True)
 LOST = replace(status(33, "complete", 3, 2), report=replace(status(33, "complete", 3, 2).report, lost=Absent(1, 0, [])))
 
 
@@ -18,10 +22,18 @@ def hurt(kind, start_s, end_s, *nodes):
     return replace(fault(kind, start_s, end_s, lone=False), nodes=list(nodes))
 
 
+def cut_from(*stores):
+    return replace(hurt("partition", 32, 34, "coordinator-0"), unheard=list(stores))
+
+
+TORN = hurt("kill", 5, 6, "store-2")
+MENDED = Repair(start_s=7, end_s=9, done=True)
 GOOD = {
     "a manifest's two stores are hurt": good(
         a=MISSING, b=hurt("kill", 32, 34, "store-0"), c=hurt("flip", 5, 6, "store-1")
     ),
+    "a manifest's two stores are cut off": good(a=MISSING, b=cut_from("store-0", "store-1")),
+    "a manifest's archive is away": good(a=NOT_IN_THE_ARCHIVE, b=hurt("unmount", 32, 34)),
     "a frame is lost until its last copy is found": good(a=LOST, b=hurt("last_copy", 32, 34, "store-0")),
     "plain": good(),
     "time-outs and 503 say nothing": good(a=call(33, "slice", None, row=0), b=call(34, "status", 503)),
@@ -44,13 +56,13 @@ GOOD = {
     "cancelled half way": cancelled(a=put(24, "flats/0", status=409)),
     "two copies of everything": audited(COPIES),
     "right copies in different layers": audited([replace(c, content=c.machine, is_its_slice=True) for c in COPIES]),
-    "bytes that nothing describes stay with their scan": audited([*COPIES, *UNDESCRIBED]),
+    "bytes that nothing describes stay with their scan": audited([*COPIES, *UNDESCRIBED], a=TORN),
     "a deleted scan left nothing": audited([], a=call(35, "delete")),
     "a refused frame's copy outlives a rollback": audited(
         COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
     ),
-    "an outage takes a moment to show": good(a=fault("kill", 28, 33), b=call(31, "cluster", health="ok")),
-    "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32)),
+    "an outage takes a moment to show": good(a=fault("kill", 28, 33), b=call(31, "cluster", health="ok"), c=PROBE),
+    "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32), c=PROBE),
     "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
     "an exit on a full disk": good(a=fault("full", 40, 50, lone=False), b=Exit(node="a", at_s=45, code=1)),
 } | group_cases.GOOD
@@ -112,16 +124,24 @@ BAD = [
     ("two_copies", good(a=Repair(start_s=40, end_s=100, done=False))),
     ("no_orphans", audited([replace(COPIES[0], machine="c"), *COPIES])),
     ("no_orphans", audited(COPIES, a=call(35, "delete"))),
-    ("no_orphans", audited(UNDESCRIBED, a=call(35, "delete"))),
-    ("no_orphans", audited([*COPIES, *(replace(copy, folder="other") for copy in UNDESCRIBED)])),
+    ("no_orphans", audited(UNDESCRIBED, a=call(35, "delete"), b=TORN)),
+    ("no_orphans", audited([*COPIES, *(replace(copy, folder="other") for copy in UNDESCRIBED)], a=TORN)),
+    ("no_orphans", audited([*COPIES, *UNDESCRIBED], a=hurt("kill", 5, 6, "store-0"), b=hurt("pause", 5, 6, "store-2"))),
     ("no_orphans", audited([*COPIES, *(replace(copy, is_undescribed=False) for copy in UNDESCRIBED)])),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=COPIES[1:]))),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "slices.0.x", "x")]))),
-    ("quick_takeover", good(a=fault("kill", 28, 34))),
+    ("quick_takeover", good(a=fault("kill", 28, 34), b=PROBE)),
+    ("quick_takeover", good(a=fault("kill", 28, 33))),  # Only probes count.
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("back_after_second_restart", good(a=fault("second_restart", 40, 58, lone=False))),
     ("outages_show", good(a=fault("kill", 28, 33), b=call(32.5, "cluster", health="ok"))),
     ("no_false_alarm", good(a=MISSING)),
+    ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "store-2"))),
+    ("no_false_alarm", good(a=MISSING, b=hurt("clock", 32, 34, "store-0", "store-1"))),
+    ("no_false_alarm", good(a=MISSING, b=cut_from("store-0"), c=hurt("unmount", 32, 34))),
+    ("no_false_alarm", good(a=MISSING, b=cut_from("store-0"), c=hurt("flip", 5, 6, "store-1"), d=MENDED)),
+    ("no_false_alarm", good(a=NOT_IN_THE_ARCHIVE, b=cut_from("store-0", "store-1"))),
+    ("no_false_alarm", good(a=LOST, b=hurt("unseen", 0, 40))),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "ledger-0"), c=hurt("flip", 5, 6, "store-0"))),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 20, 27, "store-0", "store-1"), c=hurt("unmount", 40, 45))),
     ("no_false_alarm", good(a=LOST, b=hurt("power", 32, 34, "store-0", "store-1"), c=hurt("last_copy", 40, 45))),

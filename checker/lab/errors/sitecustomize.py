@@ -3,6 +3,7 @@
 The file names one step, and may add the only width of scan that it fails for.
 
 A campaign's scans are too small to be worth layers, so with CHECKER_LAYERS each row of every other scan is cut twice.
+The worker's own choice of cuts still runs after that.
 That costs cores which admission does not know of, so the checks of deadlines leave it unset.
 """
 
@@ -39,6 +40,7 @@ _HOLD_S = 0.3
 _cuts = weakref.WeakKeyDictionary[conveyor.Job[Any], list[int]]()
 _summed_at = weakref.WeakKeyDictionary[conveyor.Job[Any], float]()
 _rows_to_return, _estimate = conveyor.Job.rows_to_return, computing.Computer.estimate
+_own_next_cut = conveyor.Conveyor.next_cut
 
 
 def _cuts_due(job: conveyor.Job[Any]) -> int:
@@ -53,7 +55,7 @@ def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[conveyor.Job[An
                 job.cut_rows.add(row)
                 job.cutting.add(row)
                 return job, row
-    return None
+    return _own_next_cut(self, cores)
 
 
 def _rows_after_cuts(job: conveyor.Job[Any]) -> list[int]:

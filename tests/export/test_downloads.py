@@ -190,6 +190,18 @@ def test_memory_does_not_grow_with_the_rows(finished, client, tmp_path, monkeypa
         shutil.rmtree(tmp_path / str(bits))
 
 
+def test_nor_does_it_with_every_thread(finished, client, tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.export.feed._HELD_BYTES", 0)
+    scan = finished(rows=192, columns=520)
+    tracemalloc.start()
+    try:
+        export_slices(client, scan.name, tmp_path / "volume.h5")
+        assert tracemalloc.get_traced_memory()[1] < scan.reference.nbytes / 3
+    finally:
+        tracemalloc.stop()
+    assert_holds(tmp_path / "volume.h5", scan.reference)
+
+
 async def test_an_export_trusts_the_clusters_own_authority(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, tls=True)
     succeeds("simulate", "--cluster", cluster, "--scan", "g/tls", "--rows", 2, "--columns", 520, "--angles", 9)

@@ -76,6 +76,10 @@ def test_a_later_generation_counts_only_if_the_voters_before_it_followed_it():
         assert plan(BACKUP, msgspec.structs.replace(BACKUP, **change), RIGHT).source == "c"
 
 
+def test_an_old_disk_and_a_member_that_never_got_its_vote_back_do_not_outvote_the_right_disk():
+    assert isinstance(plan(BACKUP, BACKUP, copy("right", 9, copy("first", 7, voters="ac"), voters="ac")), Wait)
+
+
 def test_a_member_that_the_later_generation_names_as_a_voter_must_have_followed_it_too():
     assert plan(BACKUP, BACKUP, copy("trial", 9, copy("first", 7, voters="ac"))) == Outvoted(["c"])
 

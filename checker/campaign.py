@@ -90,8 +90,8 @@ class Tally:
         counters = self.totals, self.calls, self.covered
         lines = [", ".join(f"{count:,} {what}" for what, count in counter.items()) for counter in counters]
         if self.faults:
-            lines.append(f"{'':10}" + "".join(f"{role:>12}" for role in EVERY_ROLE))
-            lines += [f"{kind:10}" + "".join(f"{self.faults[kind, r]:12}" for r in EVERY_ROLE) for kind in KINDS]
+            lines.append(f"{'':14}" + "".join(f"{role:>12}" for role in EVERY_ROLE))
+            lines += [f"{kind:14}" + "".join(f"{self.faults[kind, r]:12}" for r in EVERY_ROLE) for kind in KINDS]
         if self.silences_s:
             lines.append(
                 f"{len(self.silences_s)} timed outages: longest silence {max(self.silences_s):.2f} s, "

@@ -153,6 +153,15 @@ class Repair(Entry, frozen=True, kw_only=True):
     """The last thing that it waited for."""
 
 
+class Spared(Entry, frozen=True, kw_only=True):
+    """Nodes were stopped because `claim` said that they could be, and the cluster was then asked to serve."""
+
+    claim: str
+    nodes: list[str]
+    at_s: float
+    served: bool
+
+
 class Exit(Entry, frozen=True, kw_only=True):
     """A node ended although nobody killed it."""
 
@@ -248,6 +257,7 @@ AnyEntry = (
     | Reference
     | Fault
     | Repair
+    | Spared
     | Exit
     | Audit
     | Remains

@@ -14,7 +14,8 @@ from checker.history import Audit, Call, Declared, Drained, Fault, History, Rema
 from checker.judge.copies import UNSEEN, archive_matches, no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
-from checker.lab.plan import Plan
+from checker.lab.plan import Plan, Sequel
+from checker.lab.sequel import SequelRun
 from checker.workload.client import Access, Client, connect
 from checker.workload.groups import Groups
 from checker.workload.mix import Workload
@@ -25,6 +26,8 @@ Faults = Callable[[], Awaitable[None]]
 
 
 async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) -> None:
+    if plan.sequel and plan.sequel.kind == "foreign":
+        await _shelve_a_trial(cluster, seed)
     async with cluster.running(history) as client, asyncio.TaskGroup() as group:
         supervisor = group.create_task(cluster.supervise(history))
         workload, saboteur = Workload(client, seed), Saboteur(cluster, client, plan)
@@ -38,6 +41,8 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
             await saboteur.leave_last_copies()
         history.add(await settled_audit(cluster, client))
         await groups.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
+        if plan.sequel:
+            await _run_sequel(plan.sequel, saboteur, cluster, client)
         if plan.rollback:
             async with saboteur.rollback(restart_everything=seed % 2 == 0):
                 await asyncio.gather(workload.revisit(ROLLBACK_WATCH_S), groups.revisit(ROLLBACK_WATCH_S))
@@ -49,6 +54,24 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
             history.add(await _drained(cluster, client, store.node.name))
             history.add(await settled_audit(cluster, client))
         supervisor.cancel()
+
+
+async def _shelve_a_trial(cluster: Cluster, seed: int) -> None:
+    """Leaves each node a second disk, from a cluster with the same configuration and other scans of the same names."""
+    async with cluster.running(History()) as client:
+        await Workload(client, ~seed).run(lambda: asyncio.sleep(1))
+    for process in cluster.processes:
+        process.note("the trial has ended")
+        process.disk.swap()
+    cluster.archive.swap()
+
+
+async def _run_sequel(sequel: Sequel, saboteur: Saboteur, cluster: Cluster, client: Client) -> None:
+    workload = Workload(client, sequel.seed, group="sequel")
+    await workload.run(SequelRun(sequel, saboteur, cluster, client, workload.is_served).run)
+    await cluster.wait_for_repair(client, damaged={}, tidy=True)
+    client.history.add(await settled_audit(cluster, client))
+    client.history.entries.extend(await references(workload.reference_makers(), at_once=3))
 
 
 @contextlib.asynccontextmanager

@@ -51,6 +51,7 @@ CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     timing.readable_with_one_down,
     timing.outages_show,
     timing.back_after_second_restart,
+    timing.spare_node_can_go,
     timing.nodes_stay_up,
 )
 

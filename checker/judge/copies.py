@@ -13,9 +13,10 @@ from slicefarm.model.scan import FRAME_KINDS
 UNSEEN = "unseen"
 """The kind of a fault that stands for any that someone else injects."""
 _HIDE_THE_ARCHIVE = ("unmount", "power", "last_copy")
-_LASTING = ("empty", "old", "flip")
-_LEAVE_A_STORE_RUNNING = ("clock", "full_shared", "partition", "one_way", "pair")
-_LEAVE_A_DISK_ALONE = ("clock", "pause", "slow", "partition", "one_way", "pair")
+_LASTING = ("empty", "old", "flip", "foreign", "bad_sector", "flip_lines")
+_CUTS = ("partition", "one_way", "pair", "unheard")
+_LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)
+_LEAVE_A_DISK_ALONE = ("clock", "pause", "slow", *_CUTS)
 
 
 def two_copies(history: History) -> Iterator[str]:
@@ -69,14 +70,15 @@ def drained_store_can_go(history: History) -> Iterator[str]:
 
 def rollback_removes_nothing(history: History) -> Iterator[str]:
     """Only frames may be added: without a ledger nobody can tell that a refused frame lost, so its copies stay."""
-    audited = {copy for audit in history.all(Audit) for copy in audit.copies}
+    latest = history.all(Audit)[-1:]
+    audited = {copy for audit in latest for copy in audit.copies}
     for remains in history.all(Remains):
         for copy in audited - set(remains.copies):
             yield f"{copy} was removed or changed after the ledger went back"
         for copy in set(remains.copies) - audited:
             if not copy.file.startswith(FRAME_KINDS):
                 yield f"{copy} was made after the ledger went back"
-        for folder in (folder for audit in history.all(Audit) for folder in audit.archive):
+        for folder in (folder for audit in latest for folder in audit.archive):
             if folder not in remains.archive:
                 yield f"the archive's {folder.scan} was removed or changed after the ledger went back"
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from checker.history import Call, Exit, Fault, Fetch, History
+from checker.history import Call, Exit, Fault, Fetch, History, Spared
 
 TAKEOVER_S = 3.0
 READABLE_S = 5.0
@@ -62,6 +62,12 @@ def back_after_second_restart(history: History) -> Iterator[str]:
             (silence_s := longest_silence_s(history, fault.start_s, fault.end_s)) > SECOND_RESTART_S
         ):
             yield f"no endpoint answered for {silence_s:.2f} s during {fault}"
+
+
+def spare_node_can_go(history: History) -> Iterator[str]:
+    for spared in history.all(Spared):
+        if not spared.served:
+            yield f"`{spared.claim}` let {spared.nodes} be stopped at {spared.at_s:.1f}, and the cluster did not serve"
 
 
 def nodes_stay_up(history: History) -> Iterator[str]:

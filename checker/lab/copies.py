@@ -9,6 +9,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from checker.lab.medium import BLOCK_BYTES
+
+UNREADABLE = b"unreadable"
 _LINE = re.compile(rb"^(!?(\w\S+) (\d+) (\d+)(?: (\d+) \d+)?) ([0-9a-f]{8})$", re.MULTILINE)
 _UNDESCRIBED = re.compile(rb"^(\? (\d+) (\d+) \d+ \d+) ([0-9a-f]{8})$", re.MULTILINE)
 
@@ -26,8 +29,8 @@ class StoredCopy:
         return self.folder.parents[1].name
 
     def read_bytes(self) -> bytes:
-        """Empty if it is gone."""
-        return _read(*self._place())
+        """Empty if it is gone, and `UNREADABLE` if its medium fails."""
+        return _read(*self._place(), on_error=UNREADABLE)
 
     def write_bytes(self, content: bytes) -> None:
         """In a pack it keeps its size. A copy that is not there becomes a loose file."""
@@ -74,18 +77,50 @@ def is_undescribed(copy: StoredCopy) -> bool:
 def flip_bits(data_dir: Path, rng: random.Random, at_most: int) -> dict[StoredCopy, bytes]:
     """Flips one bit in each of some copies, in place. Returns their damaged contents.
 
-    A pack with only drafts or undescribed bytes holds no copy, and nothing could mend it.
+    A pack with only drafts or undescribed bytes holds no copy, and nothing could mend it. See `flip_lines`.
     """
     found, damaged = sorted(each for each in _walk(data_dir) if each[1] not in ("pack", "index")), {}
-    for folder, name, (file, offset, size) in rng.sample(found, min(at_most, len(found))):
-        with suppress(FileNotFoundError), file.open("r+b") as opened:
-            if content := bytearray(os.pread(opened.fileno(), size, offset)):
-                at = rng.randrange(len(content))
-                content[at] ^= 1 << rng.randrange(8)
-                os.pwrite(opened.fileno(), content[at : at + 1], offset + at)
-                os.fsync(opened.fileno())
-                damaged[StoredCopy(folder, name)] = bytes(content)
+    for folder, name, place in rng.sample(found, min(at_most, len(found))):
+        if content := _flip(*place, rng):
+            damaged[StoredCopy(folder, name)] = content
     return damaged
+
+
+def flip_lines(data_dir: Path, rng: random.Random, at_most: int) -> None:
+    """Flips a bit in some copies' lines, in the index, the pack or both, and in each file of a pack with no copy."""
+    blobless = [place for _, name, place in _walk(data_dir) if name in ("pack", "index")]
+    found = [(folder, line) for folder in sorted(_listed(data_dir / "blobs")) for line in _lines(folder).values()]
+    for folder, line in rng.sample(found, min(at_most, len(found))):
+        size = len(line[0])
+        both = [(folder / "index", line.start(), size), (folder / "pack", int(line[3]) - size - 1, size)]
+        for place in rng.sample(both, rng.randint(1, 2)):
+            _flip(*place, rng)
+    for place in blobless:
+        _flip(*place, rng)
+
+
+def choose_sectors(data_dir: Path, rng: random.Random, at_most: int) -> dict[StoredCopy, tuple[Path, int]]:
+    """A byte in each of some copies. The copies that share its block are listed with it."""
+    found = sorted(each for each in _walk(data_dir) if each[1] not in ("pack", "index") and each[2][2])
+    chosen = {}
+    for *_, (bad_file, start, length) in rng.sample(found, min(at_most, len(found))):
+        at = start + rng.randrange(length)
+        for folder, name, (file, offset, size) in found:
+            if file == bad_file and offset // BLOCK_BYTES <= at // BLOCK_BYTES <= (offset + size - 1) // BLOCK_BYTES:
+                chosen[StoredCopy(folder, name)] = file, at
+    return chosen
+
+
+def _flip(file: Path, offset: int, size: int, rng: random.Random) -> bytes:
+    """Returns the damaged bytes, or none if they have gone."""
+    with suppress(FileNotFoundError), file.open("r+b") as opened:
+        if content := bytearray(os.pread(opened.fileno(), size, offset)):
+            at = rng.randrange(len(content))
+            content[at] ^= 1 << rng.randrange(8)
+            os.pwrite(opened.fileno(), content[at : at + 1], offset + at)
+            os.fsync(opened.fileno())
+        return bytes(content)
+    return b""
 
 
 def _walk(data_dir: Path) -> Iterator[tuple[Path, str, tuple[Path, int, int]]]:
@@ -108,10 +143,13 @@ def _place(folder: Path, name: str, lines: dict[str, re.Match[bytes]]) -> tuple[
     return folder / name, 0, 0
 
 
-def _read(file: Path, offset: int, size: int) -> bytes:
+def _read(file: Path, offset: int, size: int, on_error: bytes = b"") -> bytes:
     """A running store may remove a file at any moment, and a disk without power cannot be read."""
     with suppress(OSError), file.open("rb") as opened:
-        return os.pread(opened.fileno(), size, offset)
+        with suppress(OSError):
+            content = os.pread(opened.fileno(), size, offset)
+            return content + os.pread(opened.fileno(), size - len(content), offset + len(content))  # It may be short.
+        return on_error
     return b""
 
 

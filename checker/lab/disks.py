@@ -8,13 +8,17 @@ import random
 import secrets
 import shutil
 import struct
+import subprocess
+import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from checker.lab import medium
 from checker.lab.system import BLKIO, call
 
 SIZE_BYTES = 4 << 30
+FIBMAP = 1
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -45,6 +49,15 @@ class Folder:
     def go_back(self) -> None:
         self.empty()
         call("cp", "-a", self._old, self.data_dir)
+        self._sync()
+
+    def swap(self) -> None:
+        """Changes places with a second disk, which is empty at first. Stop the node first."""
+        shelf, in_hand = self.root / "shelf", self.root / "in-hand"
+        shelf.mkdir(exist_ok=True)
+        self.data_dir.mkdir(exist_ok=True)
+        for source, target in ((self.data_dir, in_hand), (shelf, self.data_dir), (in_hand, shelf)):
+            source.rename(target)
         self._sync()
 
     @contextlib.contextmanager
@@ -87,7 +100,7 @@ class Volume(Folder):
         with self._image.open("wb") as image:
             image.truncate(SIZE_BYTES)
         call("mkfs.ext4", "-q", "-m", "0", "-E", "lazy_itable_init=1,lazy_journal_init=1", self._image)
-        self._mount()
+        self._mount(self._image)
 
     def cut_power(self) -> None:
         """From now on nothing reaches the device, so whatever was not synced is lost."""
@@ -98,13 +111,29 @@ class Volume(Folder):
             os.close(descriptor)
 
     def restore_power(self) -> None:
-        # The last threads of a killed process may hold their files for a moment longer.
-        for _ in range(50):
-            with contextlib.suppress(RuntimeError):
-                call("umount", self.root)
-                return self._mount()
-            time.sleep(0.1)
-        raise RuntimeError(f"Cannot mount {self.root} afresh: something still uses it")
+        _unmount(self.root)
+        self._mount(self._image)
+
+    @contextlib.contextmanager
+    def bad_sectors(self, places: Iterable[tuple[Path, int]]) -> Iterator[None]:
+        """The blocks under these bytes of these files cannot be read until they are written. Stop the node first."""
+        self._sync()
+        blocks = [str(_block_under(*place)) for place in places]
+        (served := self._image.with_suffix(".served")).touch()
+        _unmount(self.root)
+        command = [sys.executable, medium.__file__, str(self._image), str(served), *blocks]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as server:
+            try:
+                assert server.stdout and server.stdout.readline()
+                self._mount(served)
+                # Through the page cache, every error would become EIO.
+                call("losetup", "--direct-io=on", call("findmnt", "-n", "-o", "SOURCE", self.root))
+                yield
+                _unmount(self.root)
+                _unmount(served)
+            finally:
+                server.kill()
+        self._mount(self._image)
 
     @contextlib.contextmanager
     def full(self, but_bytes: int = 0) -> Iterator[None]:
@@ -139,9 +168,26 @@ class Volume(Folder):
                 _move([int(pid) for pid in members], parent)
             group.rmdir()
 
-    def _mount(self) -> None:
+    def _mount(self, image: Path) -> None:
         # A long commit interval, so that only a node's own syncs save anything.
-        call("mount", "-o", "loop,commit=600,noinit_itable,noauto_da_alloc", self._image, self.root)
+        call("mount", "-o", "loop,commit=600,noinit_itable,noauto_da_alloc", image, self.root)
+
+
+def _unmount(path: Path) -> None:
+    # The last threads of a killed process may hold their files for a moment longer.
+    for _ in range(50):
+        with contextlib.suppress(RuntimeError):
+            call("umount", path)
+            return
+        time.sleep(0.1)
+    raise RuntimeError(f"Cannot unmount {path}: something still uses it")
+
+
+def _block_under(file: Path, offset: int) -> int:
+    with file.open("rb") as opened:
+        (block,) = struct.unpack("i", fcntl.ioctl(opened, FIBMAP, struct.pack("i", offset // medium.BLOCK_BYTES)))
+    assert block, f"{file} has a hole at {offset}"
+    return int(block)
 
 
 def _move(pids: list[int], group: Path) -> None:

@@ -47,7 +47,7 @@ class Saboteur:
         """Puts every ledger on its old disk, which the cluster cannot survive and must notice."""
         ledgers = self._cluster.role("ledger")
         stopped = self._cluster.processes if restart_everything else ledgers
-        with self._recorded("rollback", ledgers, f"restart_everything={restart_everything}"):
+        with self.recorded("rollback", ledgers, f"restart_everything={restart_everything}"):
             for process in stopped:
                 process.kill()
             for process in ledgers:
@@ -59,7 +59,7 @@ class Saboteur:
     async def leave_last_copies(self) -> None:
         stores = [process for process in self._cluster.role("store") if process.node.zone == "tier"]
         spare = (rng := random.Random(repr(self._plan))).choice(stores)
-        with self._recorded("last_copy", [spare], ""):
+        with self.recorded("last_copy", [spare], ""):
             spare.kill()  # Its return has every scan compared with what it holds.
             places = [process.disk.data_dir for process in stores], spare.disk.data_dir, self._cluster.archive.data_dir
             damaged = await asyncio.to_thread(leave_last_copies, *places, rng)
@@ -85,15 +85,15 @@ class Saboteur:
         elif step.kind == "cut_then_kill":
             one, other, dead = ledgers = rng.sample(self._cluster.role("ledger"), 3)
             ends = one.node.machine, other.node.machine
-            with self._recorded(step.kind, ledgers, f"{dead.node.name} is killed", links=[ends]):
-                async with self._cut(step, [ends, ends[::-1]]):
+            with self.recorded(step.kind, ledgers, f"{dead.node.name} is killed", links=[ends]):
+                async with self.cut(step.seed, [ends, ends[::-1]]):
                     await asyncio.sleep(self._plan.layout.ledger_dead_after_s + 4)
                     await asyncio.to_thread(dead.kill)
                 await asyncio.sleep(step.for_s)
                 await asyncio.to_thread(dead.start)
         elif step.kind == "second_restart":
             dead, second = rng.sample(self._cluster.role("ledger"), 2)
-            with self._recorded(step.kind, [dead, second], ""):
+            with self.recorded(step.kind, [dead, second], ""):
                 for process, wait_s in ((dead, self._plan.layout.ledger_dead_after_s + 4), (second, 0)):
                     await asyncio.to_thread(process.kill)
                     await asyncio.sleep(wait_s)
@@ -102,11 +102,11 @@ class Saboteur:
                     await asyncio.sleep(wait_s)
         elif step.kind == "unmount":
             async with self._archive_in_use:
-                with self._recorded(step.kind, [], ""), self._cluster.archive.unmounted():
+                with self.recorded(step.kind, [], ""), self._cluster.archive.unmounted():
                     await asyncio.sleep(step.for_s)
         elif step.kind == "clock":
             offset_s = rng.choice(CLOCK_JUMPS_S)
-            with self._recorded("clock", targets, f"{offset_s} s"):
+            with self.recorded("clock", targets, f"{offset_s} s"):
                 for offset, lasting_s in ((offset_s, step.for_s), (0, 0)):
                     for process in targets:
                         process.clock.shift(offset)
@@ -150,17 +150,17 @@ class Saboteur:
         sent, received = [(machine, other) for other in others], [(other, machine) for other in others]
         links = rng.choice([sent, received]) if step.kind == "one_way" else sent + received
         cut_off = [process for process in self._cluster.processes if process.node.machine == machine]
-        with self._recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone, links):
-            async with self._cut(step, links):
+        with self.recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone, links):
+            async with self.cut(step.seed, links):
                 await asyncio.sleep(step.for_s)
 
     @contextlib.asynccontextmanager
-    async def _cut(self, step: Step, links: list[tuple[str, str]]) -> AsyncIterator[None]:
+    async def cut(self, seed: int, links: list[tuple[str, str]]) -> AsyncIterator[None]:
         network = self._cluster.network
         assert isinstance(network, Bridge)
-        await asyncio.to_thread(network.cut, f"cut{step.seed}", links)
+        await asyncio.to_thread(network.cut, f"cut{seed}", links)
         yield
-        await asyncio.to_thread(network.mend, f"cut{step.seed}")
+        await asyncio.to_thread(network.mend, f"cut{seed}")
 
     async def _hurt(self, step: Step, targets: list[Process], rng: random.Random) -> None:
         async with contextlib.AsyncExitStack() as held:
@@ -168,7 +168,7 @@ class Saboteur:
                 await held.enter_async_context(self._in_use[process])
             if step.kind == "power":
                 await held.enter_async_context(self._archive_in_use)
-            held.enter_context(self._recorded(step.kind, targets, "", step.lone))
+            held.enter_context(self.recorded(step.kind, targets, "", step.lone))
             if step.kind == "power":
                 _cut_power(targets)
                 if isinstance(archive := self._cluster.archive, Volume):
@@ -212,7 +212,7 @@ class Saboteur:
         return process.start
 
     @contextlib.contextmanager
-    def _recorded(
+    def recorded(
         self, kind: str, targets: list[Process], detail: str, lone: bool = False, links: Sequence[tuple[str, str]] = ()
     ) -> Iterator[None]:
         history = self._client.history

@@ -27,7 +27,11 @@ SECOND_FAULTS = ("second_restart", "cut_then_kill")
 """Each outlasts the time after which a ledger member can lose its vote, and then hurts another member."""
 ON_ERASURES = ("unmount", "last_copy")
 """They attack the proofs that are awaited before copies are erased, and leave the rest of a seed's plan as it is."""
-KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback"]
+SEQUELS = ("unheard", "foreign", "bad_sector", "flip_lines")
+"""One of these may follow once all other faults have healed and the disks have been audited, so it hides none."""
+CLAIMS = ("can_lose", "ready")
+"""In such a sequel, a node is stopped as soon as the cluster says in one of these ways that it can spare one."""
+KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback", *SEQUELS, *CLAIMS]
 CUTS = ("partition", "one_way", "pair")
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
@@ -52,6 +56,15 @@ class Step:
 
 
 @dataclass(frozen=True)
+class Sequel:
+    kind: str
+    role: Role
+    for_s: float
+    seed: int
+    claims: list[str]
+
+
+@dataclass(frozen=True)
 class Plan:
     layout: Layout
     steps: list[Step]
@@ -59,9 +72,34 @@ class Plan:
     """At the very end, every ledger goes back to an old disk."""
     last_copy: bool = False
     """Once the cluster has settled, some frames are left with one sound copy, in a place that it will clear."""
+    sequel: Sequel | None = None
 
 
 def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
+    plan = _draw_faults(seed, [kind for kind in kinds if kind not in (*SEQUELS, *CLAIMS)], etcd)
+    return replace(plan, sequel=_draw_sequel(seed, kinds, plan))
+
+
+def _draw_sequel(seed: int, kinds: list[str], plan: Plan) -> Sequel | None:
+    rng, layout = random.Random(f"sequel {seed}"), plan.layout
+    spare: tuple[Role, ...] = EVERY_ROLE if layout.etcd else ("store", "worker")
+    targets: dict[str, tuple[Role, ...]] = {
+        "unheard": ("store",) if layout.etcd and not layout.shared else (),
+        "foreign": tuple(role for role in WITH_DISK if role in spare),
+        "bad_sector": () if layout.one_disk else ("store",),
+        "flip_lines": ("store",),
+    }
+    claims = [kind for kind in CLAIMS if kind in kinds]
+    usable = {kind: roles for kind, roles in targets.items() if roles and kind in kinds}
+    if claims and ("kill" in kinds or not usable):
+        usable["kill"] = spare
+    if not usable or (len(kinds) > 4 and rng.random() < 0.4):
+        return None
+    kind = rng.choice(list(usable))
+    return Sequel(kind, rng.choice(usable[kind]), rng.uniform(5, 8), rng.getrandbits(32), claims)
+
+
+def _draw_faults(seed: int, kinds: list[str], etcd: bool | None) -> Plan:
     rng = random.Random(f"plan {seed}")
     layout = Layout(
         etcd=rng.random() < 0.85,

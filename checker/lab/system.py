@@ -12,10 +12,11 @@ PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--
 """Runs a command so that its hosts, disks and processes end with it, however it ends."""
 
 
-def call(*command: str | Path, stdin: str = "") -> None:
+def call(*command: str | Path, stdin: str = "") -> str:
     done = subprocess.run(command, input=stdin, capture_output=True, text=True)
     if done.returncode:
         raise RuntimeError(f"{' '.join(map(str, command))} failed: {done.stderr.strip()}")
+    return done.stdout.strip()
 
 
 def why_unprivileged() -> str | None:
@@ -33,5 +34,7 @@ def why_impossible(kind: str) -> str | None:
     """Why this kind of fault cannot be injected here, or None if it can."""
     if kind == "slow" and not os.access(BLKIO, os.W_OK):
         return f"a slow disk needs root and the cgroup v1 controller at {BLKIO}"
-    privileged = (*CUTS, "cut_then_kill", "slow", "full", "full_shared", "power")
+    if kind == "bad_sector" and not os.access("/dev/fuse", os.W_OK):
+        return "bad sectors need root and /dev/fuse"
+    privileged = (*CUTS, "cut_then_kill", "slow", "full", "full_shared", "power", "unheard", "bad_sector")
     return why_unprivileged() if kind in privileged else None

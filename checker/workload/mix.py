@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.detector import Detector, Fate
-from checker.workload.readers import browse, probe_apart, read_everything
+from checker.workload.readers import browse, probe_apart, read_everything, read_some
 from checker.workload.scans import Scan, noisy_scan, uneven_scan
 
 FINISH_WITHIN_S = 60.0
@@ -49,6 +49,17 @@ class Workload:
                     reader.cancel()
                 await asyncio.gather(*(detector.contest() for detector in self._detectors))
                 await asyncio.gather(*(read_everything(self.client, scan) for scan in self.scans))
+
+    async def is_served(self) -> bool:
+        """Whether a new scan completes, and some frames and slices of every scan can be read, in `FINISH_WITHIN_S`."""
+        scan = noisy_scan(f"{self.group}/proof-{len(self.scans)}", self._rng.getrandbits(32), (16, 13, 32), seconds=0.2)
+        detector = self._detector(scan)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FINISH_WITHIN_S):
+                await detector.run_untidily("complete")
+                await asyncio.gather(*(read_some(self.client, each, self._fork()) for each in self.scans))
+                return True
+        return False
 
     async def revisit(self, seconds: float) -> None:
         """Reads and contests the old scans, without insisting on answers."""

@@ -18,6 +18,7 @@ from slicefarm.model.api import ScanStatus
 FETCH_ATTEMPT_S = 1.0
 POLL_S = 0.2
 PACKED_AT_ONCE = 4
+SAMPLED = 5
 Thing = TypeVar("Thing")
 
 
@@ -125,6 +126,14 @@ async def read_frames(client: Client, scan: Scan) -> None:
     for first in range(0, len(scan.angles_deg), 4 * PACKED_AT_ONCE):
         indexes = range(first, len(scan.angles_deg))[:PACKED_AT_ONCE]
         await client.insist(client.packed, scan.name, "projections", indexes)
+
+
+async def read_some(client: Client, scan: Scan, rng: random.Random) -> None:
+    for frame in rng.sample(list(scan.frames), min(SAMPLED, len(scan.frames))):
+        await asyncio.gather(
+            client.insist(client.frame, scan.name, frame),
+            client.insist(client.slice, scan.name, rng.randrange(scan.rows)),
+        )
 
 
 async def read_everything(client: Client, scan: Scan | Remake) -> None:

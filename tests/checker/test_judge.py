@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from checker.history import Copy, Declared, Exit, Fetch, History, Remains, Repair
+from checker.history import Copy, Declared, Exit, Fetch, History, Remains, Repair, Spared
 from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
 from slicefarm.model.api import Absent, Publication
 from tests.checker import group_cases
@@ -64,6 +64,7 @@ GOOD = {
     "an outage takes a moment to show": good(a=fault("kill", 28, 33), b=call(31, "cluster", health="ok"), c=PROBE),
     "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32), c=PROBE),
     "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
+    "a spare node is not missed": good(a=Spared(claim="ready", nodes=["a"], at_s=40, served=True)),
     "an exit on a full disk": good(a=fault("full", 40, 50, lone=False), b=Exit(node="a", at_s=45, code=1)),
 } | group_cases.GOOD
 
@@ -145,6 +146,7 @@ BAD = [
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "ledger-0"), c=hurt("flip", 5, 6, "store-0"))),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 20, 27, "store-0", "store-1"), c=hurt("unmount", 40, 45))),
     ("no_false_alarm", good(a=LOST, b=hurt("power", 32, 34, "store-0", "store-1"), c=hurt("last_copy", 40, 45))),
+    ("spare_node_can_go", good(a=Spared(claim="ready", nodes=["a"], at_s=40, served=False))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),
     *group_cases.BAD,
 ]

@@ -1,5 +1,6 @@
 """The faults do what their names say. A fault that did nothing would make every campaign pass."""
 
+import hashlib
 import os
 import random
 import subprocess
@@ -13,12 +14,12 @@ import pytest
 from checker.lab import copies
 from checker.lab.clock import Clock
 from checker.lab.disks import Folder
-from checker.lab.plan import DESTRUCTIVE, KINDS, TARGETS, draw_plan
+from checker.lab.plan import CLAIMS, DESTRUCTIVE, KINDS, SEQUELS, TARGETS, draw_plan
 from checker.lab.system import PRIVATE, why_impossible
 from slicefarm.store.disk import Disk
 
 PRELUDE = """
-import errno, os, pathlib, socket, subprocess, sys, time
+import errno, mmap, os, pathlib, random, socket, subprocess, sys, time
 from checker.lab import copies
 from slicefarm.store.disk import Disk
 from checker.lab.disks import Volume
@@ -79,6 +80,28 @@ def test_a_slow_disk_delays_syncs(privately):
     assert float(privately("slow", script)[0]) > 0.5
 
 
+def test_a_bad_sector_fails_the_copies_on_it_with_a_medium_error_until_it_is_written(privately):
+    script = """
+        volume = Volume(root)
+        volume.data_dir.mkdir()
+        blobs = {f"flats.{n}.abc": bytes([n]) * 1500 for n in range(30)}
+        Disk(volume.data_dir, lambda *_: None, print).write("5c", blobs)
+        places = copies.choose_sectors(volume.data_dir, random.Random(0), at_most=1)
+        ((pack, at),) = set(places.values())
+        with volume.bad_sectors(places.values()):
+            print(1 < len(places) < 5, all(copy.read_bytes() == copies.UNREADABLE for copy in places))
+            file, page = os.open(pack, os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, 4096)
+            try:
+                os.preadv(file, [page], at - at % 4096)
+            except OSError as error:
+                print(error.errno in (errno.ENODATA, errno.EIO))
+            print(os.preadv(file, [page], (at - at % 4096 + 8192) % 40960))
+            print(os.pwrite(file, page, at - at % 4096), os.preadv(file, [page], at - at % 4096))
+            os.close(file)
+    """
+    assert privately("bad_sector", script) == ["True", "True", "True", "4096", "4096", "4096"]
+
+
 def test_a_one_way_cut_drops_only_that_direction_until_it_is_mended(privately):
     script = """
         network = Bridge(["left", "right"])
@@ -130,6 +153,41 @@ def test_bits_are_flipped_inside_the_copies_of_a_pack_and_each_copy_is_seen_as_i
     found = dict(copies.contents_in(tmp_path))
     flips = [(int.from_bytes(found[copy]) ^ int.from_bytes(blobs[copy.name])).bit_count() for copy in found]
     assert sorted(flips) == [0] * 5 + [1] * 4 and len(damaged) == 4 and damaged.items() <= found.items()
+
+
+def test_lines_are_flipped_in_the_index_and_in_the_pack_and_no_blob_is_touched(tmp_path):
+    blobs = {f"flats.{index}.abc": bytes([index]) * 100 for index in range(20)}
+    Disk(tmp_path, print, print).write("5c", blobs)
+    (blobless := tmp_path / "blobs" / "6d").mkdir()
+    (blobless / "pack").write_bytes(b"torn")
+    files = [tmp_path / "blobs" / name for name in ("5c/index", "5c/pack", "6d/pack")]
+    before = [int.from_bytes(file.read_bytes()) for file in files]
+    copies.flip_lines(tmp_path, random.Random(0), at_most=10)
+    index, pack, other = (
+        (int.from_bytes(file.read_bytes()) ^ old).bit_count() for file, old in zip(files, before, strict=True)
+    )
+    assert 0 < index < 10 and 0 < pack < 10 and index + pack > 10 and other == 1
+    assert all(blob in files[1].read_bytes() for blob in blobs.values())
+
+
+def test_a_disk_changes_places_with_another_and_back(tmp_path):
+    disk = Folder(tmp_path / "disk")
+    for name in ("foreign", "own"):
+        disk.swap()
+        (disk.data_dir / name).touch()
+    for name in ("foreign", "own"):
+        disk.swap()
+        assert [file.name for file in disk.data_dir.iterdir()] == [name]
+
+
+def test_the_first_200_seeds_keep_their_plans_and_get_every_sequel():
+    plans = [draw_plan(seed, KINDS) for seed in range(200)]
+    faults = repr([(plan.layout, plan.steps, plan.rollback, plan.last_copy) for plan in plans])
+    assert hashlib.sha256(faults.encode()).hexdigest().startswith("2237ea1ddbda44c2")
+    sequels = [plan.sequel for plan in plans if plan.sequel]
+    assert {sequel.kind for sequel in sequels} == {*SEQUELS, "kill"}
+    assert {sequel.role for sequel in sequels if sequel.kind == "foreign"} == {"ledger", "coordinator", "store"}
+    assert all(sequel.claims == list(CLAIMS) for sequel in sequels)
 
 
 def test_a_seed_fixes_its_plan_and_200_seeds_put_every_fault_on_every_role():

@@ -31,7 +31,7 @@ def tokens_work(history: History) -> Iterator[str]:
         if call.status == 403 or (call.status == 401 and call.end_s < first_start(revocations[call.token])):
             yield f"{cite(call)} although the token was in force"
     for call in calls_of(history, "follow"):
-        if call.malformed or call.status not in (None, 200, 401, 403, 503):
+        if call.malformed or call.status not in (None, 200, 401, 403, 410, 503):  # `deleted_for_ever` judges a 410.
             yield f"{cite(call)} {call.malformed}"
     for call in calls_of(history, "issue", "revoke"):
         spent = call.status == 410 and call.end_s > first_start(revocations[call.subject])

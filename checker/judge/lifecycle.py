@@ -80,7 +80,7 @@ def never_backwards(story: Story) -> Iterator[str]:
 
 def deleted_for_ever(story: Story) -> Iterator[str]:
     asked_s = first_start(story.asked("delete"))
-    for call in story.calls:
+    for call in story.calls + story.links_followed:
         if call.status == 410 and call.end_s < asked_s:
             yield f"{cite(call)} although nobody had deleted it"
         if call.start_s > story.gone_s and not call.unknown and call.status != 410:

@@ -47,6 +47,7 @@ class Story:
         self.reruns: list[Story] = []
         self.too_late: list[Call] = []
         """Requests for this re-run that were told that its source is deleted. They say nothing about the re-run."""
+        self.links_followed: list[Call] = []
 
     def asked(self, *actions: Action) -> list[Call]:
         return [call for call in self.calls if call.action in actions]
@@ -121,4 +122,7 @@ def stories(history: History) -> list[Story]:
         story.source, story.too_late = by_name.get(story.declared.source), too_late[name]
         if story.source:
             story.source.reruns.append(story)
+    for call in calls_of(history, "follow"):
+        if call.scan in by_name and call.status != 401:
+            by_name[call.scan].links_followed.append(call)
     return list(by_name.values())

@@ -43,8 +43,8 @@ class Client:
     def __init__(self, http: aiohttp.ClientSession, access: Access, history: History) -> None:
         self.history, self.access, self.endpoints = history, access, access.endpoints
         self.ingest: dict[str, list[str]] = {}
-        self.links: dict[str, str] = {}
-        """The last link to a slice that each token was given."""
+        self.links: dict[str, tuple[str, str]] = {}
+        """The last link to a slice that each token was given, after its scan."""
         self.saved: dict[str, tuple[str, Pixels]] = {}
         """The last frame of each scan that was acknowledged."""
         self.token = ""
@@ -151,8 +151,8 @@ class Client:
     async def trespass(self, url: str, method: str, path: str, body: bytes | None = None) -> Call:
         return await self._request("trespass", method, url, path, body=body, subject=f"{method} {path}")
 
-    async def follow(self, link: str) -> Call:
-        return await self._request("follow", "GET", link, "")
+    async def follow(self, scan: str, link: str) -> Call:
+        return await self._request("follow", "GET", link, "", scan=scan)
 
     async def drain(self, url: str, node: str, on: bool) -> Call:
         path = f"/v1/cluster/draining/{node}"
@@ -249,7 +249,7 @@ class Client:
                 return {"publications": msgspec.json.decode(content, type=Publications).publications}
             case "slice":
                 if reply.history:
-                    self.links[self.token] = str(reply.url)
+                    self.links[self.token] = name, str(reply.url)
                 return _image(content)
             case "preview":
                 return _image(content) | {

@@ -62,7 +62,7 @@ async def _use(guest: Client, scan: Scan, rng: random.Random) -> None:
         case "status":
             await guest.status(url, scan.name)
         case "link" if link:
-            await guest.follow(link)
+            await guest.follow(*link)
         case "store" if saved := guest.saved.get(scan.name):
             await guest.put(rng.choice(guest.ingest[scan.name]), scan.name, *saved)
         case _:

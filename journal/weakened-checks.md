@@ -1,0 +1,41 @@
+# Sixteen checks that had been weakened
+
+A model that read the history of 0.7.0 listed them as K1 to K16. Another, which had made none of those changes, gave these verdicts.
+
+| | What had changed | Verdict |
+|---|---|---|
+| K1 | `manifest_missing` was allowed near any cut, or if faults had hit any two stores. `watch` allowed any loss | **Replaced.** The first rule allowed the code never, but the manual gives it while no copy is in reach. Now both stores that the answer names must be hit at that time, or the archive if it names that. A cut counts only between such a store and a coordinator, and damage only until its repair. `watch` allows no loss. It cannot see faults, so it allows the code until its time is up |
+| K2 | The probes got a thread of their own, and other calls still counted as answers | **Replaced.** The old figure [included the checker's own delays](fault-runs.md#seeds-28-62-and-171). Now only probes count, and each pays for a new connection, which is the part of that delay that a real client has. The limits are the same |
+| K3 | `flip` spared packs without a blob, and never hit lines | **Replaced.** It was wrong to wait for the repair of what is no copy. The new kind `flip_lines` hits those files again, and lines in indexes and packs. The audit after it must find two sound copies of everything |
+| K4 | The drain ignored packs without a blob, and the audit ignored undescribed bytes | **Replaced.** Such a pack is no copy, so `two_copies` was wrong to want two of it. But a comment left it to `no_orphans`, which never ran after a drain. It does now. Undescribed bytes fail a run unless their store crashed or its disk was hurt |
+| K5 | Two copies of a slice may differ | **The old rule was wrong** once there were layers. Each copy must unpack to the digest in its name, which equal bytes never showed. `test_stored_slices.py` changes each byte in turn |
+| K6 | A re-run's count of frames goes to 0 with its original | **The old rule was wrong**, since it demanded a count of frames that are gone. The rule allows only 0, only after the deletion was asked for, and demands it after the deletion |
+| K7 | A day reads back 64 scans at a time | **Kept.** Every scan is still read, in the same time, and the usual day never reaches 64. Hundreds at once timed the checker's handshakes. That was not measured again |
+| K8 | Workers get one BLAS thread, and forced cuts | **Not weaker** for BLAS: the `slicefarm` command sets the same. The worker's own choice of cuts now runs again, after the forced ones. These scans are too small for it to cut any, so its cuts meet faults only in `tests/system/test_layers.py` |
+| K9 | Admission lost its rule on the stores' CPU | **Still weaker.** `overload --scarce stores` failed with the rule as it does without, so bringing it back would mend nothing. That is a known issue, with its test in `tests/known_issues/test_long_runs.py` |
+| K10 | Bounds in the scheduler's tests | The 36 rows are **stricter** than the 40 of 0.5.0. The bound of 64 workers was never released: a team has 92 since layers. The short scan's tail of 1.2 s is **still weaker** than 0.3. It is [the cost of one order for all scans](teams.md#what-it-cost), and only a change to the scheduler could restore it. The stores' deleted rule [gained nothing](store-gate.md) |
+| K11 | Two bridge cases stall, the window for the first cut moved, and 200 bytes became 480 | The bridge cases **were wrong**: a scan that lacks a projection gives the same stream. The window kept its width, and its end got an upper bound too. It records the code's choice, and proves no promise. The 480 is the range of bytes that a fuzzer changes, so it covers **more** |
+| K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of a third of the volume. It has four times the rows, and peaks at 3%. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` is said to reach no other native code, which was not checked |
+| K13 | Four promises got weaker after 0.5.0 | The miss for a full link is **gone** from the promises. The exception is K6. The need for spare processors is **still there**, since no limit in seconds holds without them. That readers can delay scans is **still weaker**, and a known issue |
+| K14 | Promises that got weaker before 0.5.0 | The condition on clock rates is **gone**. The 6 s are for disks and stores, which the older promise's check never made short. The ten minutes of grace, the longer wait for a stall under overload, the 503 for a manifest out of reach and the misses on slow stores and disks are **still weaker**. They are the product's behaviour, which no check can undo |
+| K15 | `overload --scarce memory` hardly overloads | **Still a gap.** A run that refuses nothing fails, so it cannot pass without any overload. Separate machines were not available |
+| K16 | Tests skip without root or a tool | **Not silent.** pytest runs with `-ra`, so each run ends with every skip and its reason |
+
+## New kinds
+
+`unheard`, `foreign`, `bad_sector` and `flip_lines` come in a [sequel](../docs/checker.md#the-sequel), as does acting on `can_lose` and `ready`.
+A test pins the plans of seeds 0 to 199.
+
+| Option | Verdict |
+|---|---|
+| Deal them with the other kinds | It changes every seed |
+| Add them before the first audit | Their restarts could free what an earlier fault left stuck, and would give it more time |
+| **A sequel after the audit, with scans of its own** | Chosen |
+| With a spared node down, read every frame and slice | It took 27 to 60 s at a load of over 100 on 32 cores, while the cluster answered all along. One run failed so, at its 80th frame of a scan. The checker now reads a sample, and the audit still sees every copy |
+
+With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 forks, 8 backups, 9 written-off disks and 5 of a trial, and lost nothing.
+
+## Found on the way
+
+- Since links end with their scan, a guest's link can get 410. The checker did not know that, and failed a run now and then. It now demands the 410 after a deletion, and allows none before.
+- A second run of a seed erased the evidence of the first. Each run now has its own folder, and a failure is printed with its faults.

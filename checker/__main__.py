@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, run_campaign
+from checker.campaign import HISTORY, SCRATCH, Tally, describe, run_campaign
 from checker.crowd import crowd_cluster, run_crowd
 from checker.day import DAY_LAYOUT, PERIODS, run_day
 from checker.history import History
@@ -166,8 +166,7 @@ def lab(
     plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
     with _recording(out) as history:
         (out / "plan.txt").write_text(pprint.pformat(plan, width=160))
-        run = run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history)
-        asyncio.run(asyncio.wait_for(run, RUN_WITHIN_S))
+        asyncio.run(run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history))
 
 
 @contextlib.contextmanager

@@ -18,7 +18,6 @@ from checker.lab.system import PRIVATE, why_unprivileged
 
 HISTORY = "history.jsonl"
 SCRATCH = Path("/dev/shm")
-RUN_WITHIN_S = 280
 _RARE_ANSWERS = ("in_use", "no_archive", "share", "forbidden", "unauthorized", "manifest_missing")
 LEDGER_FLAGS = {None: [], True: ["--ledger", "etcd"], False: ["--ledger", "sqlite"]}
 

@@ -21,14 +21,16 @@ from checker.workload.groups import Groups
 from checker.workload.mix import Workload
 from checker.workload.scans import references
 
+RUN_WITHIN_S = 280
+"""A sequel has as long again."""
 ROLLBACK_WATCH_S = 8.0
 Faults = Callable[[], Awaitable[None]]
 
 
 async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) -> None:
     if plan.sequel and plan.sequel.kind == "foreign":
-        await _shelve_a_trial(cluster, seed)
-    async with cluster.running(history) as client, asyncio.TaskGroup() as group:
+        await asyncio.wait_for(_shelve_a_trial(cluster, seed), RUN_WITHIN_S)
+    async with asyncio.timeout(RUN_WITHIN_S) as limit, cluster.running(history) as client, asyncio.TaskGroup() as group:
         supervisor = group.create_task(cluster.supervise(history))
         workload, saboteur = Workload(client, seed), Saboteur(cluster, client, plan)
         groups = Groups(client, seed, "group", workload.scans)
@@ -42,7 +44,10 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         history.add(await settled_audit(cluster, client))
         await groups.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
         if plan.sequel:
-            await _run_sequel(plan.sequel, saboteur, cluster, client)
+            due_s, began_s = limit.when() or 0, history.now_s()
+            limit.reschedule(None)
+            await asyncio.wait_for(_run_sequel(plan.sequel, saboteur, cluster, client), RUN_WITHIN_S)
+            limit.reschedule(due_s + history.now_s() - began_s)
         if plan.rollback:
             async with saboteur.rollback(restart_everything=seed % 2 == 0):
                 await asyncio.gather(workload.revisit(ROLLBACK_WATCH_S), groups.revisit(ROLLBACK_WATCH_S))

@@ -150,7 +150,7 @@ def test_members_that_are_added_blank_are_no_lost_disks_if_two_voters_have_copie
 
 class Foreign:
     def lineage(self):
-        return Lineage("ours")
+        return Lineage("earlier").continued("ours", 0)
 
     async def last_stamp(self, callers):
         return 0
@@ -212,6 +212,12 @@ async def test_a_node_that_is_down_is_waited_for_briefly_but_a_second_machine_fo
     for now_s[0] in (0, 1e6):
         assert await outcomes(marks, "coordinator", "store-a", floor=0) == ["refused"] * 2
     assert await outcomes(marks, "store-b", "coordinator", floor=0) == ["served"] * 2
+
+
+async def test_a_coordinator_alone_is_served_in_the_end_by_a_new_ledger(monkeypatch):
+    monkeypatch.setattr(Foreign, "lineage", lambda _: Lineage("ours"))
+    marks = judge("abc", "abc", clock=itertools.count(step=1.5).__next__)
+    assert await outcomes(marks, "coordinator", "coordinator", floor=0) == ["refused", "served"]
 
 
 async def test_a_member_that_joins_a_generation_which_serves_waits_for_nobody():

@@ -8,6 +8,7 @@ Only marks show that a ledger has gone backwards, so a new generation looks at t
 """
 
 import logging
+import math
 import time
 from collections.abc import Callable, Iterable
 from typing import Protocol
@@ -22,7 +23,7 @@ from slicefarm.net.complaints import Complaints
 
 _REMEMBERED_S = 8.0
 """A stranger keeps calling every member. One that has stopped may have been given its right disk."""
-_ALL_CALL_WITHIN_S = 2.0
+_ALL_CALL_WITHIN_S, _ALL_START_WITHIN_S = 2.0, 10.0
 _BEYOND_ALL_STAMPS = 1 << 62
 
 
@@ -51,7 +52,7 @@ class MarkJudge:
         is_held = request.token == lineage.token or request.floor <= (ancestor.last_stamp if ancestor else 0)
         if is_held and not await self._is_from_a_trial(request, lineage, ancestor):
             self._strangers_seen_at.pop(caller, None)
-            await self._await_the_others(request, lineage.token)
+            await self._await_the_others(request, lineage)
             return request
         last_stamp = await self._back_end.last_stamp([caller, ACCEPTER])
         if ancestor is None or last_stamp > ancestor.last_stamp:
@@ -69,24 +70,29 @@ class MarkJudge:
         last_stamp = await self._back_end.last_stamp([request.caller])
         return ancestor.last_stamp < last_stamp <= lineage.ancestors[-1].last_stamp
 
-    async def _await_the_others(self, request: Request, token: str) -> None:
-        """A node that is down is not waited for, unless the only marks may be from the same wrong disk."""
-        if self._roll_call.token != token:
+    async def _await_the_others(self, request: Request, lineage: Lineage) -> None:
+        if self._roll_call.token != (token := lineage.token):
             self._roll_call = _RollCall(token, self._clock())
         roll_call = self._roll_call
         if roll_call.is_over or request.caller not in self._hosts:
             return
         roll_call.heard.add(request.caller)
         missing = [name for name in self._hosts if name not in roll_call.heard]
-        places = roll_call.heard if self._is_one_host else {self._hosts[name] for name in roll_call.heard}
-        has_waited = self._clock() - roll_call.began > _ALL_CALL_WITHIN_S and len(places) > 1
+        has_waited = self._clock() - roll_call.began > self._patience_s(roll_call.heard, lineage)
         roll_call.is_over = request.token == token or not missing or has_waited  # Another member may have ended it.
         if not roll_call.is_over:
             await self._back_end.last_stamp([request.caller])  # An alarm is the better answer.
             raise unavailable(
-                "The ledger has just started, and waits to hear from the nodes of a second machine that it has not "
-                f"gone backwards. Not yet heard: {', '.join(missing[:5])}."
+                "The ledger has just started, and waits to hear from other nodes that it has not gone backwards. "
+                f"Not yet heard: {', '.join(missing[:5])}."
             )
+
+    def _patience_s(self, heard: set[str], lineage: Lineage) -> float:
+        """Nodes that are down are hardly waited for, unless the only marks so far may be from the same old disk."""
+        witnesses = heard if self._is_one_host else {self._hosts[name] for name in heard}
+        if len(witnesses) > 1 or not lineage.ancestors:
+            return _ALL_CALL_WITHIN_S
+        return _ALL_START_WITHIN_S if self._is_one_host else math.inf
 
     def _are_on_two_machines(self, callers: Iterable[str]) -> bool:
         return len({*map(self._machine_of, callers)} - {None}) > 1

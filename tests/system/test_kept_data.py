@@ -19,6 +19,9 @@ from tests.system.test_retention import archived
 from tests.upgrade.test_released_data import reopened
 from tests.waiting import eventually
 
+NEXT_SEARCH_S = 240
+"""The leader rests fifty times as long as its last search took, which is long on a busy machine."""
+
 
 @contextlib.contextmanager
 def running(folder, archive):
@@ -55,7 +58,8 @@ def test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive(t
         eventually(lambda: not farm.cluster()["audits_pending"])
         assert all(frame.exists() for frame in frames)
         (archive / "sole-owner").touch()
-        eventually(lambda: not any(frame.exists() for frame in frames) and not warning(farm, "deletions_held_up"))
+        eventually(lambda: not any(frame.exists() for frame in frames), NEXT_SEARCH_S)
+        eventually(lambda: not warning(farm, "deletions_held_up"))
 
 
 def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_removed(tmp_path):
@@ -76,7 +80,7 @@ def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_rem
         eventually(lambda: all(each.name in warning(farm, "unknown_scans") for each in forgotten))
         for each in forgotten:
             shutil.rmtree(each)
-        eventually(lambda: not warning(farm, "unknown_scans"))
+        eventually(lambda: not warning(farm, "unknown_scans"), NEXT_SEARCH_S)
 
 
 @pytest.mark.parametrize(
@@ -99,7 +103,7 @@ def test_what_a_damaged_ledger_has_lost_is_made_again_from_its_other_records_and
         farm.check(scan)
         assert scan.name in [status["name"] for status in farm.get("/v1/scans").json()["scans"]]
         copies_of(farm, scan, "flats.0.")[0].unlink()
-        eventually(lambda: len(copies_of(farm, scan, "flats.0.")) == 2)
+        eventually(lambda: len(copies_of(farm, scan, "flats.0.")) == 2, NEXT_SEARCH_S)
 
 
 def test_a_restored_ledger_finds_a_scan_of_which_only_the_second_copies_are_left(tmp_path):

@@ -26,9 +26,9 @@ def copies_of(farm, scan, prefix):
     return [blob for blob in blobs_on(farm) if blob.folder.name == folder and blob.name.startswith(prefix)]
 
 
-def flip(file):
+def flip(file, bit=4):
     content = bytearray(file.read_bytes())
-    content[len(content) // 2] ^= 4
+    content[len(content) // 2] ^= bit
     file.write_bytes(content)
 
 
@@ -241,7 +241,7 @@ def test_a_drain_ends_although_a_frame_has_no_sound_copy_and_takes_its_remains_a
     settled(farm := start_farm(), scan := random_scan())
     first, second = copies_of(farm, scan, "projections.1.")
     flip(first)
-    second.write_bytes(second.read_bytes()[:-1] + b"?")
+    flip(second, bit=8)
     remains = first.read_bytes()
     assert farm.ask("PUT", f"/v1/cluster/draining/{first.store}").ok
     eventually(lambda: farm.status(scan)["lost"] and scans_to_move(farm, first.store) == 0)

@@ -10,6 +10,9 @@
 
 In the first two cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
 
+**The first fix trusted the note of 0.7.0.** It has places but no seals, so a clone on which the upgrade was tried gave it its own, and erased. A model testing the fix from outside
+showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited too.
+
 **Dropped.**
 
 - Refusing a clone the whole archive. A ledger that is restored in place looks the same, and its scans would be unreachable just when they are needed.
@@ -23,6 +26,6 @@ Scans that go there stay on the same disk, and reappear when it is unmounted. Th
 addresses, or with no card of its own as in a container, is likewise the same as its original.
 
 **Costs.** After every ledger member's folder or machine was replaced at once, as in a restore of SQLite, deletions from the archive wait for one `touch`. So do those of old scans
-after an upgrade from 0.6.0 or earlier, or after the identity file was emptied. An archive on the root file system of a machine with a data disk needs its identity file made by hand, if its folder is there and empty.
+after any upgrade, or after the identity file was emptied. An archive on the root file system of a machine with a data disk needs its identity file made by hand, if its folder is there and empty.
 
 **Tests.** `tests/ledger/test_{archive_owner,mounts}.py`, `tests/store/test_archive.py` and `tests/system/test_kept_data.py`.

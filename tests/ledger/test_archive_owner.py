@@ -125,10 +125,10 @@ def test_the_operators_word_counts_once(archive, ledger):
     assert not may_erase(archive, ledger)
 
 
-def test_an_archive_that_release_0_7_claimed_needs_no_word(archive, ledger):
+def test_a_clone_that_is_upgraded_first_cannot_go_by_what_release_0_7_noted(archive, ledger):
     noted = {"archive": [str(archive)], "ledgers": sorted(owner_of(archive / "identity-0").ledgers)}
     (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))
-    assert may_erase(archive, ledger, is_of_earlier_release=True)
+    assert may_erase(archive, ledger) and not may_erase(archive, ledger, is_of_earlier_release=True)
 
 
 async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):

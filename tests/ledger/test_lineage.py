@@ -206,16 +206,7 @@ async def test_a_new_generation_serves_no_node_until_all_have_shown_their_marks(
     assert await outcomes(marks, "store-c", "coordinator", floor=0) == ["served"] * 2
 
 
-async def test_a_node_that_is_down_is_waited_for_briefly_but_a_second_machine_for_ever():
-    now_s = [0]
-    marks = judge("abc", "abc", clock=lambda: now_s[0])
-    for now_s[0] in (0, 1e6):
-        assert await outcomes(marks, "coordinator", "store-a", floor=0) == ["refused"] * 2
-    assert await outcomes(marks, "store-b", "coordinator", floor=0) == ["served"] * 2
-
-
-async def test_a_coordinator_alone_is_served_in_the_end_by_a_new_ledger(monkeypatch):
-    monkeypatch.setattr(Foreign, "lineage", lambda _: Lineage("ours"))
+async def test_a_node_that_is_down_is_waited_for_only_briefly_even_if_all_others_share_a_machine():
     marks = judge("abc", "abc", clock=itertools.count(step=1.5).__next__)
     assert await outcomes(marks, "coordinator", "coordinator", floor=0) == ["refused", "served"]
 

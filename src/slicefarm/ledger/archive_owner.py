@@ -4,7 +4,7 @@ A copy of a cluster's data names the same folders in the archive as its original
 it for both. The copy's ledger is in other places, though. The first cluster to use the file notes its places there.
 Another may take the file over only in what is shown to be a copy of the archive.
 
-That is enough to read and to add. Erasing takes more: a clone has the same places, and an archive that named no ledger
+That is enough to read and to add. Erasing takes more: a clone has the same places, and an archive of an earlier release
 may have been claimed by the copy. Where the *seals* do not rule those out, it waits for the operator's word.
 """
 
@@ -39,8 +39,8 @@ class Owner(msgspec.Struct):
     """The path by which it knows the archive. 0.7.0 also noted an inode."""
     ledgers: set[str]
     seals: set[str] = set()
-    is_inherited: bool = False
-    """The archive was there before it named a ledger, so it may hold another cluster's scans."""
+    is_inherited: bool = True
+    """The archive was there before it had seals, so it may hold another cluster's scans."""
 
 
 def owner_of(identity: Path) -> Owner | None:
@@ -82,7 +82,7 @@ def why_not_to_erase(identity: Path, archive: Path, places: Places, is_of_earlie
         return None
     owner = owner_of(identity)
     if is_of_earlier_release and (not owner or owner.is_inherited):
-        doubt = "This cluster found the archive with no owner noted, and may be a copy of the one that filled it."
+        doubt = "They are from an earlier release, and this cluster may be a copy of the one that archived them."
     elif owner and owner.seals and owner.seals.isdisjoint(places.seals):
         if not places.seals:
             raise unavailable("No ledger member has said where it is yet.")

@@ -8,7 +8,6 @@ Only marks show that a ledger has gone backwards, so a new generation looks at t
 """
 
 import logging
-import math
 import time
 from collections.abc import Callable, Iterable
 from typing import Protocol
@@ -42,6 +41,7 @@ class MarkJudge:
         self._machines = {store.host: store.failure_domain for store in config.stores}
         """By host. That of a coordinator alone may be a second address of any machine."""
         self._is_one_host = len({node.host for node in config.nodes}) == 1
+        self._has_one_disk = not config.uses_etcd
         self._strangers_seen_at: dict[str, float] = {}
         self._roll_call = _RollCall("", 0)
 
@@ -88,11 +88,9 @@ class MarkJudge:
             )
 
     def _patience_s(self, heard: set[str], lineage: Lineage) -> float:
-        """Nodes that are down are hardly waited for, unless the only marks so far may be from the same old disk."""
-        witnesses = heard if self._is_one_host else {self._hosts[name] for name in heard}
-        if len(witnesses) > 1 or not lineage.ancestors:
-            return _ALL_CALL_WITHIN_S
-        return _ALL_START_WITHIN_S if self._is_one_host else math.inf
+        """Nodes that are down are hardly waited for, unless one mark is all that speaks for SQLite's only disk."""
+        is_alone = self._has_one_disk and len(heard) < 2 and lineage.ancestors
+        return _ALL_START_WITHIN_S if is_alone else _ALL_CALL_WITHIN_S
 
     def _are_on_two_machines(self, callers: Iterable[str]) -> bool:
         return len({*map(self._machine_of, callers)} - {None}) > 1

@@ -13,6 +13,14 @@ are both too fast do not pass each other, or they would do so in turn.
 
 At first a resumed scan could also pass those that were accepted before it. A model that reviewed the change saw that this broke the promise to earlier scans.
 
+A model that tested the fix from outside found three gaps, which are closed.
+
+| Script | Cause | Now |
+|---|---|---|
+| `punctual_slow_scan_taken_for_fast` | A slow scan's first frame, or a burst of flats, marked it as fast for good, so it was not protected | Only projections count, and gains are compared |
+| `rerun_made_late` | Re-runs were left out, so a scan that resumed or was fast made them late | They pass it if they would be late |
+| `catching_up_burst_unseen` | Gains were measured from the first schedule, not from where the sender had fallen to | They count from its lowest point |
+
 **What cannot be kept.** A stalled scan holds no capacity, or an abandoned one would keep others out for good. If that capacity has been promised to a scan with no time to spare, the stalled one is late.
 
 **Cost.** A fresh forecast of the queue at most three times a second, less often for a long queue, and only while such a scan needs a place. Each move rewrites the headers behind it.

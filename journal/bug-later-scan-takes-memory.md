@@ -11,6 +11,9 @@ The script's tail is now 15.0 s, against 14.5 s with no later scan.
 
 Reserving memory would repeat no work. But it would leave memory unused behind every backlog, and would not help a lost worker's rows.
 
-**Cost.** The evicted sums are made again. Their scan's forecast had not counted on that memory.
+**Cost.** The evicted sums are made again. A later scan's forecast had not counted on that memory.
+
+**The first fix made re-runs late.** A re-run that is passed had counted on it. A model that tested the fix from outside saw 21 s of work take 60 s, with `rerun_evicted_again_and_again`.
+Where memory is short, a scan now passes only those that have the time to make their sums again. That run takes 21 s, and its test is in `tests/coordinator/test_queueing.py`.
 
 **Tests.** `test_a_later_live_scan_does_not_keep_the_memory_of_one_that_waited_its_turn` and the next in `tests/coordinator/test_scheduling.py`.

@@ -13,10 +13,13 @@ ordinary kills would fail a sound scan. Each of these conditions rules out one o
 | Deaths within 3 s count once | A rack, or the leader's own network |
 | A worker that reports again is struck off | Pauses and cuts |
 | Three names, or all that there are | One bad machine |
-| The worker held no other scan. After three deaths the scan gets its workers to itself | Another scan's deadly rows |
+| The worker held no other scan. From the sixth death on, the scan gets its workers to itself for 15 s | Another scan's deadly rows |
 | Its transfers were not failing | A scan that could not have got on anyway |
 
 **Cost.** Such a scan still kills workers while it acquires, and twelve or more afterwards. A takeover forgets the count.
 A sound scan fails if every worker that takes one of its rows is killed, twelve times running. It keeps its frames.
 
-**Tests.** The last five in `tests/coordinator/test_failures.py`.
+**The first fix starved other scans.** Three crashes of one machine gave a long job all its workers, until its first slice. A model that tested the fix from outside found that, with
+`suspect_scan_starves_live_scan`. It now takes six deaths that meet the other conditions, and lapses.
+
+**Tests.** The last six in `tests/coordinator/test_failures.py`.

@@ -57,6 +57,8 @@ class BusyStage(Stage):
     def _compute(self, name):
         """Returns the slices that are ready to go."""
         tasks = self.report(name, [(task, int(self._added[name, task])) for task in self.tasks(name)]).tasks
+        for lost in [key for key in self._added if key[0] == name and key[1] not in tasks]:
+            del self._added[lost]
         updates, ready = self.workers[name]["gups"] * 1e9 * self.computing.get(name, 1) * TICK_S, []
         for task in tasks:
             scan = self.farm.catalog.open[task.scan_id]

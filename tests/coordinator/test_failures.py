@@ -167,7 +167,7 @@ def test_a_scan_that_shares_workers_with_a_deadly_one_does_not_fail(is_live):
             stage.result(boot, sound, min(sound.unpublished))
         return deadly.id in held
 
-    replace_workers(stage, 40, dies)
+    replace_workers(stage, 80, dies)
     assert (sound.state, deadly.state) == ("acquiring" if is_live else "complete", "failed")
 
 
@@ -200,3 +200,17 @@ def test_one_machine_that_keeps_dying_fails_no_scan():
     replace_workers(stage, 20, lambda boot: boot != "w1", same_name=True)
     stage.wait(1)
     assert scan.state == "reconstructing" and [boot for boot in stage.workers if stage.rows(boot)] == ["w1"]
+
+
+@pytest.mark.parametrize(("workers", "deaths"), [(3, 3), (3, 10), (1, 7)])
+def test_a_long_job_whose_machine_crashed_does_not_keep_the_workers_from_a_live_scan(workers, deaths):
+    stage = Stage(workers=workers)
+    source = stage.accept("g/source", settings(angles=3000, fps=1000))
+    stage.finish(source)
+    stage.rerun("g/long", source, deadline_s=3600)
+    stage.settle()
+    replace_workers(stage, deaths, lambda boot: boot not in ("w1", "w2"), same_name=True)
+    stage.workers = {boot: {} for boot in stage.workers if workers == 1 or boot in ("w1", "w2")}
+    stage.wait(3 if workers > 1 else 16)
+    live = stage.accept("h/live", settings())
+    assert sum(len(task.rows) for boot in stage.workers for task in stage.tasks(boot) if task.scan_id == live.id) == 64

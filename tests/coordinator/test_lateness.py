@@ -168,7 +168,7 @@ def test_two_workers_that_cannot_return_do_not_excuse_each_other(calm_s):
 @pytest.mark.parametrize(("workers", "slow"), [(3, 1), (12, 4)])
 def test_workers_that_turn_only_twice_as_slow_are_backed_up_if_their_scan_would_be_late(workers, slow):
     stage = BusyStage(workers, gups=0.02)
-    stage.stream("g/a", settings(13 * workers, 256, 300, fps=40, deadline_s=15))
+    stage.stream("g/a", settings(13 * workers, 256, 320, fps=25, deadline_s=15))
     stage.run(0.5)
     for name in list(stage.workers)[:slow]:
         stage.workers[name]["gups"] /= 2.2

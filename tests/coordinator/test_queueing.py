@@ -139,6 +139,57 @@ def test_a_sender_that_outruns_its_rate_slows_only_itself(deadline_s):
     assert stage.tails_s["h/punctual"] < 2 and stage.tails_s["g/fast"] < 60
 
 
+@pytest.mark.parametrize("victim", [{"angles": 3, "fps": 0.25}, {"angles": 20, "fps": 2, "flats": 10}], ids=str)
+def test_a_scan_whose_first_frames_come_at_once_is_not_taken_for_a_fast_one(victim):
+    stage = BusyStage(3, gups=0.02)
+    stage.stream("g/fast", settings(36, 256, 1100, fps=10, deadline_s=600), fps=300)
+    punctual = stage.stream("h/punctual", settings(6, 256, **victim, deadline_s=15))
+    stage.save(punctual, list(punctual.unsaved)[: punctual.settings.flats + 1])
+    stage.run(100)
+    assert stage.tails_s["h/punctual"] < 2 and not punctual.arrival.gained_s
+
+
+@pytest.mark.parametrize("stalls", [False, True])
+def test_a_scan_that_resumes_or_outruns_its_rate_makes_no_rerun_late(stalls):
+    stage = BusyStage(3, gups=0.02)
+    stage.finish(source := stage.accept("h/source", settings(12, 256, 600)))
+    unruly = stage.accept("g/unruly", settings(36, 256, 1400, fps=5, deadline_s=600))
+    stage.wait(16 if stalls else 1)
+    stage.again("h/again", source, deadline_s=25)
+    stage.run(0.5)
+    stage.save(unruly)
+    stage.run(100)
+    assert stage.tails_s["h/again"] < 25 and unruly.state == "complete"
+
+
+def test_a_rerun_meets_its_deadline_although_small_live_scans_need_its_memory():
+    stage = BusyStage(3, gups=0.02, memory_gb=0.01)
+    stage.finish(source := stage.accept("h/source", settings(3, 1024, 400, deadline_s=600)))
+    stage.again("h/again", source, deadline_s=55)
+    for number in range(3):
+        stage.run(18)
+        stage.stream(f"g/{number}", settings(3, 1024, 8, fps=20))
+    stage.run(100)
+    assert stage.tails_s["h/again"] < 55 and max(stage.tails_s.values()) < 60
+
+
+@pytest.mark.parametrize(("deadline_s", "gives_way"), [(10, True), (600, False)])
+def test_a_sender_that_catches_up_gives_way_only_to_save_a_deadline(deadline_s, gives_way):
+    stage = BusyStage(3, gups=0.02, stall_after_s=600)
+    lagging = stage.accept("g/lagging", settings(36, 256, 1000, fps=5, deadline_s=600))
+    slots = list(lagging.unsaved)
+    for second in range(90):
+        stage.save(lagging, [slots[second]])
+        stage.run(1)
+    stage.stream("h/punctual", settings(3, 256, 40, fps=15, deadline_s=deadline_s))
+    stage.run(1)
+    stage.save(lagging, slots[:450])
+    stage.run(1)
+    assert (names(stage)[0] == "h/punctual") == gives_way
+    stage.run(30)
+    assert stage.tails_s["h/punctual"] < deadline_s
+
+
 def test_a_fast_sender_keeps_its_place_before_scans_that_knew_of_it_or_are_as_fast():
     stage, job = BusyStage(3, gups=0.02), settings(36, 256, 300, fps=10)
     stage.stream("g/fast", job, fps=300)

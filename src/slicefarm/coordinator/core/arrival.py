@@ -18,21 +18,23 @@ class Arrival:
         """Until the last frame. It never counts on more than the declared rate."""
         self.flowing = True
         """False while the detector is silent."""
+        self.gained_s = 0.0
+        """How much its projections have gained on the declared rate, in steps of some seconds."""
+        self.is_ahead = False
+        """They have come before their time, and have not only caught up."""
         self.began_s, self.outran_s = math.inf, -math.inf
-        """When it was first observed, and when it last gained some seconds on the declared rate."""
-        self._end_s = math.inf
-        """Of its frames at the declared rate, as of the later of those times."""
+        """When it was first observed, and when it last gained."""
+        self._first_projections, self._least_lead_s = 0, 0.0
 
-    @property
-    def outruns(self) -> bool:
-        return self.outran_s > -math.inf
-
-    def observe(self, now_s: float, unsaved: int) -> None:
-        changes, end_s = self._changes, now_s + unsaved / self._fps
-        if not changes:
-            self.began_s, self._end_s = now_s, end_s
-        elif end_s < self._end_s - _AHEAD_S:
-            self.outran_s, self._end_s = now_s, end_s
+    def observe(self, now_s: float, unsaved: int, projections: int) -> None:
+        """`projections` are those that are saved. Flats and darks bring no work forward."""
+        if not (changes := self._changes):
+            self.began_s, self._first_projections = now_s, projections
+        lead_s = (projections - self._first_projections) / self._fps - (now_s - self.began_s)
+        if (gain_s := lead_s - self._least_lead_s) > (enough_s := _AHEAD_S + 1 / self._fps):
+            self.gained_s, self.outran_s, self._least_lead_s = self.gained_s + gain_s, now_s, lead_s
+            self.is_ahead |= lead_s > enough_s
+        self._least_lead_s = min(self._least_lead_s, lead_s)
         if not changes or unsaved != changes[-1][1]:
             changes.append((now_s, unsaved))
         while len(changes) > 2 and changes[-1][0] - changes[1][0] >= _WINDOW_S:

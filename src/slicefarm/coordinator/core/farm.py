@@ -5,7 +5,6 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 """
 
 import contextlib
-import itertools
 import logging
 import math
 import traceback
@@ -15,7 +14,7 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
-from slicefarm.coordinator.core.admitting.queueing import Place, take_place
+from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
 from slicefarm.coordinator.core.catalog import Catalog, Entry, link_rerun
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
@@ -527,11 +526,8 @@ class Farm:
     def _reorder(self) -> None:
         if not any(scan.needs_a_place for scan in self.catalog.active()):
             return
-        queue = [scan for scan in self._moving_scans() if not scan.header.is_patient]
-        pairs = zip(queue, self.admission.reordered(queue), strict=True)
-        if moved := [scan for _, scan in itertools.dropwhile(lambda pair: pair[0] is pair[1], pairs)]:
-            for scan in moved:
-                self.catalog.change_header(scan, order=self.catalog.next_order())
+        queue = self._moving_scans()
+        if moved := take_order(queue, self.admission.reordered(queue), self.catalog):
             text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
             self.notes.add("scan_overtaken", text, scan=moved[0].name)
 

@@ -6,7 +6,7 @@ Once several groups use the cluster, a scan must also leave room for the others:
 import math
 from collections.abc import Mapping
 
-from slicefarm.coordinator.core.admitting.outlook import Outlook, Shortage, room_bytes, unwritten_bytes
+from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage, room_bytes, unwritten_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
 from slicefarm.coordinator.core.costs import task_bytes
@@ -39,7 +39,7 @@ class Admission:
         self._config, self._fleet, self._probes, self._notes = config, fleet, probes, notes
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
-        self._outlooks: dict[tuple[str, bool], Outlook] = {}
+        self._outlooks: dict[tuple[str, Luck], Outlook] = {}
         self._inserted: set[Scan] = set()
         """Re-runs that have passed others since the outlooks were made."""
         self._outlooks_at_s = self._reordered_s = -math.inf
@@ -76,7 +76,7 @@ class Admission:
 
     def expected_tail_s(self, scan: Scan, place: Place) -> float | None:
         with self._notes.surviving("forecasting"):
-            if outlook := self._outlook(scan, place.ahead, bad_data=False):
+            if outlook := self._outlook(scan, place.ahead, "lost_now"):
                 return round(outlook.tail_s([*place.ahead, scan]), 1)
         return None
 
@@ -84,12 +84,12 @@ class Admission:
         """As admission reckons it, so on the long side."""
         finish_s = math.inf
         with self._notes.surviving("forecasting"):
-            if scan in queue and (outlook := self._outlook(scan, queue, bad_data=False)):
+            if scan in queue and (outlook := self._outlook(scan, queue, "lost_now")):
                 finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
     def reordered(self, queue: list[Scan]) -> list[Scan]:
-        """With a new place for one scan that has resumed or outruns its rate. `queue` has no patient scans."""
+        """With a new place for one scan that has resumed or outruns its rate."""
         now_s = self._fleet.now_s
         due = [scan for scan in queue if scan.needs_a_place]
         if not due or now_s - self._reordered_s < _REORDER_S + _KEPT_S_A_SCAN * len(queue):
@@ -99,20 +99,23 @@ class Admission:
         if len(queue) == 1 or not self._workers(scan):
             return queue
         self._reordered_s, self._outlooks_at_s = now_s, -math.inf
-        outlooks = [outlook for bad_data in (False, True) if (outlook := self._outlook(scan, queue, bad_data))]
-        reordering = Reordering(queue, outlooks, now_s)
-        return reordering.after_resuming(scan) if has_resumed else reordering.after_outrunning(scan)
+        outlooks = self._all_outlooks(scan, queue)
+        reordering = Reordering(scan, queue, outlooks, now_s)
+        return reordering.after_resuming() if has_resumed else reordering.after_outrunning()
 
     def _workers(self, scan: Scan) -> list[WorkerReport]:
         return [w.report for w in self._fleet.workers_counted_on() if w.report.engine == scan.header.engine]
 
-    def _outlook(self, scan: Scan, queue: list[Scan], bad_data: bool) -> Outlook | None:
-        fleet, key = self._fleet, (scan.header.engine, bad_data)
+    def _outlook(self, scan: Scan, queue: list[Scan], luck: Luck) -> Outlook | None:
+        fleet, key = self._fleet, (scan.header.engine, luck)
         if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
             self._outlooks, self._outlooks_at_s, self._inserted = {}, fleet.now_s, set()
         if key not in self._outlooks and (workers := self._workers(scan)):
-            self._outlooks[key] = Outlook(fleet, self._config, workers, bad_data)
+            self._outlooks[key] = Outlook(fleet, self._config, workers, luck)
         return self._outlooks.get(key)
+
+    def _all_outlooks(self, scan: Scan, queue: list[Scan]) -> list[Outlook]:
+        return [outlook for luck in LUCKS if (outlook := self._outlook(scan, queue, luck))]
 
     def _check(self, scan: Scan, queue: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> Place:
         if not (workers := self._workers(scan)):
@@ -124,20 +127,16 @@ class Admission:
             raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
         spare_bytes = self._check_space([*queue, scan])
         with self._notes.surviving("forecasting"):
-            usual, unlucky = (self._outlook(scan, queue, bad_data) for bad_data in (False, True))
-            assert usual
-            assert unlucky
-            place = self._quick_place(scan, queue, (usual, unlucky), unix_s)
-            place = place or self._find_place(scan, queue, (usual, unlucky), unix_s)
+            outlooks = self._all_outlooks(scan, queue)
+            place = self._quick_place(scan, queue, outlooks, unix_s)
+            place = place or self._find_place(scan, queue, outlooks, unix_s)
             if self._config.group_share < 1:
-                self._check_shares(scan, queue, place, usual, stored_bytes, spare_bytes)
+                self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)
             self._inserted |= {scan} if scan.origin and place.behind else set()
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
-    def _quick_place(
-        self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float
-    ) -> Place | None:
+    def _quick_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place | None:
         """For a burst of re-runs. Each that passes a long queue would have all of that forecast again for the next.
 
         So those are taken to be at the back, where they cannot be passed, and their work counts against all who are.
@@ -152,7 +151,7 @@ class Admission:
                 return Place([other for other in queue if other not in behind], place.behind)
         return None
 
-    def _find_place(self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float) -> Place:
+    def _find_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place:
         """The first place at which it is quick, or else the first at which it meets its deadline."""
         usual, tried, fitting = outlooks[0], list[Scan](), list[Place]()
         for place in places(scan, queue, usual, self._fleet, unix_s):
@@ -165,7 +164,7 @@ class Admission:
             return fitting[0]
         raise self._too_late(tried, outlooks)
 
-    def _too_late(self, scans: list[Scan], outlooks: tuple[Outlook, Outlook]) -> Problem:
+    def _too_late(self, scans: list[Scan], outlooks: list[Outlook]) -> Problem:
         scan = scans[-1]
         missing = f"would miss its {scan.settings.deadline_s:g} s deadline for lack of"
         if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):

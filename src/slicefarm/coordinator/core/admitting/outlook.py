@@ -1,21 +1,25 @@
 """What the cluster can do and has to do just now, in the forecast's terms.
 
-There are two outlooks, one for each kind of bad luck. In the first, the fastest worker and one store are lost, each
-scan loses one worker's sums at its last frame, and scans are like those seen lately. In the second all machines run,
-but whatever is not known of a scan turns out badly: its first missing frame comes last, its data packs no better than
-it must, and a slow detector picks up its declared rate.
+There is an outlook for each kind of bad luck. In the first, the fastest worker and one store are lost now, and scans
+are like those seen lately. The second is the same, but each scan loses that worker's sums only at its last frame. In
+the third all machines run, but whatever is not known of a scan turns out badly: its first missing frame comes last,
+its data packs no better than it must, and a slow detector picks up its declared rate.
 """
 
 import math
 import statistics
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import replace
+from typing import Literal, get_args
 from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows
-from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.meters import serving_s
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
@@ -24,6 +28,8 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import WorkerReport
 from slicefarm.model.scan import ScanSettings
 
+Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]
+LUCKS: tuple[Luck, ...] = get_args(Luck)
 Shortage = tuple[float, float, str]
 """What is needed, what is available, and their unit."""
 
@@ -37,8 +43,9 @@ _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 class Outlook:
     """It remembers its forecasts, so each further question about the same queue is cheap."""
 
-    def __init__(self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], bad_data: bool) -> None:
-        self.bad_data = bad_data
+    def __init__(self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], luck: Luck) -> None:
+        self._luck = luck
+        self.bad_data = bad_data = luck == "bad_data"
         self.usable = 0.95 if bad_data else 0.85
         """Of a deadline. The rest is for what a fluid does not show: last chunks, uneven shares, noticing a fault."""
         self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"
@@ -86,6 +93,27 @@ class Outlook:
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
         return (forecast.tail_s, self.usable * deadline_s), (min(1e9, sum(forecast.saving_waits_s.values())), saving_s)
 
+    def evicted_s(self, new: Scan, queue: list[Scan], passed: Collection[Scan]) -> NDArray[np.float64]:
+        """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""
+        wanted = self.demand(new)
+        if not passed or self.forecasts(queue)[-1].free_memory[0] >= wanted.sums:
+            return 0 * wanted.work_s
+        redone_s, meanwhile_s = 0 * wanted.work_s, wanted.acquiring_s
+        for scan in (scan for scan in queue if scan in passed):
+            demand = self.demand(scan)
+            by_then = min(1 - demand.returned, sum(self._added(scan)) + meanwhile_s / demand.computing_s)
+            meanwhile_s = max(0, meanwhile_s - demand.computing_s * (1 - demand.computed))
+            redone_s = redone_s + replace(demand, computed=1 - by_then, returned=1).work_s if by_then else redone_s
+        return redone_s
+
+    def _added(self, scan: Scan) -> list[float]:
+        """For each worker, the share of the scan's adding that is in its sums."""
+        added = Counter[Worker]()
+        for worker, lease in self._leases[scan.id]:
+            if not (worker.late or lease.overdue):
+                added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
+        return [each / scan.settings.angles / scan.settings.slices for each in added.values()]
+
     def demand(self, scan: Scan) -> Demand:
         if scan not in self._demands:
             self._demands[scan] = self._demand(scan)
@@ -102,10 +130,11 @@ class Outlook:
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
         in_order = 0 if scan.is_cold else scan.ready_angles / settings.angles if self.bad_data else 1
-        lost = 0 if self.bad_data or workers == 1 else 1 / min(tasks, workers)
+        loses_sums = workers > 1 and not self.bad_data
+        lost = 1 / min(tasks, workers) if loses_sums and self._luck == "lost_at_the_end" else 0
         staged = min(1, tasks / workers) * self._staging_bytes / fetched_bytes
-        leases = (lease for worker, lease in self._leases[scan.id] if not (worker.late or lease.overdue))
-        added = sum(len(scan.unpublished.intersection(lease.rows)) * lease.projections for lease in leases)
+        held = self._added(scan)
+        added = sum(held) - loses_sums * max(held, default=0)
         returned = len(scan.publications) / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy
@@ -115,7 +144,7 @@ class Outlook:
         return Demand(
             acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
             saved=1 - len(scan.unsaved) / settings.frames,
-            computed=min(1, returned + adding * added / settings.angles / settings.slices),
+            computed=min(1, returned + adding * added),
             returned=returned,
             saving=self._writing(frames_bytes, settings.frames, raw_bytes),
             fetching={

@@ -28,7 +28,7 @@ def places(
     """Its usual place, and then the furthest forward that it may go if that is too slow. It passes no `fixed` scan."""
 
     def passing(patient: set[Scan], silent: set[Scan]) -> Place:
-        behind, work_s = set(silent), outlook.demand(new).work_s
+        behind, work_s = set(silent), outlook.demand(new).work_s + outlook.evicted_s(new, queue, patient)
         for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))) if patient else ():
             due_s = outlook.usable * scan.settings.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
             if scan in patient and forecast.can_spare(work_s, due_s):
@@ -63,6 +63,15 @@ def take_place(new: Scan, place: Place, catalog: Catalog) -> list[Scan]:
     first = min([PATIENT_ORDER, *(scan.header.order for scan in catalog.active() if scan.header.is_patient)])
     for order, scan in enumerate(moved, first - len(moved)):
         catalog.change_header(scan, order=order)
+    return moved
+
+
+def take_order(before: list[Scan], after: list[Scan], catalog: Catalog) -> list[Scan]:
+    """Returns the scans that get new orders. A patient one that is now ahead of a live one is no longer patient."""
+    first = next((place for place, scan in enumerate(after) if scan is not before[place]), len(after))
+    last = max((place for place, scan in enumerate(after) if not scan.header.is_patient), default=0)
+    for scan in (moved := after[first : last + 1]):
+        catalog.change_header(scan, order=catalog.next_order())
     return moved
 
 

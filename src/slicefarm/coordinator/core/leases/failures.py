@@ -63,7 +63,7 @@ class Failures:
     def least_failed(self, workers: Iterable[T], name: Callable[[T], str], now_s: float) -> list[T]:
         """Only these get more of the scan's work, so that each try is on another worker."""
         workers = list(workers)
-        if not self._seen and not self.deaths.is_suspect:
+        if not self._seen and not self.deaths.avoids_some:
             return workers
         tries = {each: self._by_worker[each] + self.deaths.count(each) for each in map(name, workers)}
         fewest = min(tries.values(), default=0)

@@ -37,6 +37,8 @@ class Leasing:
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
+        for scan_id in self._fleet.leases_by_scan():
+            self._catalog.leasable[scan_id].failures.deaths.was_worked_on(elapsed_s)
         with self._notes.surviving("judging workers"):
             self.lateness.time_passed(elapsed_s)
         with self._notes.surviving("looking for blocked scans"):
@@ -118,7 +120,7 @@ class Leasing:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
         for scan in (scan for scan in scans if not scan.failures.verdict):
             with self._containing(scan):
-                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved))
+                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
                 if scan.is_cold and not scan.leased_as_cold:  # Smaller tasks let its returning start early.
                     scan.leased_as_cold = True
                     self.revoke(scan, sparing=lambda lease: lease.projections)

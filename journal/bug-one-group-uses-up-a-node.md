@@ -16,4 +16,7 @@ on the reserve only moves the shortage from the sixth group to the sixteenth, an
 **Cost.** A request whose body must be waited for takes the lock twice, and a frame also sets a timer. Each store process counts its connections four times a second.
 A large answer is copied once more. None of this was timed. A refused answer has been computed in vain.
 
+**Left.** A model that tested this from outside paused one helper process while it held the lock, which stops its whole store until it goes on. The store then counts as down.
+TLS connections that a helper decrypts for the owner count twice, once under an owner that all groups share. There too the idlest go first.
+
 **Tests.** `tests/net/test_crowd.py`, `test_answers.py` and `test_allowance.py`, and `tests/system/test_slow_groups.py`.

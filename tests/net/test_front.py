@@ -15,7 +15,7 @@ from slicefarm.net.accepting import accepting
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
-from slicefarm.net.pool import Pool
+from slicefarm.net.pool import Answer, Pool
 from slicefarm.net.server import CALLER_LEFT, checks
 from slicefarm.net.tls import showing, trusting
 
@@ -125,6 +125,15 @@ async def test_a_handler_is_cancelled_when_its_caller_leaves(server, put):
     with pytest.raises(Problem, match="No answer"):
         await put("a", b"body", timeout_s=0.2)
     await server.cancelled.wait()
+
+
+async def test_no_message_quotes_a_signed_link(server):
+    async with contextlib.aclosing(Pool(lambda _: "")) as pool:
+        with pytest.raises(Problem, match="No answer from") as silence:
+            await pool.request("GET", server.node.url, "/links/what/signature", timeout_s=0)
+    with pytest.raises(Problem, match="answered 502") as proxy:
+        Answer(502, {}, b"", 0).checked(server.node.url + "/links/what/signature")
+    assert "signature" not in f"{silence.value} {proxy.value}"
 
 
 PUT = b"PUT /echo/a HTTP/1.1\r\n"

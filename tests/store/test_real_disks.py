@@ -6,6 +6,7 @@ import itertools
 import random
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,7 +32,7 @@ def opened(volume):
 
 
 def power_cuts(volume, cuts=8):
-    kept, dropped, rows = set(), set(), itertools.count()
+    kept, dropped, rows, cutting = set(), set(), itertools.count(), threading.Event()
 
     def write(disk):
         while True:
@@ -52,7 +53,8 @@ def power_cuts(volume, cuts=8):
             names = [name for name in kept & listing.sound if random.random() < 0.2] + list(listing.damaged)
             kept.difference_update(names)
             disk.drop("5c", names, listing.ticket)
-            dropped.update(names)
+            if not cutting.is_set():  # A sync that overlaps ext4's shutdown can succeed in vain.
+                dropped.update(names)
             time.sleep(0.05)
 
     for _ in range(cuts):
@@ -63,11 +65,14 @@ def power_cuts(volume, cuts=8):
                 time.sleep(0.005)
             assert not any(job.done() for job in jobs)
             time.sleep(random.uniform(0, 0.1))
+            cutting.set()
             volume.cut_power()
         assert all(isinstance(job.exception(), Problem | OSError) for job in jobs)
         volume.restore_power()
+        cutting.clear()
         sound = (disk := opened(volume)).listing("5c").sound
-        assert kept <= sound and not sound & dropped
+        assert not kept - sound, "Written copies were lost"
+        assert not sound & dropped, "Dropped copies came back"
         assert all(disk.read_whole("5c", name) == blob_of(name) for name in sound)
         kept.update(sound)
 

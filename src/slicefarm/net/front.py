@@ -302,10 +302,11 @@ class Front:
         async def carry(source: Connection, target: Connection) -> None:
             while True:
                 piece = await source.read_some()
-                caller.end()
+                caller.begin()
                 target.allow(_READER_SILENCE_S)
                 await target.send(b"", piece)
                 target.allow(_IDLE_S)
+                caller.end()
 
         connection.unread[:0] = head
         if connection.is_secure:

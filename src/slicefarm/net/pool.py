@@ -38,7 +38,7 @@ class Answer:
         if self.status < 300:
             return self
         if not self.headers.get("Content-Type", "").startswith("application/problem+json"):
-            raise unavailable(f"{url} answered {self.status}.")
+            raise unavailable(f"{_shown(url)} answered {self.status}.")
         document = msgspec.json.decode(self.body)
         extra = {key: value for key, value in document.items() if key not in ("title", "status", "code", "detail")}
         raise Problem(self.status, document["code"], document["detail"], extra)
@@ -201,4 +201,10 @@ def server_and_path(url: str) -> tuple[str, str]:
 
 
 def no_answer(peer: object, cause: Exception) -> Problem:
-    return unavailable(f"No answer from {peer}: {str(cause) or type(cause).__name__}")
+    return unavailable(f"No answer from {_shown(str(peer))}: {str(cause) or type(cause).__name__}")
+
+
+def _shown(url: str) -> str:
+    """A signed link is as good as its picture, so no message quotes one."""
+    server, links, _ = url.partition("/links/")
+    return server + links

@@ -41,7 +41,7 @@ class Pulse:
     def trouble(self) -> str:
         """It ends only when a write has worked."""
         if self.is_dead:
-            return "The disk answers neither writes nor reads, so this store counts as down"
+            return "The disk answers neither writes nor reads"
         if self.is_hung:
             return f"The disk has not finished a write for over {_HUNG_S:g} s"
         return self._failure
@@ -62,7 +62,7 @@ class Pulse:
                     if self.is_hung and (not reading or reading.done()):
                         reading = threads.submit(self._try_a_read, old_file)
                     if trouble := self.trouble:
-                        self._complaints.add("This store cannot save", trouble)
+                        self._complaints.add(f"This store {'is down' if self.is_dead else 'cannot save'}", trouble)
 
     def try_a_write(self) -> None:
         self._trying_since = self._clock()

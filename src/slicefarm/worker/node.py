@@ -66,6 +66,7 @@ _COMPUTE_LANES = 2
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
+_TEST_ENGINE_EVERY_S = 60
 _CALIBRATION_BYTES = 100e6
 """Beside a scan's sums, it takes this from what is set aside for returning."""
 _MOST_ERROR_LENGTH = 300
@@ -146,6 +147,7 @@ class _Worker:
             self._keep_sending_checks(),
             self._keep_stepping(self._probe_the_link),
             self._reserve_and_keep_calibrating(),
+            self._keep_testing_the_engine(),
         )
 
     async def take_leave(self) -> None:
@@ -309,6 +311,16 @@ class _Worker:
             has_room = not self._conveyor.jobs or self._memory.returning_bytes > _CALIBRATION_BYTES
             if has_room and self._conveyor.may_calibrate((self._usage.compute_s - computed_s) / rest_s):
                 await self._computer.calibrate()
+
+    async def _keep_testing_the_engine(self) -> None:
+        """A machine can go bad while it runs. The leader gives another engine no work, and takes none of its slices."""
+        sound = self._engine
+        while self._engine == sound:
+            await asyncio.sleep(_TEST_ENGINE_EVERY_S)
+            self._engine = await asyncio.to_thread(engine.fingerprint)
+        while True:
+            self._complaints.add("This machine computes wrongly", "check it, and re-run the scans of its last minutes")
+            await asyncio.sleep(_TEST_ENGINE_EVERY_S)
 
     async def _while_held(self, job: Job[Pixels], transfer: Coroutine[Any, Any, None]) -> None:
         async def dropped() -> None:

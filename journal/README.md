@@ -110,6 +110,7 @@ showed, its cause, its fix and its test.
 
 - [checker](checker.md): The outside checker, and what it found.
 - [fault-runs](fault-runs.md): Results of fault runs.
+- [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.
 - [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
 - [bugs](bugs.md): Each bug that was found up to 0.7.0, with its test.
 - [assumptions](assumptions.md): What the code assumes about other systems.

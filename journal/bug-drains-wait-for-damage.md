@@ -8,8 +8,11 @@
 | Nor on a disk that failed drops with another error than "read-only" | Only that error made it stop listing them | Any error but a shortage does. They are listed again after a rest, which doubles up to an hour |
 | Nor if archiving was asked for meanwhile, and was held up | The drain went by the header that it had first read | It reads the header again |
 
+The first fix missed the torn write of a stalled scan, which has no record, and scans that cannot be loaded. Those raised no alarm either, and now count as unreachable.
+A model testing the fix from outside showed both (`torn_frame_blocks_drain`, `unloadable_scan_is_all_well`).
+
 Dropping the damaged copy was rejected: most of its rows are sound, and a bad sector may be read another day. Keeping the remains in a file of their own was too, since no later drain would move that.
 
 **Cost.** A third or fourth damaged copy, until the frame is mended or its scan deleted.
 
-**Tests.** The last two in `tests/system/test_loss.py` and in `tests/store/test_failing_disks.py`, and the last in `tests/coordinator/test_upkeep.py`.
+**Tests.** The last two in `tests/system/test_loss.py` and in `tests/store/test_failing_disks.py`, those about drains in `tests/coordinator/test_upkeep.py`, and the last in `tests/system/test_kept_data.py`.

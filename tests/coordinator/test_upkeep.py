@@ -16,7 +16,6 @@ from slicefarm.blobs.protocol import (
     UNREADABLE,
     ArchiveErasure,
     Listing,
-    summary_of,
 )
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.copier import Copier
@@ -48,7 +47,9 @@ class SetsOfNames(Stores):
 
     async def summarise(self, store, scan_ids):
         self.reach(store)
-        return dict.fromkeys(scan_ids, UNREADABLE if store in self.unreadable else summary_of(self.blobs[store]))
+        if store in self.unreadable:
+            return dict.fromkeys(scan_ids, UNREADABLE)
+        return dict.fromkeys(scan_ids, (await self.list_blobs(store, self.scan_id)).summary)
 
     async def list_blobs(self, store, scan_id):
         self.reach(store)
@@ -565,3 +566,12 @@ async def test_a_manifest_of_another_history_does_not_stand_in_for_a_missing_one
     stage.farm.catalog.compact(stage.scan)
     assert await stage.term.salvage.archived_manifest(stage.scan.header, stage.disks.archive)
     assert not await stage.term.salvage.other_manifest(stage.scan.header)
+
+
+async def test_a_torn_write_of_a_running_scan_holds_up_no_drain():
+    stage = Upkeep()
+    stage.disks.blobs["s0"], stage.disks.marked["s0"] = {"flats.0.ab"}, {"flats.0.ab"}
+    stage.farm.draining_requested("s0", True)
+    await stage.audit()
+    assert stage.holders("flats") == ["s0", "s1", "s2"] and not stage.farm.losses.lost
+    assert not await stage.auditor._reconciler._scans_to_move("s0")

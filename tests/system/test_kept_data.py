@@ -15,7 +15,7 @@ from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of
 from tests.system.test_reruns import rerun
-from tests.system.test_retention import archived
+from tests.system.test_retention import archived, blobs_on
 from tests.upgrade.test_released_data import reopened
 from tests.waiting import eventually
 
@@ -35,6 +35,13 @@ def restore(folder, backup):
     (backup.rename(folder / "ledger-0") / ACCEPT_LOSS_FILE).touch()
     for mark in folder.glob(f"*/{MARK_FILE}"):
         mark.unlink()
+
+
+def damage(folder, *patterns):
+    with contextlib.closing(sqlite3.connect(folder / "ledger-0/ledger.sqlite")) as database, database:
+        for keys in patterns:
+            assert database.execute("UPDATE records SET sealed = x'00' WHERE CAST(key AS TEXT) LIKE ?", [keys]).rowcount
+    (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
 
 
 def warning(farm, code):
@@ -95,10 +102,7 @@ def test_what_a_damaged_ledger_has_lost_is_made_again_from_its_other_records_and
         os.kill(farm.nodes["worker-0"]["pid"], signal.SIGSTOP)
         rerun(farm, scan, center=7)  # That keeps the list in the ledger.
         farm.kill("worker-0")
-    with contextlib.closing(sqlite3.connect(folder / "ledger-0/ledger.sqlite")) as database, database:
-        for keys in damaged:
-            assert database.execute("UPDATE records SET sealed = x'00' WHERE CAST(key AS TEXT) LIKE ?", [keys]).rowcount
-    (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
+    damage(folder, *damaged)
     with running(folder, None) as farm:
         farm.check(scan)
         assert scan.name in [status["name"] for status in farm.get("/v1/scans").json()["scans"]]
@@ -120,3 +124,17 @@ def test_a_restored_ledger_finds_a_scan_of_which_only_the_second_copies_are_left
     with running(folder, archive) as farm:
         eventually(lambda: list(archive.glob("*/scan.json")) and not farm.cluster()["audits_pending"])
         farm.check(scan)
+
+
+def test_a_scan_that_cannot_be_loaded_raises_an_alarm_and_keeps_two_copies(tmp_path):
+    with running(folder := tmp_path / "farm", None) as farm:
+        farm.open(scan := random_scan())
+        farm.send(scan, scan.slots[:5])
+        first = blobs_on(farm)[0]
+    damage(folder, "%/settings")
+    with running(folder, None) as farm:
+        eventually(lambda: scan.name in warning(farm, "data_unreachable"))
+        first.unlink()
+        eventually(lambda: len(blobs_on(farm)) == 10, NEXT_SEARCH_S)
+        assert farm.ask("DELETE", scan_path(scan.name)).ok
+        eventually(lambda: not warning(farm, "data_unreachable") and not blobs_on(farm))

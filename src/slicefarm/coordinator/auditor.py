@@ -28,7 +28,7 @@ from slicefarm.blobs.protocol import (
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.copier import Copier
-from slicefarm.coordinator.core.catalog import build_scan
+from slicefarm.coordinator.core.catalog import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
@@ -121,19 +121,23 @@ class Auditor:
         return Outcome()
 
     async def _load(self, name: str) -> Scan | None:
-        """None if no running store has its manifest. Then all its copies stay, and single ones get a second."""
+        """None if its records cannot be had. Then all its copies stay, and single ones get a second."""
         entry = await self._term.entry(name)
         unasked = {name for name, store in self._farm.fleet.stores.items() if store.lost}
         try:
             return await self._term.scan(name)
         except Problem as problem:
-            if problem.code != MANIFEST_MISSING or not entry or not (manifest := entry.header.manifest):
+            if problem.code not in (MANIFEST_MISSING, UNLOADABLE) or not entry:
                 raise
+            failure = problem
         header, salvage, draining = entry.header, self._term.salvage, self._farm.fleet.draining
         records, listings = await salvage.records(header, ""), await salvage.listings(header)
-        could_have_it = {*manifest.holders, *self._stores.in_zone("tier")} - (draining - {*manifest.holders})
-        all_were_read = unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
-        self._farm.losses.manifest_missing(name, all_were_read, records)
+        if failure.code == MANIFEST_MISSING and (manifest := header.manifest):
+            could_have_it = {*manifest.holders, *self._stores.in_zone("tier")} - (draining - {*manifest.holders})
+            all_were_read = unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
+            self._farm.losses.manifest_missing(name, all_were_read, records)
+        else:
+            self._farm.losses.unreadable(name, False, MANIFEST_SLOT, failure.detail)
         self._term.act()
         targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
         plan = plan_repairs(records, listings, self._stores.nodes, targets, True, draining, (), self._copier.shunned)
@@ -368,7 +372,7 @@ class Auditor:
         if await self._were_sound_after_all(scan, absent, listings):
             return Outcome(again_in_s=0, at_risk=None)
         repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records), listings, repairs))
-        repairs.copies += self._hand_over(scan.id, absent, listings, targets)
+        repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings), listings, targets)
         lost, unreachable, unfound = (
             [slot for slot in slots if slot != MANIFEST_SLOT]
             for slots in (repairs.lost, repairs.unreachable, repairs.unfound)

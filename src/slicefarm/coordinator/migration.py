@@ -52,7 +52,8 @@ async def build_indexes(ledger: Ledger, fence: Fence) -> None:
             told = msgspec.msgpack.decode(stored, type=ScanStatus) if stored else None
             summary = told and replace(told, archive=header.archive, slice_columns=told.columns)
             indexed = replace(header, format=FORMAT, number=header.order, summary=summary)
-            writes.append(Write(*indexes.change(name, None, header if header.number else indexed)))
+            rechecked = replace(header, layout=None)  # So an audit loads it.
+            writes.append(Write(*indexes.change(name, None, rechecked if header.number else indexed)))
             if is_rescued and not (header.ended or header.rerun_of):
                 writes.append(Write({ScanKeys(header.id).open: OPEN}))
         while writes:

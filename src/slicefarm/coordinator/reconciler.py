@@ -83,7 +83,7 @@ class Reconciler:
                     audits.add(each.id, repair=True)
             await self._term.settle()
         async for name, header in self._term.history.newest_first():
-            if header.phase != "active":
+            if header.id not in self._farm.catalog.open:  # An active one is missing there if it cannot be loaded.
                 page[name] = header
             if len(page) == _SCANS_A_PAGE:
                 await self._compare(page)

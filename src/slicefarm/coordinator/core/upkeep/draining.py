@@ -31,6 +31,8 @@ def plan_hand_over(
 ) -> tuple[list[Copy], dict[str, str]]:
     """For blobs that have no sound copy, or no record. They stay where they are, but two other machines get them too.
 
+    A damaged one is copied only from a draining store.
+
     Returns the copies to make, and the summary of each draining store that holds only what is handed over.
     """
     copies, done = list[Copy](), set[str]()
@@ -43,8 +45,8 @@ def plan_hand_over(
         free = [store for store in homes if stores[store].failure_domain not in taken]
         if len(staying) >= 2:
             done.add(blob)
-        elif free and (leaving := sorted(store for store in holders if store in draining)):
+        elif free and (sources := sorted(store for store in holders if store in draining) or sound):
             # Two copies are seldom damaged in the same place, so each gets its turn.
-            copies.append(Copy(blob, leaving[len(staying) % len(leaving)], free[0], is_damaged=not sound))
+            copies.append(Copy(blob, sources[len(staying) % len(sources)], free[0], is_damaged=not sound))
     held = {store: listings[store] for store in draining if store in listings}
     return copies, {store: it.summary for store, it in held.items() if done and it.sound | it.damaged <= done}

@@ -48,10 +48,10 @@ class Losses:
 
     def unreadable(self, name: str, for_good: bool, slot: str, note: str, but: Collection[str] = ()) -> None:
         """Its manifest is missing, or the whole archive is, so only the slots in `but` can be read. Hold its entry."""
-        if (entry := self._catalog.entry(name)) and entry.header.phase != "deleted" and (told := entry.header.summary):
-            slices = sum(each.startswith("slices/") for each in but)
-            frames = 0 if told.rerun_of else told.saved_frames - (len(but) - slices)
-            everything = Absent(max(0, frames), max(0, told.final_slices - slices), [slot], note)
+        if (entry := self._catalog.entry(name)) and entry.header.phase != "deleted":
+            told, slices = entry.header.summary, sum(each.startswith("slices/") for each in but)
+            frames = told.saved_frames - (len(but) - slices) if told and not told.rerun_of else 0
+            everything = Absent(max(0, frames), max(0, told.final_slices - slices) if told else 0, [slot], note)
             self._record(name, *((everything, None) if for_good else (None, everything)))
 
     def manifest_missing(self, name: str, for_good: bool, readable: Collection[str]) -> None:

@@ -49,6 +49,11 @@ class Repairs:
         adopted = {blob_name(slot, records[slot].digest) for slot in self.holders if slot.startswith("slices/")}
         return adopted.union(*self.drops.values())
 
+    def only_damaged(self, listings: Mapping[str, Listing]) -> set[str]:
+        """The blobs that stay although they have no sound copy. A running scan's torn write has no record either."""
+        kept = (listing.damaged.difference(self.drops.get(store, ())) for store, listing in listings.items())
+        return set[str]().union(*kept).difference(*(listing.sound for listing in listings.values()))
+
     def put_off(self, blobs: set[str]) -> None:
         """Leaves the holders and copies of their slots as they are."""
         slots, self.unproven = set(map(blob_slot, blobs)), bool(blobs)

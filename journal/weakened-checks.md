@@ -5,7 +5,7 @@ A model that read the history of 0.7.0 listed them as K1 to K16. Another, which 
 | | What had changed | Verdict |
 |---|---|---|
 | K1 | `manifest_missing` was allowed near any cut, or if faults had hit any two stores. `watch` allowed any loss | **Replaced.** The first rule allowed the code never, but the manual gives it while no copy is in reach. Now both stores that the answer names must be hit at that time, or the archive if it names that. A cut counts only between such a store and a coordinator, and damage only until its repair. `watch` allows no loss. It cannot see faults, so it allows the code until its time is up |
-| K2 | The probes got a thread of their own, and other calls still counted as answers | **Replaced.** The old figure [included the checker's own delays](fault-runs.md#seeds-28-62-and-171). Now only probes count, and each pays for a new connection, which is the part of that delay that a real client has. The limits are the same |
+| K2 | The probes got a thread of their own, and other calls still counted as answers | **Replaced.** The old figure [included the checker's own delays](fault-runs.md#seeds-28-62-and-171). Now only probes count, so other calls can no longer lower the figure. The limits are the same. [New connections](#probes-on-new-connections) were tried and withdrawn |
 | K3 | `flip` spared packs without a blob, and never hit lines | **Replaced.** It was wrong to wait for the repair of what is no copy. The new kind `flip_lines` hits those files again, and lines in indexes and packs. The audit after it must find two sound copies of everything |
 | K4 | The drain ignored packs without a blob, and the audit ignored undescribed bytes | **Replaced.** Such a pack is no copy, so `two_copies` was wrong to want two of it. But a comment left it to `no_orphans`, which never ran after a drain. It does now. Undescribed bytes fail a run unless their store crashed or its disk was hurt |
 | K5 | Two copies of a slice may differ | **The old rule was wrong** once there were layers. Each copy must unpack to the digest in its name, which equal bytes never showed. `test_stored_slices.py` changes each byte in turn |
@@ -21,6 +21,13 @@ A model that read the history of 0.7.0 listed them as K1 to K16. Another, which 
 | K15 | `overload --scarce memory` hardly overloads | **Still a gap.** A run that refuses nothing fails, so it cannot pass without any overload. Separate machines were not available |
 | K16 | Tests skip without root or a tool | **Not silent.** pytest runs with `-ra`, so each run ends with every skip and its reason |
 
+## Probes on new connections
+
+In a first version, every probe opened a new connection, which no earlier rule had asked. At a load of about 110 on 32 cores, seed 8 then broke
+`readable_with_one_down` with 5.07 s. The standby led after about 1.5 s. But a read, with its two handshakes, took up to 0.9 s before any fault, and an attempt
+gets 1 s, so three attempts timed out. The record cannot tell the checker's share of that from the cluster's. The promise needs processors to spare,
+so the probes keep their connections again, as in every release.
+
 ## New kinds
 
 `unheard`, `foreign`, `bad_sector` and `flip_lines` come in a [sequel](../docs/checker.md#the-sequel), as does acting on `can_lose` and `ready`.
@@ -32,6 +39,9 @@ A test pins the plans of seeds 0 to 199.
 | Add them before the first audit | Their restarts could free what an earlier fault left stuck, and would give it more time |
 | **A sequel after the audit, with scans of its own** | Chosen |
 | With a spared node down, read every frame and slice | It took 27 to 60 s at a load of over 100 on 32 cores, while the cluster answered all along. One run failed so, at its 80th frame of a scan. The checker now reads a sample, and the audit still sees every copy |
+
+A build whose `can_lose` is always 1 broke `spare_node_can_go`, as it should. One run each of `bad_sector`, `unheard` and `foreign` on a ledger member
+also passed on 0.7.0, so they do not show that release's bugs of those kinds.
 
 With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 forks, 8 backups, 9 written-off disks and 5 of a trial, and lost nothing.
 

@@ -28,7 +28,7 @@ RETRY_PAUSE_S = 0.1
 OVERVIEW_ROWS = 3
 REVOCATION_S = 2.0
 """For how long the answer to a revocation is held back."""
-Pool = Callable[..., aiohttp.TCPConnector]
+Pool = type[aiohttp.TCPConnector]
 
 
 class Access(msgspec.Struct, frozen=True):

@@ -1,14 +1,11 @@
 """Readers. Those that browse or probe run until they are cancelled."""
 
 import asyncio
-import functools
 import itertools
 import random
 import threading
 from collections.abc import Callable, Sequence
 from typing import TypeVar
-
-import aiohttp
 
 from checker.history import Fetch
 from checker.workload.client import RETRY_PAUSE_S, Client, connect
@@ -64,12 +61,11 @@ async def probe_apart(client: Client, scan: Scan) -> None:
     """The probes have a thread and connections of their own, so that they time the cluster and not the checker.
 
     In an outage hundreds of other requests each need a TLS handshake, which holds up the main loop for a second.
-    Each probe opens a new connection, as a client must that has just lost its own.
     """
-    over, pool = threading.Event(), functools.partial(aiohttp.TCPConnector, force_close=True)
+    over = threading.Event()
 
     async def probe() -> None:
-        async with connect(client.access, client.history, pool) as own, asyncio.TaskGroup() as group:
+        async with connect(client.access, client.history) as own, asyncio.TaskGroup() as group:
             probes = [group.create_task(each(own, scan)) for each in (probe_status, probe_slices)]
             await asyncio.to_thread(over.wait)
             for each in probes:

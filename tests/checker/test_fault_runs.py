@@ -16,6 +16,10 @@ RUNS = [
     (6, "rollback", True),
     (5, "unmount,last_copy", False),
     (3, "task_error,pause", False),
+    (2, "unheard,can_lose,ready", True),
+    (1, "foreign,can_lose,ready", True),
+    (0, "bad_sector", False),
+    (3, "flip_lines,ready", False),
 ]
 
 

@@ -34,7 +34,10 @@ errors of every tilt from mirror images hid 178 of 435 right ones.
 
 The tooth and the pin have the reports that they had. **The cost** is the sixth row: some false symptoms had happened to fall on scans that were faulty.
 
-**Still open.** A sample that is wider than the view, with grains smaller than a row's climb across it, shows neither its tilt nor its lean. The check has single rows, and
+**A wide sample's lean** of 3 degrees was mostly no finding. Without the aliasing, `unmirrored` can begin at 4% of the variation instead of 15%. Of 400 wide scans, that names 18 more
+faulty ones, and one good one with many white spots. For samples in view it raised two false alarms in the tests, so they keep 15%.
+
+**Still open.** A wide sample whose grains are smaller than a row's climb across it may show neither its tilt nor its lean. The check has single rows, and
 there opposite views share nothing.
 
 **Tests.** From `test_the_angles_of_an_awkward_but_good_scan_are_not_blamed` on, in `tests/engine/test_check.py`.

@@ -2,7 +2,8 @@
 
 import functools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
+from typing import Any
 
 import numpy as np
 from scipy.ndimage import gaussian_filter1d
@@ -70,16 +71,20 @@ class Porous(Made):
         return np.asarray(gaussian_filter1d(chords, 0.5) * self.attenuation / radius)
 
 
+def _fields(scan: Made) -> dict[str, Any]:
+    return {field.name: getattr(scan, field.name) for field in fields(Made)}
+
+
 def regular(scan: Made, sample: str = "fibres", size: float = 0.72) -> Made:
     count = (600, 360, 900)[scan.seed % 3]
     angles = np.arange(count + scan.seed % 2) * 180 / count
     own = {"columns": max(300, scan.columns), "angles": angles, "size": size, "rows": 8}
-    return Regular(**vars(scan) | own, sample=sample)
+    return Regular(**_fields(scan) | own, sample=sample)
 
 
 def porous(scan: Made, tilt_deg: float = 0, size: float = 0.8) -> Made:
     own = {"columns": max(256, scan.columns), "rows": 128, "size": size, "off_axis": scan.off_axis / 3}
-    return Porous(**vars(scan) | own | {"tilt_deg": tilt_deg}, pore_px=3 + scan.seed % 4)
+    return Porous(**_fields(scan) | own | {"tilt_deg": tilt_deg}, pore_px=3 + scan.seed % 4)
 
 
 AWKWARD: dict[str, Callable[[Made], Made]] = {

@@ -82,13 +82,10 @@ def test_a_long_run_of_bad_projections_is_a_missing_wedge(numbers, how, reason):
     assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 1e-5
 
 
-@pytest.mark.parametrize("count", [36, 50, 60])
-def test_many_flats_among_the_first_projections_are_left_out(count):
-    settings, frames = scan()
-    spoil(frames, "projections", numbers := list(range(count)), "flat")
-    image, flaws = result(settings, frames)
-    assert listed(flaws) == [("projections", "no_sample", numbers)]
-    assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 1e-5
+def test_a_post_that_enters_late_in_the_opening_costs_a_light_sample_no_projection():
+    settings, frames = scan(attenuation=0.1)
+    frames["projections"][50:75, :, :50] = dimmed(frames["projections"][50:75, :, :50], 0.1)
+    assert listed(result(settings, frames)[1]) == []
 
 
 def test_a_beam_that_fades_slowly_loses_the_projections_that_have_none():

@@ -21,9 +21,6 @@ from slicefarm.model.wedges import WIDEST_FILLED_DEG
 
 OPENING = 64
 FEWEST_ANGLES = 3
-_FLAT_CONTRAST, _LEAST_CONTRAST = 0.25, 0.01
-"""As in native/judge.c."""
-_FEWEST_WITH_SAMPLE = 4
 MOST_STAND_INS = 256
 WIDEST_GAP_STEPS = 3
 """The weight of a gap that is wider than this and than `WIDEST_FILLED_DEG` is shared among all projections."""
@@ -143,22 +140,11 @@ def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.nd
     return extra, math.fsum(plan.weights[bad][~near])
 
 
-def _leading_flats(lines: np.ndarray, counted: np.ndarray) -> np.ndarray:
-    """Marks a run at the start that would outvote the sample, if that appears at once and stays. As (row, line)."""
-    before = np.maximum.accumulate(np.where(counted, lines["contrast"], 0), axis=1)[:, :-1]
-    after = np.minimum.accumulate(np.where(counted, lines["inner_contrast"], np.inf)[:, ::-1], axis=1)[:, -2::-1]
-    seen, whole = np.cumsum(counted, axis=1)[:, :-1], counted.sum(axis=1, keepdims=True)
-    ends = (before < _FLAT_CONTRAST * after) & (after > _LEAST_CONTRAST)
-    ends &= (2 * seen >= whole) & (whole - seen >= _FEWEST_WITH_SAMPLE)
-    return np.asarray(np.arange(lines.shape[1]) < (ends * np.arange(1, lines.shape[1])).max(axis=1, initial=0)[:, None])
-
-
 def _typical(readings: np.ndarray) -> np.ndarray:
     """A history for each row of the opening, as most of its lines that are not blank would give it."""
     rows, lines = np.arange(readings.shape[1]), readings.T
     lit = (lines["blank"] == GOOD).any(axis=1)
     counted = (lines["blank"] == GOOD) | ~lit[:, None]
-    counted &= ~_leading_flats(lines, counted)
     halves = counted.sum(axis=1) // 2
     histories = np.empty(len(rows), HISTORY)
     histories["anchor"] = np.argsort(np.where(counted, lines["level"], np.inf), kind="stable")[rows, halves]

@@ -117,6 +117,8 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     symptoms: dict[Symptom, float] = {}
     """Each with its size."""
     blocked: Runs = ()
+    is_among_flats: bool = False
+    """The other projections show nothing. If that is so in every row, it is they that lack the sample."""
     beam: float = 0
     """The counts of the open beam."""
     lit: Run | None = None

@@ -134,7 +134,9 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
         of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))
     votes = Counter(index for check in checks for index in numbers_of(check.blocked))
     if blocked := runs_of(index for index, count in votes.items() if 3 * count >= len(checks)):
-        findings.append(_blocked(blocked))
+        if all(check.is_among_flats for check in checks if check.blocked or check.has_sample):
+            blocked = runs_of(set(settings.used("projections")[:projections]).difference(numbers_of(blocked)))
+        findings += [_blocked(blocked)] * bool(blocked)
     return Report(
         center=None if center is None else round(center, 2),
         tilt_deg=None if tilt_deg is None else round(tilt_deg, 3),

@@ -35,7 +35,9 @@ _MOST_RUNS, _MOSTLY_LIT = 100, 0.97
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _LEAST_JOLT, _SHOULDER = 2, 0.25
-_LONG_RUN = 0.3
+_SLIGHTLY, _PLAINLY = 0.04, 0.15
+"""Shares of the variation by which opposite views fail to mirror. The first is for a wide sample."""
+_LONG_RUN, _EMPTY = 0.3, 0.02
 _DARKER = 2
 """In p = -ln T, as in native/engine.h."""
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
@@ -66,7 +68,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
     odd &= ~_turning_into_view(planned[: len(lines)], lines.mean(axis=1), odd)
-    odd = ~odd if _are_among_flats(lines, odd) else odd
+    plain = replace(plain, is_among_flats=_are_among_flats(lines, odd))
     runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~odd)
     if len(used) < LEAST_PROJECTIONS:
@@ -90,8 +92,9 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         far_side = int(2 * center < sinogram.lit[0] + sinogram.lit[-1])
     if moments and not contained:
         symptoms = _judge_edges(moments, far_side)
+    is_wide, least = not contained and _is_wide(lines, far_side), None
     if views.varies:
-        of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()))
+        of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()), is_wide)
         if "scale" in symptoms:  # With the wrong scale, one turn looks like several that differ.
             of_views.pop("turns", None)
         if "stretch" in of_views and moments and contained:  # A plate's edge or a pin's tip mirrors badly.
@@ -105,7 +108,6 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if still:  # It is weighed and mirrored with the sample, but cannot bend the path of the centre of mass.
         symptoms.pop("stretch", None)
         by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None
-    is_wide, least = not contained and _is_wide(lines, far_side), None
     is_halved = center is not None and far_side is not None and is_stitched(settings, center)
     if moments and not contained and not still and not is_halved and ("leaves" in symptoms or not is_wide):
         least, _ = _least_offset(sinogram, angles, lines, center)
@@ -158,11 +160,12 @@ def _odd_projections(lines: np.ndarray) -> np.ndarray:
 
 
 def _are_among_flats(lines: np.ndarray, odd: np.ndarray) -> bool:
-    """Whether the odd ones are a long run with the sample, and only seem odd beside many flats before or after it."""
-    if odd.mean() < _LONG_RUN or len(runs_of(np.flatnonzero(odd).tolist())) > 1:
+    """Whether the odd ones are a long run, and the others show nothing. Those may be flats, or the row may be empty."""
+    if not _LONG_RUN <= odd.mean() < 1 or len(runs_of(np.flatnonzero(odd).tolist())) > 1:
         return False
-    levels = lines.mean(axis=1)
-    return bool(np.abs(levels[~odd]).max() < levels[odd].min() / 4)
+    levels, others = lines.mean(axis=1), binned(lines[~odd], max(1, lines.shape[1] // 32))
+    is_empty = np.ptp(others[: len(others) // 8 + 1].mean(axis=0)) < _EMPTY
+    return bool(is_empty and np.abs(levels[~odd]).max() < levels[odd].min() / 4)
 
 
 def _turning_into_view(angles_deg: np.ndarray, level: np.ndarray, odd: np.ndarray) -> np.ndarray:
@@ -324,7 +327,7 @@ def _is_wide(lines: np.ndarray, only_side: int | None) -> bool:
     return bool(((depth > max(0.02, 0.2 * np.median(parts.max(axis=1)))) & (first_step > uneven / 4)).any())
 
 
-def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float) -> Symptoms:
+def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float, is_wide: bool) -> Symptoms:
     bins = views.lines.shape[1]
     if arc < _SHORT_ARC_DEG and views.variation > views.sharpness * (bins / 2 * math.radians(arc)) ** 2 / 6:
         return {"short_arc": arc}
@@ -344,10 +347,10 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float)
         if jitter > max(0.7 / size, turning / 4, 4 * math.sqrt(views.noise / views.usual_sharpness / bins)):
             symptoms["shifts"] = jitter * size
     aslant = is_aslant(sinogram.settings.tilt_deg, sinogram.settings.columns)
-    return symptoms | _judge_opposites(views, arc, "jump" in symptoms, aslant)
+    return symptoms | _judge_opposites(views, arc, "jump" in symptoms, aslant, is_wide)
 
 
-def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool) -> Symptoms:
+def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool, is_wide: bool) -> Symptoms:
     """If the projection that should mirror the first does not, the one that does tells the angles' scale."""
     apart = np.abs(views.angles_deg - views.angles_deg[0])
     missed = views.missed_deg
@@ -366,6 +369,8 @@ def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool) -> Sym
     misfits = views.mirror_misfits(others.tolist(), 0.5)
     best = others[misfits.argmin()]
     is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
-    if unexplained > 0.15:
+    if unexplained > _PLAINLY:
         return {"scale": 180 / apart[best]} if is_better else {"unmirrored": 1}
-    return {"stretch": 180 / apart[best]} if is_better and abs(apart[best] - 180) < 40 else {}
+    if is_better and abs(apart[best] - 180) < 40:
+        return {"stretch": 180 / apart[best]}
+    return {"unmirrored": 1} if is_wide and unexplained > _SLIGHTLY else {}

@@ -32,11 +32,12 @@ OPEN_BUGS = {
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
+        Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_half_a_turn_of_a_wide_array_gets_its_centre"),
-        Plain("test_science.py::test_a_lean_of_three_degrees_is_named"),
+        Plain("test_science.py::test_the_tilt_of_a_wide_porous_sample_is_a_finding"),
     ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),

@@ -3,7 +3,8 @@
 import pytest
 
 from experiments.centers import periodic
-from experiments.checks.scans import FAULTY, GOOD, random_scan
+from experiments.checks.awkward import porous
+from experiments.checks.scans import random_scan
 from slicefarm import engine
 from tests.engine.test_bad_frames import listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
@@ -22,10 +23,19 @@ def test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice():
 
 
 @open_bug
-def test_a_lean_of_three_degrees_is_named():
-    found = report(GOOD["wide"](random_scan(2000)).but(rows=256, grain_height=0.03, lean_deg=3))
+def test_many_flats_among_the_first_projections_are_left_out():
+    settings, frames = scan()
+    spoil(frames, "projections", numbers := list(range(36)), "flat")
+    _, flaws = result(settings, frames)
     with the_bug():
-        assert not FAULTY["wide: a lean"][1].isdisjoint(codes(found))
+        assert listed(flaws) == [("projections", "no_sample", numbers)]
+
+
+@open_bug
+def test_the_tilt_of_a_wide_porous_sample_is_a_finding():
+    found = report(porous(random_scan(0), tilt_deg=3.14, size=1.5))
+    with the_bug():
+        assert codes(found)
 
 
 @open_bug

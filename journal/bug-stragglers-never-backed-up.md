@@ -12,6 +12,9 @@ A model that tested 0.7.0 from outside found three forms. The first was a known 
 and a backup would really be sooner, so it needs no bound on the number of workers. A lease must also be behind the saved frames, since a long scan's
 tail is a small difference of large times, which noise in one speed would swing.
 
-**Cost.** One pass over the leases each second. It goes by the speed that a worker reports, so a path that is under three times slower is still not backed up.
+**The first fix repeated too much.** In simulated shifts at 200% it backed up tasks that only waited behind earlier scans, and repeated 1.0 and 1.9% of the work in two of three.
+The worker must now be slower than others, too. No shift repeats anything.
 
-**Tests.** The last four in `tests/coordinator/test_lateness.py`. The shifts and the deep queue there still repeat nothing.
+**Cost.** One pass over the leases each second. It goes by the speed that a worker reports, so a path that is under three times slower is still not backed up. That has a test among the known issues.
+
+**Tests.** The last four in `tests/coordinator/test_lateness.py`. `test_an_overloaded_shift_with_no_fault_backs_nothing_up` is in `test_admission.py`.

@@ -159,6 +159,7 @@ def test_a_scan_that_is_accepted_meets_its_deadline_if_a_worker_is_lost_at_its_e
 
 
 def test_the_kestrel_scan_is_accepted_if_a_slice_takes_one_and_a_half_seconds():
+    """A block of 16 MB takes 1 s when 64 workers share 1 GB/s. They idle 40% of the time if a slice takes 1.5 s."""
     stage = BusyStage(64, gups=3000 * 2048**2 / 1.5e9, link_mb_s=1000)
     assert stage.accept("g/a", kestrel(flats_last=False))
 
@@ -216,6 +217,11 @@ def test_scans_whose_few_rows_each_take_seconds_meet_their_deadlines_in_an_overl
     assert refused
     assert not stage.farm.catalog.active()
     assert max(stage.tails_s.values()) <= 20
+
+
+def test_an_overloaded_shift_with_no_fault_backs_nothing_up():
+    stage, refused = play_shift(43, 2, "compute")
+    assert refused and not stage.backups
 
 
 def test_a_sweep_of_the_tilt_is_forecast_with_a_search_for_each_value():

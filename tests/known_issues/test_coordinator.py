@@ -1,5 +1,10 @@
 """Open bugs of the coordinator's pure core."""
 
+import contextlib
+
+from slicefarm.model.errors import Problem
+from tests.coordinator.busy_stage import BusyStage
+from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_upkeep import Upkeep
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -12,3 +17,33 @@ def test_the_stores_have_a_scans_manifest_as_soon_as_it_is_complete():
     assert stage.scan.state == "complete"
     with the_bug():
         assert stage.holders("manifest")
+
+
+@open_bug
+def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
+    stage = Stage()
+    stage.finish(source := stage.accept("g/a", settings()))
+    stage.farm.catalog.compact(source)
+    stage.farm.scan_archived(source)
+    slow = stage.rerun("g/slow", source)
+    stage.settle()
+    for second in range(70):
+        stage.progress = dict.fromkeys(stage.workers, second // 2)
+        stage.wait(1)
+    assert slow.reads_archive and stage.farm.overdue_scans() == ["g/slow"]
+    stage.farm.scan_cancelled(slow)
+    with contextlib.suppress(Problem):
+        stage.rerun("g/same", source)
+    with the_bug():
+        assert not stage.farm.catalog.entry("g/same")
+
+
+@open_bug
+def test_a_worker_that_returns_slices_under_three_times_slower_makes_no_scan_late():
+    stage = BusyStage(8, gups=200, link_mb_s=1000)
+    stage.stream("g/a", settings(1024, 2048, 300, deadline_s=13))
+    stage.returning["w0"] = 0.4
+    stage.run(60)
+    tail_s = stage.tails_s["g/a"]
+    with the_bug():
+        assert tail_s < 13

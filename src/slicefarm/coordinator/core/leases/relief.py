@@ -1,10 +1,12 @@
 """Backing up the leases that would make their scan late, however little their worker is slower than the rest.
 
-A lease is overdue if its worker has fallen behind the frames, would at its present speed use over half the deadline,
-and others could do those rows from the start in clearly less time. So a cluster that is merely full repeats nothing.
+A lease is overdue if its worker is slower than others, has fallen behind the frames, would at its present speed use
+over half the deadline, and others could do those rows from the start in clearly less time. So a cluster that is merely
+full repeats nothing.
 """
 
 import heapq
+import math
 from collections.abc import Sequence
 
 from slicefarm.coordinator.core.costs import able_to_take
@@ -17,6 +19,8 @@ _LOOKS = 2
 """One reading of a worker's speed may be a pause."""
 _SAFE = 0.5
 """Of the deadline."""
+_SLOWER = 1.25
+"""Than the slowest of the fastest quarter."""
 _SOONER, _SOONER_S = 0.8, 1.5
 
 
@@ -60,6 +64,9 @@ class Relief:
         if not (slow := {worker: end_s(worker) for worker in behind if end_s(worker) > due_s}):
             return []
         able = able_to_take(scan, self._fleet.workers_in_use())
+        times_s = sorted(worker.report.speed.whole_scan_s(scan.settings) for worker in able)
+        usual_s = _SLOWER * times_s[len(times_s) // 4] if able else math.inf
+        slow = {w: slow_s for w, slow_s in slow.items() if w.report.speed.whole_scan_s(scan.settings) > usual_s}
         ends_s = {w: end_s(w) for w in able if not w.late and not any(lease.overdue for lease in own.get(w, ()))}
         overdue = []
         for worker in sorted(slow, key=slow.__getitem__, reverse=True):

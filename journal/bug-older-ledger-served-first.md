@@ -9,6 +9,8 @@
 | One machine with two addresses raised the alarm | Strangers were counted by host | They are counted by the stores' machines. A coordinator with no store on its host is not counted |
 | A store that missed the upgrade was refused for good, and two raised the alarm | It saved a new stamp without its token | A request without a token gets no stamp |
 
+During an alarm, clients were told only that no coordinator leads. They now get the ledger's reason too.
+
 **What is left cannot be fixed.** If the only node that lost a call is down, the ledger sees just what it sees after a plain restart with that node down, and it has promised to serve then.
 
 **Dropped.** Waiting for a second machine with no limit. A program that starts the stores only once a coordinator answers would hang, and a model testing the fix from outside showed that
@@ -17,6 +19,6 @@ Knowing a trial by marks alone: a power cut in a generation's first second leave
 Syncing the mark before each answer: it would put a second sync into every frame's path.
 
 **Costs.** A restart of SQLite, or a new etcd cluster, serves up to 2 s later, and always that late while a node is down.
-A store that is restored from a backup of 0.7.0, after its SQLite ledger has moved, is refused until its `ledger-mark` is deleted.
+A store that is restored from a backup of 0.7.0, at the very start at which its SQLite ledger has moved, is refused until its `ledger-mark` is deleted.
 
 **Tests.** The last ones in `tests/ledger/test_{lineage,rollback}.py`.

@@ -7,7 +7,7 @@ import pytest
 
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.rules import Found, Outvoted, Wait
-from slicefarm.ledger.lineage import VOUCHING, Lineage, Rank, contains
+from slicefarm.ledger.lineage import VOUCHING, Ancestor, Lineage, Rank, contains
 from slicefarm.ledger.marks import MarkJudge
 from slicefarm.ledger.protocol import DiskReport, Invitation, Request, Status, Txn
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
@@ -216,3 +216,11 @@ async def test_a_member_that_joins_a_generation_which_serves_waits_for_nobody():
     assert (
         await outcomes(marks, "coordinator", token="ours") + await outcomes(marks, "store-a", floor=0) == ["served"] * 2
     )
+
+
+def test_a_ledger_that_has_moved_and_served_there_is_no_trial_to_a_store_from_an_old_backup():
+    def ran(*places):
+        return Lineage("now", tuple(Ancestor(place, 0, place=place) for place in places[:-1]), places[-1])
+
+    for places, is_trial in ((("", "trial", "home"), True), (("", "old home", "home", "home"), False)):
+        assert ran(*places).went_elsewhere_after(ran(*places).ancestors[0]) == is_trial

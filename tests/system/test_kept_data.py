@@ -138,3 +138,11 @@ def test_a_scan_that_cannot_be_loaded_raises_an_alarm_and_keeps_two_copies(tmp_p
         eventually(lambda: len(blobs_on(farm)) == 10, NEXT_SEARCH_S)
         assert farm.ask("DELETE", scan_path(scan.name)).ok
         eventually(lambda: not warning(farm, "data_unreachable") and not blobs_on(farm))
+
+
+def test_clients_are_told_that_the_ledger_has_gone_backwards(start_farm):
+    farm = start_farm(workers=1, stores=2)
+    farm.kill("ledger-0")
+    shutil.rmtree(farm.nodes["ledger-0"]["data_dir"])
+    farm.restart("ledger-0")
+    eventually(lambda: "The ledger has lost writes" in farm.http.get(farm.endpoints[0] + "/v1/scans").text)

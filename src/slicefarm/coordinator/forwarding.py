@@ -50,8 +50,8 @@ class Forwarder:
         self._connections = {node.name: RpcConnection(session, node.url + STANDBY_PATH) for node in config.coordinators}
 
     async def forward(self, request: web.Request) -> web.Response:
-        if not (leader := self._standby.leader) or ROLE in request:  # None is passed on twice.
-            raise unavailable("No coordinator leads just now.")
+        if not (leader := self._standby.leader) or ROLE in request or self._standby.alarm:  # None is passed on twice.
+            raise unavailable(f"No coordinator leads just now. {self._standby.alarm}".strip())
         if leader not in self._connections:
             raise unavailable(f"{leader} leads, but is not yet in this coordinator's configuration.")
         path, query = (

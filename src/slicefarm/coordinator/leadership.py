@@ -133,6 +133,8 @@ class Standby:
         """The other coordinator that was last seen leading."""
         self.heard_at = -math.inf
         """When the ledger last answered."""
+        self.alarm = ""
+        """Why it serves nobody, if it has gone backwards."""
         self.leader_changed, self._complaints = Bell(), Complaints(log)
 
     async def win(self, hold_back_s: float = 0) -> Fence:
@@ -144,7 +146,7 @@ class Standby:
         while True:
             with self._complaints.noting("Cannot watch the leader in the ledger"):
                 asked_at = time.monotonic()
-                value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
+                value = await self._read_beat()
                 previous_at, answered_at = answered_at, time.monotonic()
                 self.heard_at = answered_at
                 stalled = answered_at - previous_at > _AFTER_STALL_S
@@ -167,6 +169,15 @@ class Standby:
                         self._follow(None)
                         return Fence(self._ledger, mine, claimed_at)
             await asyncio.sleep(_POLL_S)
+
+    async def _read_beat(self) -> bytes | None:
+        try:
+            found = await self._ledger.transact(read=[LEADER_KEY])
+        except Problem as problem:
+            self.alarm = problem.detail if problem.code == "ledger_rolled_back" else ""
+            raise
+        self.alarm = ""
+        return found.values.get(LEADER_KEY)
 
     def _follow(self, leader: str | None) -> None:
         if leader != self.leader:

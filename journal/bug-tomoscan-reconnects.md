@@ -8,3 +8,5 @@ For 10 s a lost channel now counts as a stalled one, and frames wait for its wor
 With another stamp, or none, it is a new start as before. A needed variable that stays away begins no scan. The cost is that up to 10 s of frames are held, live view included.
 
 From outside, `chaos_pva` cut tomoscan's connection or paused the bridge at a random moment of each of 24 scans, with a stand-in that stamps its variables. All were complete and right.
+
+A model testing that fix from outside then showed, with `no_live_view_scan_set_aside_as_live_view`, that a loss of 12 s still set a step scan aside. The same stamp now resumes a running scan after a loss of any length.

@@ -273,9 +273,14 @@ def test_with_a_high_dark_level_the_order_decides_and_brightness_only_forbids():
     assert unmarked("dfp", "d f f pp", levels).scans() == ["f3.0 p4.0 p4.1"]
 
 
-def test_a_late_shutter_does_not_make_flats_darks():
-    detector = unmarked("dfp", "d xff ppp")
-    assert [detector.truth[serial] for serial in detector.assembly.scans[0].placed["darks"].values()] == ["d1.0"]
+@pytest.mark.parametrize("is_counted", [False, True])
+@pytest.mark.parametrize("flats", ["xf", "fx", "xff", "fxf", "xxfxf", "fffffxffff", "xfffffffff", "ffffxxxxxx"])
+def test_flats_of_which_some_have_no_beam_still_lead_and_close_their_scan(flats, is_counted):
+    counts = {"darks": 1, "flats": len(flats)} if is_counted else {}
+    detector = unmarked("dfpf", f"d {flats} {'p' * 11} {flats}", **counts)
+    (scan,) = detector.assembly.scans
+    assert scan.ended and not scan.lost and not detector.assembly.aside
+    assert [detector.truth[serial][0] for *_, serial in scan.unsaved()] == [*"d", *flats, *flats, *"p" * 11]
 
 
 @pytest.mark.parametrize(("dtype", "masked"), [("uint16", 2**16 - 1), ("uint32", 2**32 - 2), ("float32", np.nan)])

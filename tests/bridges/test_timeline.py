@@ -77,3 +77,12 @@ def test_a_frame_that_comes_in_its_time_after_a_silence_dates_a_late_write_back(
 def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):
     timeline.unreached.add("NumAngles")
     assert "no word from tomo:NumAngles" in plan(timeline, 12).refusal
+
+
+def test_a_scan_is_the_same_after_a_long_loss_if_its_start_was_not_written_meanwhile(timeline):
+    before = plan(timeline, 12)
+    timeline.lose_touch(Span(13, 23))
+    assert not plan(timeline, 24).running
+    timeline.resume("Acquire")
+    timeline.hear("StartScan", "Acquire", at(30), stamp_s=710)
+    assert (after := plan(timeline, 31)).running and after.run == before.run and not after.refusal

@@ -22,11 +22,17 @@ def level_of(packed: Packed) -> float | None:
     return float(pixels.mean(dtype=np.float64, where=is_count)) if is_count.any() else None
 
 
-def may_close(kind: FrameKind, level: float | None, projection: float | None) -> bool:
-    """Whether a series after the projections can be of this kind. The beam may have faded meanwhile."""
-    if level is None or projection is None:
+def may_close(kind: FrameKind, levels: Collection[float], projection: float | None) -> bool:
+    """Whether a series after the projections has an image of this kind. The beam may have faded meanwhile."""
+    if not levels or projection is None:
         return True
-    return level < (1 - _BEAM_DRIFT) * projection if kind == "darks" else level >= projection / _CONTRAST
+    return min(levels) < (1 - _BEAM_DRIFT) * projection if kind == "darks" else max(levels) >= projection / _CONTRAST
+
+
+def is_mixed(levels: Collection[float], brightest: float) -> bool:
+    """Whether over a quarter of a series' images have beam, and over a quarter have none. That shows no kind."""
+    dark = sum(level < brightest / _CONTRAST for level in levels)
+    return min(dark, len(levels) - dark) > len(levels) / 4
 
 
 class Brightness:

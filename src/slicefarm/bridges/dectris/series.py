@@ -10,15 +10,17 @@ import dataclasses
 import math
 from collections import defaultdict
 from dataclasses import dataclass
+from statistics import median
 
 import msgspec
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
-from slicefarm.bridges.dectris.brightness import Brightness, may_close
+from slicefarm.bridges.dectris.brightness import Brightness, is_mixed, may_close
 from slicefarm.bridges.dectris.messages import Axis, Image, Marker, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
 _MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
+_MEASURED_IMAGES = 8
 _MOST_UNMARKED = 16
 """Series that wait for the projections to show their kind."""
 
@@ -55,8 +57,12 @@ class Part(msgspec.Struct):
     frames: dict[int, Frame] = {}
     """While it waits for projections."""
     group: str | None = None
-    level: float | None = None
-    """The mean count of its middle image, if it is unmarked. Its kind is then open until the projections come."""
+    levels: list[float] = []
+    """The mean counts of some images, if it is unmarked. Its kind is then open until the projections come."""
+
+    @property
+    def level(self) -> float | None:
+        return median(self.levels) if self.levels else None
 
     def is_same(self, other: "Part") -> bool:
         return (self.label, self.ids[0]) == (other.label, other.ids[0])
@@ -76,12 +82,14 @@ class Series(msgspec.Struct):
     owner: Owner | None = None
     given: SeriesOptions | None = None
     """Both are those of the start that it began under."""
-    level: float | None = None
+    levels: list[float] = []
+    unrouted: list[tuple[Marker | None, Frame]] = []
+    """They wait for an image that looks like the closing flats or darks that are due."""
 
     @property
-    def level_of_part(self) -> float | None:
-        """Several parts have markers, and the measured image is of only one."""
-        return self.level if len(self.parts or ()) == 1 else None
+    def levels_of_part(self) -> list[float]:
+        """Several parts have markers, and the measured images are of only one."""
+        return self.levels if len(self.parts or ()) == 1 else []
 
 
 class Memory(msgspec.Struct):
@@ -109,7 +117,8 @@ class Sorter:
         return (self.memory.series and self.memory.series.given) or self._options
 
     def held(self) -> list[Frame]:
-        unsorted = self.memory.series.unsorted.values() if self.memory.series else ()
+        series = self.memory.series
+        unsorted = [*series.unsorted.values(), *series.unrouted] if series else []
         return [*(frame for _, frame in unsorted), *(f for part in self.memory.waiting for f in part.frames.values())]
 
     def started(self, start: Start, when: str) -> None:
@@ -120,15 +129,18 @@ class Sorter:
             series.fault = f"their series has more than {_MAX_IMAGES} images"
 
     def needs_level(self, image: Image) -> bool:
-        """Whether to measure it. A shutter can spoil a series' first image, so the middle one replaces that."""
+        """Whether to measure it. A shutter or the beam can spoil any one image, so several are."""
         series = self.memory.series
         if not (series and series.start and self._given.order):
             return False
         if (image.marker or series.start.marker) not in (None, "projections"):
             return False
-        if series.level is None:
+        if not series.levels:
             return not series.unsorted and all(part.first_slot is None for part in series.parts or ())
-        return image.image_id == series.start.number_of_images // 2
+        total = series.start.number_of_images
+        if series.parts is None or any(part.kind == "projections" for part in series.parts):
+            return image.image_id == total // 2
+        return len(series.levels) < _MEASURED_IMAGES and image.image_id % math.ceil(total / _MEASURED_IMAGES) == 0
 
     def image(self, image: Image, frame: Frame, when: str, level: float | None = None) -> None:
         if (series := self.memory.series) is None or series.key != image.series:
@@ -138,16 +150,19 @@ class Sorter:
         if series.start is None or series.fault or image.image_id >= series.start.number_of_images:
             return self._stray(series, frame)
         marker = image.marker or ("invalid" if series.start.marker == "invalid" else None)
-        series.level = series.level if level is None else level
+        series.levels += [] if level is None else [level]
         if series.last_id < 0:
             series.parts = self._cut_at_once(series, series.start, image)
         series.last_id = max(series.last_id, image.image_id)
         if series.parts is not None and marker not in (None, kind := _part_of(series, image.image_id)[0].kind):
             is_spoilt_reference = marker == "invalid" and kind != "projections" and len(series.parts) == 1
             if not is_spoilt_reference:
+                self._route_all(series, series.start)
                 self._doubt_cut(series)
         if series.parts is not None:
-            self._route(series, series.start, marker, frame)
+            series.unrouted.append((marker, frame))
+            if not self._awaits_closing_image(series):
+                self._route_all(series, series.start)
         elif image.image_id in series.unsorted:
             self._stray(series, frame)
         else:
@@ -158,6 +173,8 @@ class Sorter:
         """The series is over: by its own word, or since another began, or since the detector is gone."""
         if (series := self.memory.series) is None or (end and end.series != series.key):
             return
+        if series.start:
+            self._route_all(series, series.start)
         if series.start and series.unsorted:
             self._sort_by_markers(series, series.start)
         if not self.report_strays() and series.start and series.last_id < 0 and not series.fault:
@@ -254,6 +271,15 @@ class Sorter:
             for image_id in filter(series.unsorted.__contains__, part.ids):
                 self._route(series, start, *series.unsorted.pop(image_id), follows=len(series.parts) == 1)
 
+    def _awaits_closing_image(self, series: Series) -> bool:
+        if not self.memory.to_follow or any(part.begun or part.kind == "projections" for part in series.parts or ()):
+            return False
+        return not may_close(self.memory.to_follow[0][0], series.levels_of_part, self.memory.projection_level)
+
+    def _route_all(self, series: Series, start: Start) -> None:
+        while series.unrouted:
+            self._route(series, start, *series.unrouted.pop(0))
+
     def _route(self, series: Series, start: Start, kind: Marker | None, frame: Frame, follows: bool = True) -> None:
         """`follows` is false for a series that is a whole scan, with everything to be had before its projections."""
         part, index = _part_of(series, frame.number)
@@ -266,14 +292,14 @@ class Sorter:
             else:
                 self._begin_references(series, part, follows and self._may_close(series, frame))
         waiting = next((other for other in self.memory.waiting[::-1] if other.is_same(part)), None)
-        if part.kind == "projections" and series.level is not None:
-            self.memory.projection_level = max(series.level, self.memory.projection_level or 0)
+        if part.kind == "projections" and series.levels:
+            self.memory.projection_level = max(series.levels)
         if part.kind and part.first_slot is not None:
             self._assembly.place(part.kind, part.first_slot + index, frame)
         elif waiting is None or index in waiting.frames:
             self._stray(series, frame)
         else:
-            waiting.frames[index], waiting.level = frame, series.level_of_part
+            waiting.frames[index], waiting.levels = frame, series.levels_of_part
         return None
 
     def _may_close(self, series: Series, first: Frame) -> bool:
@@ -290,7 +316,7 @@ class Sorter:
             in_turn = series_id == part.series_id
             if first_slot is None and scan and kind not in scan.uncounted:  # `deliver` has sent the scan without.
                 continue
-            if not may_close(kind, series.level_of_part, self.memory.projection_level):
+            if not may_close(kind, series.levels_of_part, self.memory.projection_level):
                 continue
             if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._given.before)):
                 del to_follow[: place + 1]
@@ -305,8 +331,8 @@ class Sorter:
         if part.kind is None and not self._given.order:
             series.fault = "their series has neither a marker nor a moving axis. See --order and --rotation-step"
             return
-        group, level = self._owner(series).group, series.level_of_part
-        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids, group=group, level=level))
+        group, levels = self._owner(series).group, series.levels_of_part
+        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids, group=group, levels=levels))
         self._forget_superseded(_MOST_UNMARKED)
 
     def _forget_superseded(self, undecided: int = 0) -> None:
@@ -336,7 +362,11 @@ class Sorter:
         lead, before = dict[FrameKind, References](), self._given.before
         for other in [each for each in self.memory.waiting if each.group not in (None, self._owner(series).group)]:
             self._give_up(other, "they were taken for another group")
-        brightness = Brightness([each.level for each in self.memory.waiting if each.level is not None], series.level)
+        brightest = max([*series.levels, *(each.level or 0 for each in self.memory.waiting)], default=0)
+        for each in self.memory.waiting:
+            each.levels = [] if is_mixed(each.levels, brightest) else each.levels
+        levels = [each.level for each in self.memory.waiting if each.level is not None]
+        brightness = Brightness(levels, max(series.levels, default=None))
         if brightness.is_clear:
             self._tell_by_brightness(brightness, start)
         self._forget_superseded()

@@ -92,8 +92,12 @@ class _Tomoscan:
 
     def _hear(self, name: str, value: object, span: Span, stamp_s: float | None) -> None:
         has_returned = self._lost_s.pop(name, None) is not None
-        if name == "StartScan" and has_returned and not (stamp_s and stamp_s == self._stamps[name]):
-            self._timeline.lose_touch(span)  # Only the same stamp shows that no scan ended or began meanwhile.
+        # Only the same stamp shows that no scan ended or began meanwhile.
+        is_unwritten = bool(stamp_s) and stamp_s == self._stamps.get(name)
+        if name == "StartScan" and has_returned and not is_unwritten:
+            self._timeline.lose_touch(span)
+        elif name == "StartScan" and name in self._timeline.unreached and is_unwritten:
+            self._timeline.resume(value)
         self._stamps[name] = stamp_s
         self._asked_s = -math.inf if has_returned else self._asked_s  # The last question may have been lost.
         self._timeline.unreached.discard(name)

@@ -121,6 +121,12 @@ class Timeline:
         if self._runs:
             self._runs[-1].sure_until_s = min(self._runs[-1].sure_until_s, span.since_s)
 
+    def resume(self, value: object) -> None:
+        """`StartScan` is back, and has not been written since touch was lost. So a scan that ran then still does."""
+        if value != "Done" and self._runs and not (run := self._runs[-1]).end:
+            self._latest["StartScan"] = value
+            run.sure_until_s = run.sure_until_s if run.is_aborted else math.inf
+
     def plan_at(self, stamp_s: float, came_s: float, age_s: float, has_angle: bool = True) -> Plan:
         """For frames in their order, each once every change up to its arrival has been heard.
 

@@ -5,7 +5,7 @@ Found by a model testing the engine from outside. Its scripts in `science/` were
 
 | Showed as | Cause | Fix |
 |---|---|---|
-| A dense sample was refused | Noise was one median, and starved columns have a hundred times that | It is a mean where the sample is dense, and ten times that under ten counts |
+| A dense sample was refused | Noise was one median, and starved columns have a hundred times that | It is a mean where the sample is dense, and eight times that under one count |
 | An array was refused, or `unmirrored` | Mirror images were interpolated between coarse bins | The fine line is binned anew for each axis |
 | A wide laminate got `motion` | Noise was held against the mean sharpness, which the few views edge on make | It is held against the median |
 | A round sample in a drifting beam was refused | The drift was fitted as a scale | What the flats' trend could fake is part of the fit's error |
@@ -18,6 +18,9 @@ Found by a model testing the engine from outside. Its scripts in `science/` were
 **Wrong guesses.** The noise of a wide starved sample was nine times the estimate, and I blamed the removal of outliers. It was the mending of short runs of zeros beside
 the clamping of long ones, which makes patches. Allowing for the flats' whole range, not their trend, cost 4 of 18 refusals of truly wrong angles. Asking three standard
 errors of every tilt from mirror images hid 178 of 435 right ones.
+
+At first the factor held under ten counts. A model testing the fix from outside found that shuffled angles then passed behind a wide sample with 11 to 41 counts. Of 24 such
+scans, with line integrals of 6 to 11, 3 were refused then, and now over half are. A factor of 4 refused a good one. Where hardly a count gets through, wrong angles still pass, with the warning about the counts.
 
 **Counts**, with the kinds of `experiments/checks/awkward.py` and seeds 20 to 34, which were not tuned to.
 

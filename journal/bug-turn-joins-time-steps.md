@@ -10,6 +10,9 @@ Found by a model testing the engine from outside. Script: `science/turn_joins_ti
 projections, so that setting still counts by the old rule. Where the two rules differ, `ScanSettings.changed`, which flags and re-runs go through, gives
 `pick_projections` instead, and a new scan that declares such a `turn` itself is refused with the projections to pick. So no version was needed.
 
+A model testing the fix from outside found that exported frames of an old scan were read by the new rule, and that its re-runs were refused. A `turn` that is
+inherited from a file or a scan now keeps its projections.
+
 **Left as it is.** A pause of under half a turn cannot be told from lost frames, so a turn then ends after 360 degrees, as documented.
 
 **Tests.** `test_a_turn_after_a_pause_is_its_time_step` and `test_a_stored_turn_keeps_its_projections` in `tests/engine/test_selection.py`.

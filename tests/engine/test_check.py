@@ -369,3 +369,9 @@ def test_a_long_blocked_run_of_a_light_sample_is_not_taken_for_the_only_good_one
 @pytest.mark.parametrize("seed", [2000, 3, 5])
 def test_a_wide_samples_lean_of_three_degrees_is_a_finding(seed):
     assert codes(report(GOOD["wide"](random_scan(seed)).but(rows=256, grain_height=0.03, lean_deg=3))) == ["unmirrored"]
+
+
+def test_shuffled_angles_are_refused_behind_a_wide_sample_that_lets_a_few_dozen_counts_through():
+    scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=4.5)
+    assert report(scan).findings == []
+    assert codes(report(FAULTY["shuffled"][0](scan))) == ["wrong_angles"]

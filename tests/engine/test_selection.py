@@ -84,7 +84,9 @@ def test_a_turn_after_a_pause_is_its_time_step(turn):
 
 def test_a_stored_turn_keeps_its_projections():
     stored = replace(Scene().settings, angles_deg=tuple(np.r_[0.0:180, 540:720, 1080:1260].tolist()), turn=1)
-    assert stored.used("projections") == stored.changed({"center": 9.0}).used("projections") == range(360, 540)
+    again = stored.changed({"center": 9.0})
+    assert list(stored.used("projections")) == list(again.used("projections")) == list(range(360, 540))
+    check_geometry(again)
 
 
 def test_a_warnings_numbers_can_be_given_to_a_flag():

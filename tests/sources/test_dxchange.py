@@ -278,3 +278,10 @@ def test_a_volume_replaces_its_file_whole_or_not_at_all(tmp_path):
     assert [path.name for path in tmp_path.iterdir()] == ["out.npy"]
     with pytest.raises(Problem, match="Cannot write"):
         write_volume(volume, 2, 3, tmp_path / "absent" / "out.npy")
+
+
+def test_a_recorded_turn_keeps_its_projections_across_a_pause(h5):
+    angles = (np.arange(4) * 45 + 540 * np.arange(3)[:, None]).ravel()
+    path = dxchange(h5, {"process/slicefarm/settings": '{"turn": 1}'}, theta=(angles, "degrees"))
+    assert list(Read(path).settings.used("projections")) == [8, 9, 10, 11]
+    assert list(Read(path, turn=1).settings.used("projections")) == [4, 5, 6, 7]

@@ -194,8 +194,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
         earlier = {"blank_projections": UNSET} if "skip_projections" in recipe else {}
         changes, angles = merged(earlier, recipe), recipe.get("angles_deg", self.angles_deg)
-        turn = None if changes.get("pick_projections") else changes.get("turn")
-        if turn is not None and not _plain_turn(angles, turn):
+        if not changes.keys() & {"turn", "angles_deg"}:
+            changes |= stored_turn(angles, self.turn)
+        turn = changes.get("turn", self.turn)
+        if turn is not None and not changes.get("pick_projections") and not _plain_turn(angles, turn):
             changes |= {"turn": None, "pick_projections": tuple(_turn(turns(angles), turn))}
         return replace(self, **changes)
 
@@ -297,6 +299,13 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def position(self, kind: FrameKind, index: int) -> int:
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
+
+
+def stored_turn(angles_deg: Sequence[float], turn: int | None) -> dict[str, Any]:
+    """The changes that keep a stored scan's projections, if a pause makes its `turn` mean others today."""
+    if turn is None or _plain_turn(angles_deg, turn):
+        return {}
+    return {"turn": None, "pick_projections": tuple(_turn(turns_across_pauses(angles_deg), turn))}
 
 
 def _turn(every: list[range], turn: int) -> range:

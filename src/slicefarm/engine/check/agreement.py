@@ -22,9 +22,9 @@ _WIDEST_STEP_DEG = 4.5
 _LEAST_PAIRS = 12
 _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST = 0.01**2
-_DENSE, _FEW_COUNTS, _PATCHY = 2, 10, 10
-"""Beyond the first p, noise is measured by its mean. Few counts are mended and clamped in patches, which makes their
-noise up to so many times what the finest detail shows."""
+_DENSE, _PATCHY = 2, 8
+"""Beyond this p, noise is measured by its mean. Under one count, pixels are mended and clamped in patches, which makes
+their noise so many times what the finest detail shows."""
 _LEAST_IN_A_TURN, _MOST_TURNS = 32, 64
 _JUMP_WINDOW, _MISSED_OUTLIERS = 7, 0.1
 _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
@@ -196,7 +196,7 @@ def full_turns(angles_deg: Sequence[float]) -> list[range]:
 def _fine_noise(lines: np.ndarray, beam: float) -> float:
     """The variance of a bin's change from one line to the next. In a dense sample it is far above its median."""
     fine, depth = np.diff(np.diff(lines, axis=0), 3) ** 2 / 20, lines[1:, 1:-2]
-    weights = (depth > _DENSE) * np.where(depth > math.log(max(beam / _FEW_COUNTS, 1)), _PATCHY, 1)
+    weights = (depth > _DENSE) * np.where(depth > math.log(max(beam, 1)), _PATCHY, 1)
     return float(max(np.median(fine) / 0.455, (fine * weights).mean()))
 
 

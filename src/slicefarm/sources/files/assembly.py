@@ -26,6 +26,7 @@ from slicefarm.model.scan import (
     MAX_SIDE,
     FrameKind,
     ScanSettings,
+    stored_turn,
 )
 from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
@@ -160,6 +161,8 @@ def assemble(
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
+    if not (choices.angles or choices.angle_range or recipe.keys() & {"turn", "pick_projections"}):
+        inherited |= stored_turn(settings.angles_deg, own.turn)
     if "skip_projections" not in recipe:
         inherited["blank_projections"] = own.blank_projections or UNSET
     settings = settings.changed(contents.optics() | merged(inherited, recipe))

@@ -31,7 +31,7 @@ At 2 s a slice it needs a longer deadline, since a first frame that came last wo
 | Compute, 200% | 21 | 21 | 15.6 s | 15.6 s |
 | Link, 200% | 17 | 17 | 13.2 s | 13.2 s |
 
-**Two scripts contradict each other.** `frame_resent_last` has 36 rows and 600 angles, which take 24 s on its cluster. It can only be refused. `slow_worker_never_backed_up`
+**Two scripts contradict each other.** `frame_resent_last` has 36 rows and 600 angles, which take 24 s on its cluster. It can only be refused, and so is its control, which declares the same scan. `slow_worker_never_backed_up`
 demands that 39 rows and 720 angles are accepted, on the same cluster with the same deadline. That scan would also be late if a worker were lost at its end, since seven rows take 16.5 s.
 [Its fix](bug-stragglers-never-backed-up.md) was shown with the script unchanged, which now stops at its set-up. With 300 angles at 40 frames a second it is accepted and tighter,
 since the others have no time to spare. `tests/coordinator/test_lateness.py` has such a case, with 320 angles at 25 frames a second, since the tester saw that the simulated workers met the

@@ -48,4 +48,5 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 ## Found on the way
 
 - Since links end with their scan, a guest's link can get 410. The checker did not know that, and failed a run now and then. It now demands the 410 after a deletion, and allows none before.
+- Seed 30 ended in the checker's own `SystemError: AST constructor recursion depth mismatch`. It came from `np.load`, whose parser Python 3.11 can fail when two threads are in it. The checker now reads an image's header itself.
 - A second run of a seed erased the evidence of the first. Each run now has its own folder, and a failure is printed with its faults.

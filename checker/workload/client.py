@@ -29,6 +29,9 @@ OVERVIEW_ROWS = 3
 REVOCATION_S = 2.0
 """For how long the answer to a revocation is held back."""
 Pool = type[aiohttp.TCPConnector]
+_SQUARE_NPY = re.compile(
+    rb"\x93NUMPY\x01\x00(..)\{'descr': '<f4', 'fortran_order': False, 'shape': \((\d+), \2\), \} *\n", re.DOTALL
+)
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -296,10 +299,13 @@ def _unpacked(slots: Sequence[str], label: str, content: bytes) -> list[dict[str
 
 
 def _image(content: bytes) -> dict[str, Any]:
-    image = np.load(io.BytesIO(content))
-    if image.dtype != np.float32 or image.ndim != 2 or image.shape[0] != image.shape[1]:
-        raise ValueError(f"An image of {image.shape} {image.dtype}")
-    return {"pixels": digest(image.tobytes()), "file": digest(content)}
+    """Not with `np.load`: it uses `ast`, which Python 3.11 can fail if the probes' thread is there too."""
+    header = _SQUARE_NPY.match(content)
+    if not header or header.end() != 10 + int.from_bytes(header[1], "little"):
+        raise ValueError("No square image of float32")
+    if len(pixels := content[header.end() :]) != 4 * int(header[2]) ** 2:
+        raise ValueError(f"An image of {len(pixels)} bytes")
+    return {"pixels": digest(pixels), "file": digest(content)}
 
 
 @contextlib.asynccontextmanager

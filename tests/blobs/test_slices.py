@@ -13,6 +13,7 @@ from slicefarm.blobs import format as blob_format
 from slicefarm.blobs import strips
 from slicefarm.blobs.format import DamagedError
 from slicefarm.blobs.slices import pack_slice, unpack_slice
+from slicefarm.blobs.strips import npy_image
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.records import blob_name
 from slicefarm.sources.synthetic import synthetic_settings
@@ -142,3 +143,15 @@ def test_a_wrong_strip_under_a_right_checksum_is_damage_or_else_a_slice(changes,
         assert unpack_slice("s", blob).ndim == 2
     except DamagedError:
         assert changes or size <= 480
+
+
+def test_a_slice_is_read_without_pythons_parser_which_can_fail_in_threads(monkeypatch):
+    def failing(*_):
+        raise SystemError("AST constructor recursion depth mismatch")
+
+    np.save(file := io.BytesIO(), image := np.arange(35, dtype="<f4").reshape(5, 7))
+    packed = pack_slice("slices/0", image)
+    with monkeypatch.context() as patched:
+        patched.setattr("ast.literal_eval", failing)
+        read = unpack_slice(packed.name, packed.blob), npy_image(file.getvalue())
+    assert all(np.array_equal(each, image) and each.flags.writeable for each in read)

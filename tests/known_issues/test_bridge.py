@@ -2,6 +2,7 @@
 
 from slicefarm.bridges.pva.timeline import Timeline
 from tests.bridges.test_sequence import ANGLES, Beamline, after_a_reset, projections, with_tomoscan
+from tests.bridges.test_series import LEVELS, Detector
 from tests.bridges.test_timeline import at, plan
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -93,3 +94,11 @@ def test_a_step_that_is_written_back_late_refuses_no_scan_whose_first_frame_show
     first_projection = plan(timeline, 14.5)
     with the_bug():
         assert first_projection.refusal is None
+
+
+@open_bug
+def test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats():
+    detector = Detector("dfp").take("dd fff s", marked=None, goniometer={}, levels=LEVELS)
+    (scan,) = detector.take("pppp", marked=None, levels=LEVELS).assembly.scans
+    with the_bug():
+        assert [detector.truth[serial][0] for serial in scan.placed["flats"].values()] == list("fff")

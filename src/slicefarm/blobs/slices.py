@@ -1,13 +1,12 @@
 """Packing a slice or a preview into a blob, and back. Its digest is that of the `.npy` file that readers get."""
 
-import ast
 from dataclasses import dataclass
 
 import numpy as np
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, pack_strips
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, npy_shape, pack_strips
 from slicefarm.model.records import blob_name, digest_of
 
 _BLOSC_PIXELS = 1 << 18
@@ -47,7 +46,7 @@ def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "
         return image
     blocks = blob_format.read_blocks(name, read_at, index, range(index.blocks))
     first = memoryview(blob_format.unpack_block(blocks[0]))  # In 0.4.0, pixels follow the header in the first block.
-    image = _room(ast.literal_eval(bytes(first[10:NPY_HEADER_BYTES]).decode())["shape"], out)
+    image = _room(npy_shape(first), out)
     rest = image.reshape(-1).view(np.uint8).data
     for place, block in enumerate(blocks):
         piece = blob_format.unpack_block(block) if place else first[NPY_HEADER_BYTES:]

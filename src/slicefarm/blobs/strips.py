@@ -8,6 +8,7 @@ ramp filter colours a slice's noise, which is why neighbours tell anything about
 to an estimate is all streaks in one direction, and they tell far more. The weights are fitted by least squares.
 """
 
+import re
 import struct
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -82,6 +83,17 @@ def npy_header(shape: tuple[int, ...]) -> bytes:
     """As numpy writes it. Digests cover it, so it must not follow a change in numpy."""
     text = f"{{'descr': '<f4', 'fortran_order': False, 'shape': {shape}, }}"
     return (b"\x93NUMPY\x01\x00\x76\x00" + text.encode()).ljust(NPY_HEADER_BYTES - 1) + b"\n"
+
+
+def npy_shape(file: bytes | bytearray | memoryview) -> tuple[int, int]:
+    """Of a picture with that header. numpy's own parser can raise `SystemError` in threads, on Python 3.11."""
+    if not (found := re.search(rb"'<f4', 'fortran_order': False, 'shape': \((\d+), (\d+)\)", file[:NPY_HEADER_BYTES])):
+        raise ValueError("This is no .npy file of a picture.")
+    return int(found[1]), int(found[2])
+
+
+def npy_image(file: bytes | bytearray | memoryview) -> Image:
+    return np.frombuffer(file, "<f4", offset=NPY_HEADER_BYTES).reshape(npy_shape(file)).copy()
 
 
 def pack_strips(image: Image, step: float, base: Estimate | None = None) -> Iterator[bytes]:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import io
 import math
 import operator
 import os
@@ -22,6 +21,7 @@ from numpy.typing import NDArray
 
 from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
 from slicefarm.blobs.batches import LABEL_HEADER
+from slicefarm.blobs.strips import npy_image
 from slicefarm.client.access import Access, load_access
 from slicefarm.client.early import EarlyLayers
 from slicefarm.client.endpoints import Endpoints
@@ -283,7 +283,7 @@ class AsyncClient:
         async def fetch(rows: Iterator[OverviewRow], assumed: list[str]) -> None:
             for each in rows:
                 with contextlib.suppress(Problem):  # The next answer has another link.
-                    image = _image((await stores.ask("GET", each.url)).body)
+                    image = npy_image((await stores.ask("GET", each.url)).body)
                     images[each.row] = Preview(image, each.partial, each.projections, assumed * each.partial)
 
         while True:
@@ -419,11 +419,6 @@ def _plain(value: object) -> object:
     if isinstance(value, range):
         return list(value)
     raise invalid(f"A setting cannot be a {type(value).__name__}. Give numbers, text, lists, ranges or arrays.")
-
-
-def _image(file: Bytes) -> NDArray[np.float32]:
-    image: NDArray[np.float32] = np.load(io.BytesIO(file))
-    return image
 
 
 def _frame_bytes(pixels: NDArray[Any], settings: ScanSettings) -> memoryview:

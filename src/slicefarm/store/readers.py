@@ -26,7 +26,7 @@ from slicefarm.blobs.format import Bytes, Index, ReadAt
 from slicefarm.blobs.layers import BASE_HEADER, above, renamed
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
-from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS, npy_image
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
@@ -210,8 +210,8 @@ class ReaderService:
         link, _, read_at, run = reading
 
         def reduce() -> bytes:
-            whole, small = io.BytesIO(b"".join(blob_format.unpack(link.blob, read_at, index))), io.BytesIO()
-            np.save(small, reduced(np.load(whole), size))
+            whole, small = b"".join(blob_format.unpack(link.blob, read_at, index)), io.BytesIO()
+            np.save(small, reduced(npy_image(whole), size))
             return small.getvalue()
 
         key = link.scan_id, f"{link.blob} {size}"

@@ -22,7 +22,11 @@ Each is a run or two of a minute, on a machine with a load of 80 to 150. The sma
 The chosen row was timed with every turn kept, whatever the patience. In the checker's run, the nine scans were then saved in about 70 s.
 
 **Left.** The run still does not end. Its rush adds 20 reads a second, which no gate holds back, and a dozen more scans. Under one new frame a second is then acknowledged.
-Putting readers behind frames would let one group's frames shut out all reading, so it needs shares. The shift with scarce stores was not run again.
+Putting readers behind frames would let one group's frames shut out all reading, so it needs shares.
+
+`python -m benchmarks.shift --seed 22 --scarce store-cpu --load 2` also still collapses. Side by side on a busy machine, 0.7.0 published no slice and this code 82,
+with over 99% of the frames' bytes sent in vain. So the one good run of 0.6.0 did not show a cure. About 12,000 connections were open to stores with under one core in all,
+and a profile showed mostly accepting and answering. Its senders try again 50 ms after each 503. Bounding the rate of refusals was not tried.
 
 **Tests.** `test_no_frame_is_begun_that_its_sender_is_about_to_give_up`, and `test_resent_frames_cost_a_batch_two_more_calls_however_many_they_are`.
 

@@ -17,3 +17,6 @@ which flats that are taken again with another exposure also have.
 
 The cost is that up to eight images of a series are unpacked in the bridge, and up to 16 series wait for their projections. Unmarked flats with under half the first projection's counts are set aside.
 The tests are those that use `unmarked`, in `tests/bridges/test_series.py`, and one in `test_dectris_bridge.py`.
+
+A second model testing from outside lit only the last three of ten flats (`late_beam_makes_flats_darks`). They passed for darks, and the scan stayed in the spool.
+So one lit image among dark ones now leaves the kind to the order.

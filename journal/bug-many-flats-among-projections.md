@@ -7,6 +7,7 @@ they are 40% of the scan, so it advised skipping every projection that showed th
 
 **Fix, of the report.** If in every row one long run of darker views lies among views that show nothing, it names those others.
 The first version swapped them in each row by their level alone. A model testing it from outside got it to name the good views of a light sample behind a post.
+The second took views within 2% for empty, and another such model showed a sample of 1.5% (`faint_sample_told_to_skip_good_views`). Empty now means within the noise.
 
 **Failed attempt, in the engine.** A leading run with under a quarter of the contrast of all that follow got no say in the median. That left out up to 60 flats, with no false alarm
 in 500 good scans. But the same tester let a post enter at projection 50, before a light sample. The post became the sample, and 335 of 360 projections were left out.

@@ -274,7 +274,9 @@ def test_with_a_high_dark_level_the_order_decides_and_brightness_only_forbids():
 
 
 @pytest.mark.parametrize("is_counted", [False, True])
-@pytest.mark.parametrize("flats", ["xf", "fx", "xff", "fxf", "xxfxf", "fffffxffff", "xfffffffff", "ffffxxxxxx"])
+@pytest.mark.parametrize(
+    "flats", ["xf", "fx", "xff", "fxf", "xxfxf", "fffffxffff", "xfffffffff", "ffffxxxxxx", "xxxxxxxfff"]
+)
 def test_flats_of_which_some_have_no_beam_still_lead_and_close_their_scan(flats, is_counted):
     counts = {"darks": 1, "flats": len(flats)} if is_counted else {}
     detector = unmarked("dfpf", f"d {flats} {'p' * 11} {flats}", **counts)

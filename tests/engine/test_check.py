@@ -359,10 +359,10 @@ def test_of_many_flats_among_the_projections_the_flats_are_to_be_skipped(flats):
     assert [(one.code, one.projections) for one in found.findings] == [("blocked_views", ((flats[0], flats[-1]),))]
 
 
-@pytest.mark.parametrize("height", [3, 0.5])
-def test_a_long_blocked_run_of_a_light_sample_is_not_taken_for_the_only_good_one(height):
+@pytest.mark.parametrize(("height", "attenuation"), [(3, 0.15), (0.5, 0.15), (3, 0.012)])
+def test_a_long_blocked_run_of_a_light_sample_is_not_taken_for_the_only_good_one(height, attenuation):
     shaded = np.isin(np.arange(360), range(200, 320))[:, None] & (np.arange(256) < 90)
-    found = report(Made(attenuation=0.15, height=height, spoil=lambda t: t * np.where(shaded, 0.05, 1)))
+    found = report(Made(attenuation=attenuation, height=height, spoil=lambda t: t * np.where(shaded, 0.05, 1)))
     assert [one.projections for one in found.findings if one.code == "blocked_views"] == [((200, 319),)]
 
 

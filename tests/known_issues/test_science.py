@@ -4,7 +4,7 @@ import pytest
 
 from experiments.centers import periodic
 from experiments.checks.awkward import porous
-from experiments.checks.scans import random_scan
+from experiments.checks.scans import FAULTY, GOOD, random_scan
 from slicefarm import engine
 from tests.engine.test_bad_frames import listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
@@ -45,3 +45,11 @@ def test_half_a_turn_of_a_wide_array_gets_its_centre():
     assert search.doubt or search.center == pytest.approx(made.center, abs=1)
     with the_bug():
         assert search.center == pytest.approx(made.center, abs=1)
+
+
+@open_bug
+def test_shuffled_angles_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through():
+    scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=7)
+    found = report(FAULTY["shuffled"][0](scan))
+    with the_bug():
+        assert codes(found)

@@ -30,9 +30,9 @@ def may_close(kind: FrameKind, levels: Collection[float], projection: float | No
 
 
 def is_mixed(levels: Collection[float], brightest: float) -> bool:
-    """Whether over a quarter of a series' images have beam, and over a quarter have none. That shows no kind."""
+    """Whether some of a series' images have beam, and over a quarter have none. That shows no kind."""
     dark = sum(level < brightest / _CONTRAST for level in levels)
-    return min(dark, len(levels) - dark) > len(levels) / 4
+    return len(levels) > dark > len(levels) / 4
 
 
 class Brightness:

@@ -37,7 +37,8 @@ _LEAST_RESIDUAL = 0.35
 _LEAST_JOLT, _SHOULDER = 2, 0.25
 _SLIGHTLY, _PLAINLY = 0.04, 0.15
 """Shares of the variation by which opposite views fail to mirror. The first is for a wide sample."""
-_LONG_RUN, _EMPTY = 0.3, 0.02
+_LONG_RUN, _EMPTY, _EMPTY_STEPS = 0.3, 0.02, 9
+"""Noise alone spans four to eight of its usual steps from bin to bin."""
 _DARKER = 2
 """In p = -ln T, as in native/engine.h."""
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
@@ -164,7 +165,8 @@ def _are_among_flats(lines: np.ndarray, odd: np.ndarray) -> bool:
     if not _LONG_RUN <= odd.mean() < 1 or len(runs_of(np.flatnonzero(odd).tolist())) > 1:
         return False
     levels, others = lines.mean(axis=1), binned(lines[~odd], max(1, lines.shape[1] // 32))
-    is_empty = np.ptp(others[: len(others) // 8 + 1].mean(axis=0)) < _EMPTY
+    profile = others[: len(others) // 8 + 1].mean(axis=0)
+    is_empty = np.ptp(profile) <= min(_EMPTY, _EMPTY_STEPS * float(np.median(np.abs(np.diff(profile)))))
     return bool(is_empty and np.abs(levels[~odd]).max() < levels[odd].min() / 4)
 
 

@@ -13,6 +13,9 @@ projections, so that setting still counts by the old rule. Where the two rules d
 A model testing the fix from outside found that exported frames of an old scan were read by the new rule, and that its re-runs were refused. A `turn` that is
 inherited from a file or a scan now keeps its projections.
 
+A second model testing from outside showed that giving the angles again still changed the time step (`rerun_with_angles_changes_time_step`).
+New angles that make an inherited turn ambiguous are now refused, until the turn or the pick is given too.
+
 **Left as it is.** A pause of under half a turn cannot be told from lost frames, so a turn then ends after 360 degrees, as documented.
 
 **Tests.** `test_a_turn_after_a_pause_is_its_time_step` and `test_a_stored_turn_keeps_its_projections` in `tests/engine/test_selection.py`.

@@ -15,7 +15,7 @@ A model that read the history of 0.7.0 listed them as K1 to K16. Another, which 
 | K9 | Admission lost its rule on the stores' CPU | **Still weaker.** `overload --scarce stores` failed with the rule as it does without, so bringing it back would mend nothing. That is a known issue, with its test in `tests/known_issues/test_long_runs.py` |
 | K10 | Bounds in the scheduler's tests | The 36 rows are **stricter** than the 40 of 0.5.0. The bound of 64 workers was never released: a team has 92 since layers. The short scan's tail of 1.2 s is **still weaker** than 0.3. It is [the cost of one order for all scans](teams.md#what-it-cost), and only a change to the scheduler could restore it. The stores' deleted rule [gained nothing](store-gate.md) |
 | K11 | Two bridge cases stall, the window for the first cut moved, and 200 bytes became 480 | The bridge cases **were wrong**: a scan that lacks a projection gives the same stream. The window kept its width, and its end got an upper bound too. It records the code's choice, and proves no promise. The 480 is the range of bytes that a fuzzer changes, so it covers **more** |
-| K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of a third of the volume. It has four times the rows, and peaks at 3%. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` is said to reach no other native code, which was not checked |
+| K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of 16 slices. It peaks at about six. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` is said to reach no other native code, which was not checked |
 | K13 | Four promises got weaker after 0.5.0 | The miss for a full link is **gone** from the promises. The exception is K6. The need for spare processors is **still there**, since no limit in seconds holds without them. That readers can delay scans is **still weaker**, and a known issue |
 | K14 | Promises that got weaker before 0.5.0 | The condition on clock rates is **gone**. The 6 s are for disks and stores, which the older promise's check never made short. The ten minutes of grace, the longer wait for a stall under overload, the 503 for a manifest out of reach and the misses on slow stores and disks are **still weaker**. They are the product's behaviour, which no check can undo |
 | K15 | `overload --scarce memory` hardly overloads | **Still a gap.** A run that refuses nothing fails, so it cannot pass without any overload. Separate machines were not available |
@@ -44,6 +44,11 @@ A build whose `can_lose` is always 1 broke `spare_node_can_go`, as it should. On
 also passed on 0.7.0, so they do not show that release's bugs of those kinds.
 
 With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 forks, 8 backups, 9 written-off disks and 5 of a trial, and lost nothing.
+
+## Promises that 0.8.0 narrows
+
+- O9: only a scan that keeps to its declared rate is sure of its place. One that outruns it must give way, or it would break F12 and make others late.
+- D5 and D16: after an upgrade or a restore, deleted scans stay in the archive until the operator confirms, since a copy of the cluster may need them.
 
 ## Found on the way
 

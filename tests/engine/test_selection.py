@@ -87,6 +87,9 @@ def test_a_stored_turn_keeps_its_projections():
     again = stored.changed({"center": 9.0})
     assert list(stored.used("projections")) == list(again.used("projections")) == list(range(360, 540))
     check_geometry(again)
+    with pytest.raises(Problem, match="Give the turn or the pick"):
+        stored.changed({"angles_deg": stored.angles_deg})
+    assert list(stored.changed({"angles_deg": stored.angles_deg, "turn": 1}).used("projections")) == [*range(180, 360)]
 
 
 def test_a_warnings_numbers_can_be_given_to_a_flag():

@@ -196,7 +196,7 @@ def test_nor_does_it_with_every_thread(finished, client, tmp_path, monkeypatch):
     tracemalloc.start()
     try:
         export_slices(client, scan.name, tmp_path / "volume.h5")
-        assert tracemalloc.get_traced_memory()[1] < scan.reference.nbytes / 3
+        assert tracemalloc.get_traced_memory()[1] < 16 * scan.reference[0].nbytes
     finally:
         tracemalloc.stop()
     assert_holds(tmp_path / "volume.h5", scan.reference)

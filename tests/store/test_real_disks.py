@@ -32,7 +32,7 @@ def opened(volume):
 
 
 def power_cuts(volume, cuts=8):
-    kept, dropped, rows, cutting = set(), set(), itertools.count(), threading.Event()
+    kept, dropped, rows, cutting, is_off = set(), set(), itertools.count(), threading.Event(), threading.Event()
 
     def write(disk):
         while True:
@@ -52,8 +52,9 @@ def power_cuts(volume, cuts=8):
             listing = disk.listing("5c")
             names = [name for name in kept & listing.sound if random.random() < 0.2] + list(listing.damaged)
             kept.difference_update(names)
+            began_after_the_cut = is_off.is_set()
             disk.drop("5c", names, listing.ticket)
-            if not cutting.is_set():  # A sync that overlaps ext4's shutdown can succeed in vain.
+            if began_after_the_cut or not cutting.is_set():  # A sync that overlaps ext4's shutdown can succeed in vain.
                 dropped.update(names)
             time.sleep(0.05)
 
@@ -67,9 +68,11 @@ def power_cuts(volume, cuts=8):
             time.sleep(random.uniform(0, 0.1))
             cutting.set()
             volume.cut_power()
+            is_off.set()
         assert all(isinstance(job.exception(), Problem | OSError) for job in jobs)
         volume.restore_power()
         cutting.clear()
+        is_off.clear()
         sound = (disk := opened(volume)).listing("5c").sound
         assert not kept - sound, "Written copies were lost"
         assert not sound & dropped, "Dropped copies came back"

@@ -194,8 +194,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
         earlier = {"blank_projections": UNSET} if "skip_projections" in recipe else {}
         changes, angles = merged(earlier, recipe), recipe.get("angles_deg", self.angles_deg)
-        if not changes.keys() & {"turn", "angles_deg"}:
-            changes |= stored_turn(angles, self.turn)
+        if "turn" not in changes:
+            changes |= stored_turn(angles, self.turn, "angles_deg" in changes)
         turn = changes.get("turn", self.turn)
         if turn is not None and not changes.get("pick_projections") and not _plain_turn(angles, turn):
             changes |= {"turn": None, "pick_projections": tuple(_turn(turns(angles), turn))}
@@ -301,10 +301,12 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
 
 
-def stored_turn(angles_deg: Sequence[float], turn: int | None) -> dict[str, Any]:
+def stored_turn(angles_deg: Sequence[float], turn: int | None, angles_are_new: bool) -> dict[str, Any]:
     """The changes that keep a stored scan's projections, if a pause makes its `turn` mean others today."""
     if turn is None or _plain_turn(angles_deg, turn):
         return {}
+    if angles_are_new and len(turns(angles_deg)) > 1:
+        raise invalid(f"With these angles, the scan's turn {turn} may be other projections. Give the turn or the pick.")
     return {"turn": None, "pick_projections": tuple(_turn(turns_across_pauses(angles_deg), turn))}
 
 

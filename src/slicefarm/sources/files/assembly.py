@@ -161,8 +161,8 @@ def assemble(
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
-    if not (choices.angles or choices.angle_range or recipe.keys() & {"turn", "pick_projections"}):
-        inherited |= stored_turn(settings.angles_deg, own.turn)
+    if not recipe.keys() & {"turn", "pick_projections"}:
+        inherited |= stored_turn(settings.angles_deg, own.turn, bool(choices.angles or choices.angle_range))
     if "skip_projections" not in recipe:
         inherited["blank_projections"] = own.blank_projections or UNSET
     settings = settings.changed(contents.optics() | merged(inherited, recipe))

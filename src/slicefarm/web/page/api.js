@@ -114,9 +114,14 @@ export class Api extends EventTarget {
       clearTimeout(timer);
       timer = setTimeout(() => timeout.abort(), answerMs);
     }
-    function transform(chunk, stream) {
-      waitAnew();
-      stream.enqueue(chunk);
+    /** Firefox reports an error if a piped stream is aborted, so the chunks are gathered here. */
+    async function whole(reply) {
+      const [reader, chunks] = [reply.body.getReader(), []];
+      for (let next = await reader.read(); !next.done; next = await reader.read()) {
+        waitAnew();
+        chunks.push(next.value);
+      }
+      return new Response(new Blob(chunks), reply);
     }
     try {
       waitAnew();
@@ -128,7 +133,7 @@ export class Api extends EventTarget {
         signal: AbortSignal.any([signal, timeout.signal]),
       });
       waitAnew();
-      if (reply.ok) return await read(new Response(reply.body.pipeThrough(new TransformStream({ transform })), reply));
+      if (reply.ok) return await read(await whole(reply));
       if (reply.status === 401 && !reply.redirected && !options.headers) this.dispatchEvent(new Event("unauthorized"));
       if (reply.headers.get("Content-Type")?.includes("problem+json")) throw new Problem(await reply.json());
       const detail = `The answer was an error (${reply.status}). The coordinator's log may say why.`;

@@ -19,6 +19,7 @@ Knowing a trial by marks alone: a power cut in a generation's first second leave
 Syncing the mark before each answer: it would put a second sync into every frame's path.
 
 **Costs.** A restart of SQLite, or a new etcd cluster, serves up to 2 s later, and always that late while a node is down.
-A store that is restored from a backup of 0.7.0, at the very start at which its SQLite ledger has moved, is refused until its `ledger-mark` is deleted.
+A store that is restored from a backup of 0.7.0, after its SQLite ledger has moved, is refused until its `ledger-mark` is deleted.
+Looking only at the ledger's last run spared it that, and was undone: a model testing from outside restarted a trial's ledger once at home, and its deletions then erased real data (`trial_ledger_passes_after_restart`).
 
 **Tests.** The last ones in `tests/ledger/test_{lineage,rollback}.py`.

@@ -218,9 +218,9 @@ async def test_a_member_that_joins_a_generation_which_serves_waits_for_nobody():
     )
 
 
-def test_a_ledger_that_has_moved_and_served_there_is_no_trial_to_a_store_from_an_old_backup():
+def test_a_restart_at_home_does_not_hide_that_a_ledger_was_in_a_trial():
     def ran(*places):
         return Lineage("now", tuple(Ancestor(place, 0, place=place) for place in places[:-1]), places[-1])
 
-    for places, is_trial in ((("", "trial", "home"), True), (("", "old home", "home", "home"), False)):
+    for places, is_trial in ((("", "trial", "home", "home"), True), (("old home", "home", "home"), False)):
         assert ran(*places).went_elsewhere_after(ran(*places).ancestors[0]) == is_trial

@@ -52,9 +52,9 @@ class Lineage(msgspec.Struct, frozen=True):
         return next((each for each in reversed(self.ancestors) if _is_same(each.token, token)), None)
 
     def went_elsewhere_after(self, ancestor: Ancestor) -> bool:
-        """Whether it has just come back to where the ancestor ran. Earlier releases noted no place."""
-        here = ("", self.place)
-        return ancestor.place in here and self.ancestors[-1].place not in here
+        """Whether it has since been away from this place, and come back. Earlier releases noted no place."""
+        here, later = ("", self.place), self.ancestors[self.ancestors.index(ancestor) + 1 :]
+        return ancestor.place in here and any(each.place not in here for each in later)
 
 
 class Copy(Protocol):

@@ -4,6 +4,7 @@ Admitted by the manual of 0.7.0. A model that listed the open bugs wrote `test_a
 
 **What is fixed.** A worker computed its engine's fingerprint only at its start, so a machine that went bad later kept its good name. It now does so every minute, for 35 ms
 of one core. After a mismatch its reports and results carry the wrong fingerprint until it restarts, and the leader already refuses those. Slices of the minute before may be wrong.
+At first health called that another version (`failed_retest_called_other_version`, by a model testing from outside). The leader now sets the worker aside, with `wrong_result`.
 Test: `tests/system/test_faulty_worker.py`.
 
 **What is left.** The open test has one worker, which doubles only slices of one width. No check is both cheap and complete against such a fault. These were weighed, and none was built:

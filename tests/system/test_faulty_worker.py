@@ -35,6 +35,7 @@ def test_a_worker_that_fails_its_own_test_publishes_no_more_slices(start_farm, t
     later = accepted()
     mark.touch()
     eventually(lambda: "computes wrongly" in capfd.readouterr().err)
+    eventually(lambda: "wrong_result" in [alarm["code"] for alarm in farm.cluster()["health"]["alarms"]])
     farm.send(later, later.slots)
     eventually(lambda: farm.status(later)["waiting_for_workers"] or farm.status(later)["final_slices"])
     farm.restart("worker-1")

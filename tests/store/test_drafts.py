@@ -85,3 +85,4 @@ def test_a_draft_whose_bytes_are_gone_is_never_committed(disk, draft, tmp_path, 
     with pytest.raises(Problem):
         draft.commit(NAME, BLOB[:30], BLOB[700_000:])
     assert disk.names("5c") == set(OTHER)
+    assert not disk.complaints.recent

@@ -27,6 +27,7 @@ from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes
 from slicefarm.blobs.protocol import BLOB_PATTERN
 from slicefarm.ledger.files import sync_directory
+from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import is_file
 from slicefarm.store import _native, lines
 from slicefarm.store.blob_source import is_a_shortage
@@ -182,7 +183,7 @@ class Pack:
 
         def plan() -> _Write:
             if room not in self._rooms:
-                raise OSError(errno.ESTALE, "The draft is gone")
+                raise unavailable("The draft is gone.")  # As when its scan was deleted, so the disk is not blamed.
             if not blob:
                 return _Write(pieces, start, b"", [], direct=True)
             self._rooms.remove(room)

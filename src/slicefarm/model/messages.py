@@ -140,6 +140,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     cursors: dict[str, Cursor] = {}
     """How much of each scan's frame feed it has heard."""
     usage: Usage = msgspec.field(default_factory=Usage)
+    fails_own_test: bool = False
 
 
 class Windows(msgspec.Struct, frozen=True, array_like=True):

@@ -118,6 +118,7 @@ class _Worker:
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
         self._results: list[msgspec.Raw] = []
         """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
+        self._first_engine = self._engine
         self._unanswered = 0
         """How many results are waiting, on their way or put off."""
         self._layers: list[Layer] = []
@@ -314,8 +315,7 @@ class _Worker:
 
     async def _keep_testing_the_engine(self) -> None:
         """A machine can go bad while it runs. The leader gives another engine no work, and takes none of its slices."""
-        sound = self._engine
-        while self._engine == sound:
+        while self._engine == self._first_engine:
             await asyncio.sleep(_TEST_ENGINE_EVERY_S)
             self._engine = await asyncio.to_thread(engine.fingerprint)
         while True:
@@ -372,4 +372,5 @@ class _Worker:
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,
+            fails_own_test=self._engine != self._first_engine,
         )

@@ -366,7 +366,7 @@ class Farm:
             scan = self.catalog.open.get(layer.scan_id)
             if scan and layer.holders and all(store in self.fleet.stores for store in layer.holders):
                 scan.previews.layers.append(layer)
-        if (known := self.fleet.workers.get(report.boot)) and known.report.engine != report.engine:
+        if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):
             self._set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))
 

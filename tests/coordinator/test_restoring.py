@@ -96,3 +96,33 @@ def test_an_off_centre_turn_of_release_0_4_keeps_its_width_and_only_a_rerun_is_s
     assert stage.farm.catalog.restoring[scan.id].declared.slice_columns == 1024
     stage.wait(3)
     assert stage.rerun("g/b", scan).settings.slice_columns == 1448
+
+
+@pytest.mark.parametrize("is_another_leader", [False, True])
+@pytest.mark.parametrize(("lost", "out_of_reach"), [(1, 0), (1, 3), (15, 0), (15, 3)])
+@pytest.mark.parametrize("answered", [0, 1])
+def test_a_lost_frame_stays_lost_and_is_not_also_unreachable_while_its_holder_is_silent(
+    is_another_leader, lost, out_of_reach, answered
+):
+    slots = [f"projections/{index}" for index in range(lost + out_of_reach)]
+    scan = scan_that_lost(stage := Stage(), *slots[:lost])
+    if is_another_leader:
+        stage.settle()
+        stage.fail_over()
+    for _ in range(2):
+        stage.farm.losses.found(scan, slots[:answered], slots[answered:])
+        status = stage.farm.status(scan)
+        assert (status.lost.frames, status.lost.some) == (lost, slots[: min(lost, 10)])
+        assert (status.unreachable.frames if status.unreachable else 0) == out_of_reach
+        assert not status.unreachable or set(status.unreachable.some).isdisjoint(status.lost.some)
+    stage.farm.losses.found(scan, [], [])
+    assert "g/a" not in stage.farm.losses
+
+
+def test_a_scan_that_cannot_be_read_at_all_does_not_count_its_lost_frames_as_unreachable():
+    scan = scan_that_lost(stage := Stage(), "flats/0")
+    stage.farm.catalog.compact(scan)
+    stage.farm.losses.unreadable("g/a", False, "flats/0", "The archive hangs.")
+    status = stage.farm.status(scan)
+    assert (status.lost.frames, status.unreachable.frames) == (1, scan.settings.frames - 1)
+    assert "flats/0" not in status.unreachable.some

@@ -1,7 +1,7 @@
 """Saved data that cannot be read just now, or ever again.
 
 A frame or slice is *lost* if every store that should have it has answered, and none has a sound copy. That is kept in
-the ledger. It is *unreachable* if one of them is silent, which each leader finds out for itself.
+the ledger. It is *unreachable* if one of them is silent, which each leader finds out for itself. Nothing is both.
 """
 
 import itertools
@@ -40,11 +40,18 @@ class Losses:
         """These are all such slots of the scan. `hindrance` says why its lost slices are not being recomputed."""
         if scan.header.phase == "deleted":
             return
-        self._record(scan.name, _absent(lost, hindrance), _absent(unreachable, ""))
-        if lost:
-            self._lost_slots[scan.name] = set(lost)
-        else:
-            self._lost_slots.pop(scan.name, None)
+        before, known = self.lost.get(scan.name), self._lost_slots.pop(scan.name, None)
+        before = None if before and MANIFEST_SLOT in before.some else before  # That is back.
+        # A silent store has not brought anything back. Of an earlier leader's losses, only some are known by name.
+        lost = {*lost, *set(known or (before.some if before else ())).intersection(unreachable)}
+        now_lost, others = _absent(lost, hindrance), _absent(set(unreachable) - lost, "")
+        if before and others and not known and any(unnamed := _among(others, _less(before, now_lost))):
+            frames, slices = (now_lost.frames, now_lost.slices) if now_lost else (0, 0)
+            now_lost = replace(now_lost or before, frames=frames + unnamed[0], slices=slices + unnamed[1])
+            others = _less(others, Absent(*unnamed, []))
+        elif lost:
+            self._lost_slots[scan.name] = lost
+        self._record(scan.name, now_lost, others)
 
     def unreadable(self, name: str, for_good: bool, slot: str, note: str, but: Collection[str] = ()) -> None:
         """Its manifest is missing, or the whole archive is, so only the slots in `but` can be read. Hold its entry."""
@@ -52,7 +59,8 @@ class Losses:
             told, slices = entry.header.summary, sum(each.startswith("slices/") for each in but)
             frames = told.saved_frames - (len(but) - slices) if told and not told.rerun_of else 0
             everything = Absent(max(0, frames), max(0, told.final_slices - slices) if told else 0, [slot], note)
-            self._record(name, *((everything, None) if for_good else (None, everything)))
+            before = self.lost.get(name)
+            self._record(name, *((everything, None) if for_good else (before, _less(everything, before))))
 
     def manifest_missing(self, name: str, for_good: bool, readable: Collection[str]) -> None:
         note = "Its recipe went with its manifest. What is left can be read one frame or slice at a time."
@@ -61,10 +69,7 @@ class Losses:
         )
 
     def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:
-        before = self.lost.get(name)
-        if before and unreachable and not now_lost:  # A silent store has not brought anything back.
-            now_lost = before
-        if now_lost != before:
+        if now_lost != self.lost.get(name):
             self._catalog.record_loss(name, now_lost)
             if now_lost:
                 self._notes.add("data_lost", f"ALARM in {name!r}. {_loss_warning(now_lost)}", logging.ERROR, scan=name)
@@ -140,6 +145,20 @@ def _absent(slots: Collection[str], note: str) -> Absent | None:
     slices = sum(slot.startswith("slices/") for slot in slots)
     some = sorted(slots, key=lambda slot: (slot.startswith("slices/"), len(slot), slot))[:_SLOTS_NAMED]
     return Absent(len(slots) - slices, slices, some, note if slices else "") if slots else None
+
+
+def _less(absent: Absent, part: Absent | None) -> Absent | None:
+    """What that part leaves of it."""
+    if not part:
+        return absent
+    frames, slices = max(0, absent.frames - part.frames), max(0, absent.slices - part.slices)
+    some = [slot for slot in absent.some if slot not in part.some][: frames + slices]
+    return Absent(frames, slices, some, absent.note) if frames or slices else None
+
+
+def _among(absent: Absent, others: Absent | None) -> tuple[int, int]:
+    """How many of its frames and slices could be those others."""
+    return (min(absent.frames, others.frames), min(absent.slices, others.slices)) if others else (0, 0)
 
 
 def _loss_warning(lost: Absent) -> str:

@@ -13,6 +13,7 @@ from tests.system.commands import succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of, flip, settled
+from tests.waiting import eventually
 
 
 @pytest.fixture
@@ -63,7 +64,7 @@ def test_one_request_gives_many_slices_as_they_are_stored(farm):
     reply = farm.get(path + ",".join(map(str, [50, *range(100)])))
     blobs = BlobBatch.checked(reply.headers[LABEL_HEADER], reply.content).blobs
     stored = {copy.name: copy.read_bytes() for copy in copies_of(farm, scan, "slices.")}
-    assert next(iter(blobs)).startswith("slices.50.") and 1 < len(blobs) <= 64
+    assert next(iter(blobs)).startswith("slices.50.") and 1 < len(blobs) <= 40
     assert all(stored[name] == blob for name, blob in blobs.items())
     for numbers in ("100", "0,100", "0,", "a", "0-3", "-1"):
         assert problem_code(farm.ask("GET", path + numbers), 422) == "invalid"
@@ -99,3 +100,17 @@ def test_the_environment_names_the_cluster_unless_the_caller_does(farm, monkeypa
     succeeds("simulate", "--out", tmp_path / "scan.h5", "--rows", 2, "--columns", 16, "--angles", 9)
     monkeypatch.setenv("SLICEFARM_CLUSTER", str(tmp_path / "absent.json"))
     succeeds("status", scan.name, "--cluster", farm.file)
+
+
+def test_the_heads_of_a_packed_read_fit_the_4_kb_that_nginx_has_for_them(start_farm):
+    farm = start_farm(stores=2)
+    farm.open(scan := random_scan(rows=1, angles=10_100))
+    farm.send(scan, [("projections", index) for index in range(10_000, 10_064)])
+    path = f"{scan_path(scan.name)}/packed/projections/{','.join(map(str, range(10_000, 10_064)))}"
+    eventually(lambda: farm.status(scan)["saved_frames"] == 64)
+    reply = farm.get(path)
+    assert len(reply.headers[LABEL_HEADER].split(",")) > 32
+    for answer in (reply.history[-1], reply):
+        assert (
+            sum(len(f"{name}: {value}\r\n") for name, value in answer.headers.items()) < 4096 - 600
+        )  # A group's is longer.

@@ -8,6 +8,8 @@ from slicefarm.blobs.format import Bytes, DamagedError
 
 MOST_BLOBS = 64
 """Their names must fit in a request's path."""
+_MOST_BLOBS_A_READ = 40
+"""The link names them all, and nginx by default takes only 4 kB for the head of a redirect."""
 SMALL_BYTES = 1 << 19
 """Below this, a request and its syncs cost more than the bytes do."""
 LABEL_HEADER = "Slicefarm-Blobs"
@@ -43,7 +45,7 @@ class BlobBatch:
 
 
 def blobs_a_read(unpacked_bytes: int) -> int:
-    return min(MOST_BLOBS, max(1, READ_BYTES // unpacked_bytes))
+    return min(_MOST_BLOBS_A_READ, max(1, READ_BYTES // unpacked_bytes))
 
 
 def slices_per_batch(slice_bytes: int) -> int:

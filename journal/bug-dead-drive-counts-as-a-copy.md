@@ -14,7 +14,7 @@ readers go elsewhere, health counts it, and repair begins after the usual wait. 
 
 Calling every folder unreadable was the other option. It would copy the whole store after a short stall. Going by the writes alone would give up the readable copies on a frozen file system.
 
-**Cost.** It takes about 13 s to notice. Health then says only that the store is silent, and its log has the reason. A drain moves everything, but as with any silent store `scans_to_move` stays null, so the second script still fails.
+**Cost.** It takes about 13 s to notice. Health then says only that the store is silent, and its log has the reason. It is then [drained like any store that is down](bug-drain-of-dead-store-never-ends.md).
 A drive that takes writes and hangs only on reads is not noticed.
 
 **Test.** `test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads`.

@@ -44,7 +44,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_the_tilt_of_a_wide_porous_sample_is_a_finding"),
     ],
     "A store can keep you waiting": [
-        Plain("test_answers.py::test_the_drain_of_a_store_that_is_down_ends_once_its_copies_are_made_again"),
         Plain("test_moments.py::test_a_helper_that_is_paused_does_not_freeze_its_store"),
     ],
     "Accepted scans can be late": [

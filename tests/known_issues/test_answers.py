@@ -9,10 +9,8 @@ from slicefarm.model.errors import Problem
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.ledger.rig import everything, running_rig, write_records
 from tests.ledger.test_rollback import nodes_of, restart
-from tests.system.commands import succeeds
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
-from tests.system.test_loss import settled
 from tests.waiting import eventually
 
 FAULTY_WORKER = """
@@ -59,15 +57,3 @@ def test_a_faulty_workers_slice_is_not_published(start_farm):
     reply = farm.ask("GET", f"{scan_path(scan.name)}/slices/0")
     with the_bug():
         assert not reply.ok or np.array_equal(farm.slice(scan.name, 0), scan.reference[0])
-
-
-@open_bug
-def test_the_drain_of_a_store_that_is_down_ends_once_its_copies_are_made_again(start_farm):
-    settled(farm := start_farm(stores=3), scan := random_scan())
-    farm.kill("store-0")
-    eventually(lambda: not farm.cluster()["stores"][0]["healthy"])
-    succeeds("drain", "store-0", "--no-wait", "--cluster", farm.file)
-    eventually(lambda: not farm.cluster()["repairs_pending"])
-    farm.check(scan)
-    with the_bug():
-        assert farm.cluster()["stores"][0]["scans_to_move"] == 0

@@ -1,6 +1,7 @@
 """Copies vanish, rot or go silent. What can be mended is, and the rest is reported."""
 
 import shutil
+import time
 from pathlib import Path
 
 import numpy as np
@@ -262,3 +263,39 @@ def test_a_drain_ends_although_a_manifest_is_lost_and_takes_every_blob_along(sta
     eventually(lambda: scans_to_move(farm, "store-0") == 0)
     assert sorted(copy.name for copy in blobs_on(farm, "store-1", "store-2")) == names
     assert farm.status(scan)["lost"]
+
+
+def test_the_drain_of_a_store_that_is_down_ends_once_its_copies_are_made_again(start_farm):
+    settled(farm := start_farm(stores=3), scan := random_scan())
+    farm.open(running := random_scan())
+    farm.send(running, running.slots[:-1])
+    names = {(copy.folder.name, copy.name) for copy in blobs_on(farm, "store-0")}
+    farm.kill("store-0")
+    eventually(lambda: not farm.cluster()["stores"][0]["healthy"])
+    succeeds("drain", "store-0", "--cluster", farm.file)
+    assert scans_to_move(farm, "store-0") == 0
+    for store in ("store-1", "store-2"):
+        held = {(copy.folder.name, copy.name) for copy in blobs_on(farm, store)}
+        assert all(name.startswith("manifest.") for _, name in names - held)
+        assert sum(name.startswith("slices.") for _, name in held) == scan.rows
+        assert sum(name.startswith("manifest.") for _, name in held) >= 1
+    farm.check(scan)
+
+
+def test_the_drain_of_a_store_that_is_down_waits_while_it_may_have_the_last_copy(start_farm):
+    settled(farm := start_farm(stores=3), scan := random_scan())
+    last, other = copies_of(farm, scan, "projections.1.")
+    for copy in (last, other):
+        farm.kill(copy.store)
+    other.unlink()
+    farm.restart(other.store)
+    assert farm.ask("PUT", f"/v1/cluster/draining/{last.store}").ok
+    counts = []
+    eventually(
+        lambda: counts.append(scans_to_move(farm, last.store)) or (counts[-1] and farm.status(scan)["unreachable"])
+    )
+    until = time.monotonic() + 3
+    eventually(lambda: counts.append(scans_to_move(farm, last.store)) or time.monotonic() > until)
+    assert 0 not in counts and counts[-1] == 1
+    assert farm.ask("DELETE", scan_path(scan.name)).ok
+    eventually(lambda: scans_to_move(farm, last.store) == 0)

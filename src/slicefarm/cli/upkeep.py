@@ -64,7 +64,10 @@ async def drain(
             advise_at_s = math.inf
         await asyncio.sleep(_POLL_S)
         found = await client.cluster()
-    typer.echo(f"{node} is empty, and can be stopped.")
+    if any(store.name == node and not store.healthy for store in found.stores):
+        typer.echo(f"{node} is down, and all its data is on two other machines. It can be removed.")
+    else:
+        typer.echo(f"{node} is empty, and can be stopped.")
 
 
 @connected

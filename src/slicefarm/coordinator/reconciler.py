@@ -17,7 +17,8 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN, UNREADABLE
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
-from slicefarm.coordinator.core.upkeep.repair import layout_of
+from slicefarm.coordinator.core.upkeep.repair import has_layout
+from slicefarm.coordinator.reliance import Reliance
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import ENDED_PREFIX, Header
@@ -43,6 +44,7 @@ class Reconciler:
         self.ended_in_archive: set[str] = set()
         """Likewise those that were running, by a ledger which must be from a backup."""
         self._excused = term.farm.fleet.excused_stores()
+        self._reliances: dict[str, tuple[tuple[int, float], Reliance]] = {}
 
     async def run(self) -> None:
         await run_together(self._keep_reconciling(), self._keep_draining(), self._keep_searching_archive())
@@ -106,7 +108,7 @@ class Reconciler:
             return await self._compare(headers)
         self._failed_last_time = not all_told
         for name, header in headers.items():
-            unchanged = self._matches(header, answers)
+            unchanged = has_layout(header, answers, self._stores.nodes)
             if not unchanged or self._has_work(name, header):
                 # Reported losses need not hold up those who wait for repairs.
                 news = bool(header.layout) and not unchanged and name not in self._farm.losses
@@ -128,13 +130,7 @@ class Reconciler:
         answers, all_told = await self._broadcast.ask(
             "summarise scans", lambda s: self._stores.summarise(s, [header.id])
         )
-        return all_told and self._matches(header, answers)
-
-    def _matches(self, header: Header, answers: dict[str, dict[str, str]]) -> bool:
-        """A store that ran out of time has left out the last scans, and those do not match."""
-        summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
-        readable = {store: summary for store, summary in summaries.items() if summary != UNREADABLE}
-        return header.layout == layout_of(readable, self._stores.nodes, header.ended)
+        return all_told and has_layout(header, answers, self._stores.nodes)
 
     def _has_work(self, name: str, header: Header) -> bool:
         unfinished = bool(header.archive) or (header.ended and not header.manifest)
@@ -186,10 +182,10 @@ class Reconciler:
         while True:
             for name, store in self._farm.fleet.stores.items():
                 held, drain_changes = None, store.drain_changes
-                if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
+                if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
-                        held = await self._scans_to_move(name)
+                        held = await (self._relying_on(name) if store.lost else self._scans_to_move(name))
                 unsettled = {
                     scan: header
                     for scan, header in moving.get(name, {}).items()
@@ -203,6 +199,13 @@ class Reconciler:
                 for header in (held or {}).values():
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
+
+    async def _relying_on(self, name: str) -> dict[str, Header]:
+        store = self._farm.fleet.stores[name]
+        occasion = store.drain_changes, store.heard_s
+        if name not in self._reliances or self._reliances[name][0] != occasion:
+            self._reliances[name] = occasion, Reliance(self._term, self._stores, name)
+        return await self._reliances[name][1].scans()
 
     async def _scans_to_move(self, store: str) -> dict[str, Header]:
         """A pack with nothing but bytes that no line describes has no copy to move. It stays until its scan is erased.

@@ -73,6 +73,9 @@ class Audits:
     def is_pending(self, scan_id: str) -> bool:
         return scan_id in self._waiting or scan_id in self._running
 
+    def awaits_repair(self, scan_id: str) -> bool:
+        return any(turn and turn.repair for turn in (self._waiting.get(scan_id), self._running.get(scan_id)))
+
     def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False) -> None:
         """A scan that is waiting keeps its place, or moves up a kind. One that is being audited gets another turn."""
         turn = self._waiting.setdefault(scan_id, _Turn(repair, not_before_s, routine))

@@ -4,9 +4,9 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Mapping
 from dataclasses import dataclass, field
 
-from slicefarm.blobs.protocol import Listing, summary_of
+from slicefarm.blobs.protocol import UNREADABLE, Listing, summary_of
 from slicefarm.model.config import StoreNode, one_a_machine
-from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, blob_slot
+from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name, blob_slot
 
 
 @dataclass(frozen=True)
@@ -66,6 +66,13 @@ def layout_of(summaries: Mapping[str, str], stores: Mapping[str, StoreNode], end
     """A digest of all that a plan depends on, besides the records. `summaries` has each store's for one scan."""
     held = (f"{s}@{stores[s].failure_domain}@{stores[s].zone}={summary}" for s, summary in summaries.items() if summary)
     return summary_of([str(ended), *held])[:16]
+
+
+def has_layout(header: Header, answers: Mapping[str, Mapping[str, str]], stores: Mapping[str, StoreNode]) -> bool:
+    """By these stores' summaries. One that ran out of time has left out the last scans, and those do not match."""
+    summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
+    readable = {store: summary for store, summary in summaries.items() if summary != UNREADABLE}
+    return header.layout == layout_of(readable, stores, header.ended)
 
 
 def lacks_copies(records: Mapping[str, Record], listings: Mapping[str, Listing], excused: Container[str]) -> bool:

@@ -1,0 +1,17 @@
+# The drain of a store that was down never ended
+
+Found by a model that checked clients' records under faults. Script: `hung_disk_never_drains`. Killing the store shows it too.
+
+**How it showed.** Every copy was made again, but `scans_to_move` stayed null and `slicefarm drain` never returned.
+
+**Cause.** Only the store itself was asked what it still held.
+
+**Fix.** Once a draining store is given up on, the leader goes by the scans. One is clear if its last whole layout matches the other stores' summaries. Otherwise it
+counts while it awaits a repair, a record names the store, or its records cannot be read. Only a pass over all scans can give 0.
+
+Ending the drain when `repairs_pending` is 0 was considered. That is also 0 while the store has an unreachable scan's last copy, and it need never be 0 on a busy cluster.
+
+**Cost.** While a store is down and marked as draining, the leader passes over the stored scans for up to a tenth of its time, and loads those that are not whole.
+A scan whose manifest is lost keeps such a drain waiting until it is restored or deleted.
+
+**Tests.** `test_the_drain_of_a_store_that_is_down_ends_once_its_copies_are_made_again` and `test_the_drain_of_a_store_that_is_down_waits_while_it_may_have_the_last_copy`.

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import psutil
 import pytest
+import requests
 import uvloop
 from aiohttp import web
 
@@ -30,6 +31,12 @@ import random, sys
 if "store" in sys.orig_argv:
     from slicefarm.store.processes import Loads
     Loads.choose, Loads.should_shed = lambda _: random.choice([0, 1, 1, 2, 2]), lambda *_: True
+"""
+BUSY_OWNER = """
+import os, sys
+if "store" in sys.orig_argv:
+    from slicefarm.store import processes
+    processes.load_of = lambda *_, owner=os.getpid(): 0.7 * (os.getpid() == owner)
 """
 
 
@@ -80,6 +87,35 @@ def test_a_store_ends_as_a_whole_and_the_others_carry_on(start, victim):
     eventually(lambda: not any(each.is_running() and each.status() != psutil.STATUS_ZOMBIE for each in processes))
     farm.send(scan, scan.slots[20:])
     farm.check(scan)
+
+
+def test_a_store_whose_helper_is_paused_takes_new_connections_elsewhere(start_farm, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(BUSY_OWNER)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), os.pathsep)
+    farm = start_farm(store_cores=2)
+    farm.open(scan := random_scan())
+    (helper,) = psutil.Process(farm.nodes["store-0"]["pid"]).children()
+
+    def is_answered():
+        with contextlib.suppress(requests.Timeout):
+            return [requests.head(f"{url}/v1/", timeout=1) for url in farm.ingest]
+
+    helper.suspend()
+    try:
+        eventually(is_answered)
+        farm.send(scan, scan.slots)
+        farm.check(scan)
+    finally:
+        helper.resume()
+
+
+def test_a_helper_is_passed_over_only_while_it_owes_a_report():
+    (loads := Loads(2)).shares[0] = 0.9
+    assert (loads.pass_over_silent(60), loads.choose()) == ([], 1)
+    assert (loads.pass_over_silent(0.5), loads.choose()) == ([], 1)
+    assert (loads.pass_over_silent(0.6), loads.choose()) == ([1], 0)
+    loads.hear(1, None)
+    assert (loads.pass_over_silent(60), loads.choose()) == ([], 1)
 
 
 def test_connections_go_to_the_first_process_that_is_not_busy_and_move_only_for_a_clear_gain():

@@ -11,14 +11,15 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections import Counter
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
 import msgspec
 
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.memory_limit import allowed_bytes
-from slicefarm.net.shared import Shared
+from slicefarm.net.shared import Board
 
 LIMIT_BYTES = 1 << 30
 USUAL_RATIO = 2.0
@@ -30,7 +31,9 @@ _PART_OF_A_CONTAINER = 1 / 8
 _CRAWLING_S, _LOOK_EVERY_S, _STARVED_FOR_S = 2.0, 0.5, 2.0
 
 
-class _Books(msgspec.Struct, array_like=True):
+class Books(msgspec.Struct, array_like=True):
+    """Those of one process."""
+
     held: dict[str, int] = {}
     starved_s: float = -math.inf
     wanted_bytes: int = 0
@@ -46,30 +49,29 @@ class Hold:
 class Allowance:
     """The requests that it admits hold less than `limit_bytes` together, not counting the last one."""
 
-    def __init__(self, limit_bytes: int = LIMIT_BYTES, ratio: float = USUAL_RATIO, across_forks: bool = False) -> None:
+    def __init__(
+        self, limit_bytes: int = LIMIT_BYTES, ratio: float = USUAL_RATIO, board: Board[Books] | None = None
+    ) -> None:
+        """The processes at a `board` share it."""
         self._limit_bytes, self._ratio = min(limit_bytes, _PART_OF_A_CONTAINER * allowed_bytes()), ratio
-        own = contextlib.nullcontext(_Books())
-        self._books: Callable[[], contextlib.AbstractContextManager[_Books]] = (
-            Shared(_Books, _Books()).changing if across_forks else lambda: own
-        )
+        self._own, self._board = Books(), board
 
     def admits(self, owner: str, size_bytes: int) -> bool:
-        with self._books() as books:
-            return self._admits(books, owner, size_bytes)
+        with contextlib.suppress(Problem), self.holding(owner, size_bytes):
+            return True
+        return False
 
     @contextlib.contextmanager
     def holding(self, owner: str, size_bytes: int) -> Iterator[Hold]:
         """Raises a 503 unless the request is admitted. Its bytes must be let go of by the end of the block."""
-        with self._books() as books:
-            if is_admitted := self._admits(books, owner, size_bytes):
-                books.held[owner] = books.held.get(owner, 0) + size_bytes
-        if not is_admitted:
-            raise unavailable(f"This node has too many requests of {owner} under way.")
+        self._add(owner, size_bytes)  # First, so that of two processes that ask at once, one sees the other.
+        hold = Hold(owner, size_bytes)
         try:
-            yield (hold := Hold(owner, size_bytes))
+            if not self._may_keep(hold):
+                raise unavailable(f"This node has too many requests of {owner} under way.")
+            yield hold
         finally:
-            with self._books() as books:
-                _release(books, hold)
+            self._release(hold)
 
     @contextlib.asynccontextmanager
     async def giving_way(self, hold: Hold) -> AsyncIterator[None]:
@@ -79,12 +81,11 @@ class Allowance:
 
         def look() -> None:
             nonlocal timer
-            with self._books() as books:
-                if self._is_in_the_way(books, hold.owner):
-                    _release(books, hold)  # At once, so that no more requests are dropped than need be.
-                    limit.reschedule(0)
-                else:
-                    timer = loop.call_later(_LOOK_EVERY_S, look)
+            if self._is_in_the_way(hold.owner):
+                self._release(hold)  # At once, so that no more requests are dropped than need be.
+                limit.reschedule(0)
+            else:
+                timer = loop.call_later(_LOOK_EVERY_S, look)
 
         timer = (loop := asyncio.get_running_loop()).call_later(_CRAWLING_S, look)
         try:
@@ -97,29 +98,46 @@ class Allowance:
         finally:
             timer.cancel()
 
-    def _admits(self, books: _Books, owner: str, size_bytes: int) -> bool:
-        if held_bytes := books.held.get(owner, 0):
-            is_admitted = held_bytes + size_bytes <= self._ratio * (self._free_bytes(books) - size_bytes)
+    def _may_keep(self, hold: Hold) -> bool:
+        held, own = _held(self._all_books()), self._own
+        if before_bytes := held[hold.owner] - hold.size_bytes:
+            is_admitted = held[hold.owner] <= self._ratio * self._free_bytes(held)
         else:
-            is_admitted = sum(books.held.values()) < self._limit_bytes
-        if not is_admitted and held_bytes < _STARVED_PART * self._limit_bytes:
-            now_s, wanted_bytes = time.monotonic(), held_bytes + size_bytes
-            if wanted_bytes <= books.wanted_bytes or now_s - books.starved_s > _STARVED_FOR_S:
-                books.starved_s, books.wanted_bytes = now_s, wanted_bytes
+            is_admitted = held.total() - hold.size_bytes < self._limit_bytes
+        if not is_admitted and before_bytes < _STARVED_PART * self._limit_bytes:
+            now_s = time.monotonic()
+            if held[hold.owner] <= own.wanted_bytes or now_s - own.starved_s > _STARVED_FOR_S:
+                own.starved_s, own.wanted_bytes = now_s, held[hold.owner]
         return is_admitted
 
-    def _is_in_the_way(self, books: _Books, owner: str) -> bool:
+    def _is_in_the_way(self, owner: str) -> bool:
+        held = _held(books := self._all_books())
+        wanted = [each.wanted_bytes for each in books if time.monotonic() - each.starved_s <= _STARVED_FOR_S]
         return (
-            time.monotonic() - books.starved_s <= _STARVED_FOR_S
-            and self._free_bytes(books) < _STARVED_PART * self._limit_bytes
-            and books.held.get(owner) == max(books.held.values()) > 2 * books.wanted_bytes
+            bool(wanted)
+            and self._free_bytes(held) < _STARVED_PART * self._limit_bytes
+            and held[owner] == max(held.values(), default=0) > 2 * min(wanted)
         )
 
-    def _free_bytes(self, books: _Books) -> float:
-        return _SHARED_PART * self._limit_bytes - sum(books.held.values())
+    def _free_bytes(self, held: Counter[str]) -> float:
+        return _SHARED_PART * self._limit_bytes - held.total()
+
+    def _all_books(self) -> list[Books]:
+        return [self._own, *self._board.others()] if self._board else [self._own]
+
+    def _add(self, owner: str, size_bytes: int) -> None:
+        if left_bytes := self._own.held.pop(owner, 0) + size_bytes:
+            self._own.held[owner] = left_bytes
+        if self._board:
+            self._board.post(self._own)
+
+    def _release(self, hold: Hold) -> None:
+        self._add(hold.owner, -hold.size_bytes)
+        hold.size_bytes = 0
 
 
-def _release(books: _Books, hold: Hold) -> None:
-    if left_bytes := books.held.pop(hold.owner, 0) - hold.size_bytes:
-        books.held[hold.owner] = left_bytes
-    hold.size_bytes = 0
+def _held(books: list[Books]) -> Counter[str]:
+    held = Counter[str]()
+    for each in books:
+        held.update(each.held)
+    return held

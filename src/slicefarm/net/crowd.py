@@ -2,20 +2,21 @@
 
 import contextlib
 import math
-import os
 import socket
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from slicefarm.net.shared import Shared
+from slicefarm.net.shared import Board
 
 MOST_CLIENTS = 10_000
 STRANGERS = "callers without a token"
+CARRIED = "callers whom another process serves"
+"""That one knows whose they are, and counts them in the census."""
 _KEPT_PART = 0.9
 
-Census = Shared[dict[int, dict[str, int]]]
+Census = Board[dict[str, int]]
 """For each of a node's processes, how many connections each owner has."""
 
 
@@ -31,10 +32,6 @@ class Caller:
 
     def end(self) -> None:
         self.used_s = time.monotonic()
-
-
-def new_census() -> Census:
-    return Shared(dict[int, dict[str, int]], {})
 
 
 class Crowd:
@@ -69,12 +66,12 @@ class Crowd:
         share = fair_share(counts.values(), int(_KEPT_PART * self._most_here))
         kept = {owner: min(count, share) for owner, count in counts.items()}
         if self._census:
-            with self._census.changing() as processes:
-                processes[os.getpid()] = kept
-                totals = sum(map(Counter, processes.values()), Counter[str]())
-                share = fair_share(totals.values(), MOST_CLIENTS)
-                for owner, count in kept.items():
-                    kept[owner] = min(count, math.ceil(count * share / totals[owner]))
+            own = {owner: count for owner, count in kept.items() if owner != CARRIED}
+            totals = sum(map(Counter, self._census.others()), Counter(own))
+            share = fair_share(totals.values(), MOST_CLIENTS)
+            for owner, count in own.items():
+                kept[owner] = own[owner] = min(count, math.ceil(count * share / totals[owner]))
+            self._census.post(own)
         return kept
 
 

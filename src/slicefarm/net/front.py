@@ -24,7 +24,7 @@ from yarl import URL
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
-from slicefarm.net.crowd import Caller, Crowd
+from slicefarm.net.crowd import CARRIED, Caller, Crowd
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, own_fault, problem_response
 
@@ -36,8 +36,6 @@ _SHED_SHARE = 0.2
 _MOST_SHED_BYTES = 1 << 17
 """What was read moves with a connection, and would grow with each move."""
 _REMEMBERED_BYTES = 1024
-_CARRIED = "callers whom another process serves"
-"""It knows whose they are, and ends them as it sees fit."""
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 _STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
@@ -310,7 +308,7 @@ class Front:
 
         connection.unread[:0] = head
         if connection.is_secure:
-            caller.owner = _CARRIED
+            caller.owner = CARRIED
             (near, far), onward = socket.socketpair(), Connection(self._connections)
             with far:
                 await onward.connect(asyncio.get_running_loop().create_unix_connection(lambda: onward, sock=near))

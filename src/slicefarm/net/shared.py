@@ -1,39 +1,39 @@
-"""A small value that a process has in common with those that it forks afterwards."""
+"""Small values that a node's processes show each other. There is no lock, so one that is paused holds up no other."""
 
-import contextlib
-import fcntl
 import mmap
-from collections.abc import Iterator
+import struct
+import zlib
 from typing import Generic, TypeVar
 
 import msgspec
 
-from slicefarm.net.memfd import memfd_create
-
 T = TypeVar("T")
 
-_MOST_BYTES = 16 << 20
+_SEAT_BYTES = 2 << 20
 """Only as much is touched as the value needs."""
+_HEAD = struct.Struct("II")
+"""The value's size and checksum."""
 
 
-class Shared(Generic[T]):
-    """For one thread of each process. It lasts as long as they do."""
+class Board(Generic[T]):
+    """Make it before forking, and give each process its own `seat`. It is for one thread of each."""
 
-    def __init__(self, kind: type[T], first: T) -> None:
-        self._decode, self._lock = msgspec.msgpack.Decoder(kind).decode, memfd_create("lock")
-        self._memory = mmap.mmap(-1, _MOST_BYTES)
-        self._write(first)
+    def __init__(self, kind: type[T], seats: int) -> None:
+        self.seat, self._decode = 0, msgspec.msgpack.Decoder(kind).decode
+        self._memories = [mmap.mmap(-1, _SEAT_BYTES) for _ in range(seats)]
+        self._seen: dict[int, tuple[bytes, T]] = {}
 
-    @contextlib.contextmanager
-    def changing(self) -> Iterator[T]:
-        """The other processes wait for the block, so it must not."""
-        fcntl.lockf(self._lock, fcntl.LOCK_EX)
-        try:
-            yield (value := self._decode(self._memory[4 : 4 + int.from_bytes(self._memory[:4])]))
-            self._write(value)
-        finally:
-            fcntl.lockf(self._lock, fcntl.LOCK_UN)
-
-    def _write(self, value: T) -> None:
+    def post(self, value: T) -> None:
         encoded = msgspec.msgpack.encode(value)
-        self._memory[: 4 + len(encoded)] = len(encoded).to_bytes(4) + encoded
+        self._memories[self.seat][: _HEAD.size + len(encoded)] = _HEAD.pack(len(encoded), zlib.crc32(encoded)) + encoded
+
+    def others(self) -> list[T]:
+        """What the other seats posted last. For one that is half written, the last that was seen whole."""
+        for seat, memory in enumerate(self._memories):
+            size, checksum = _HEAD.unpack_from(memory)
+            if size and seat != self.seat:
+                encoded = memory[_HEAD.size : _HEAD.size + size]
+                is_new = seat not in self._seen or self._seen[seat][0] != encoded
+                if is_new and zlib.crc32(encoded) == checksum:
+                    self._seen[seat] = encoded, self._decode(encoded)
+        return [value for _, value in self._seen.values()]

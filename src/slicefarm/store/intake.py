@@ -14,13 +14,14 @@ from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.messages import StoreOrders
 from slicefarm.net.accepting import most_open_files
-from slicefarm.net.allowance import Allowance
-from slicefarm.net.crowd import MOST_CLIENTS, Crowd, new_census
+from slicefarm.net.allowance import Allowance, Books
+from slicefarm.net.crowd import MOST_CLIENTS, Crowd
 from slicefarm.net.front import Front, PassOn
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
 from slicefarm.net.server import checks
+from slicefarm.net.shared import Board
 from slicefarm.net.tls import showing
 from slicefarm.store.commits import Commit, Saved
 from slicefarm.store.copies import Writer
@@ -43,11 +44,16 @@ _PART_OF_THE_FILES = 1 / 4
 class Bounds:
     """Those of the store as a whole. Make them before its processes are forked."""
 
-    def __init__(self) -> None:
+    def __init__(self, processes: int) -> None:
         # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
-        self.frames = Allowance(across_forks=True)
-        self.copies = Allowance(ratio=_RATIO_OF_ROLES, across_forks=True)
-        self.census = new_census()
+        frames, copies = Board(Books, processes), Board(Books, processes)
+        self.frames, self.copies = Allowance(board=frames), Allowance(ratio=_RATIO_OF_ROLES, board=copies)
+        self.census = Board(dict[str, int], processes)
+        self._boards = frames, copies, self.census
+
+    def take_seat(self, number: int) -> None:
+        for board in self._boards:
+            board.seat = number
 
 
 class Intake:

@@ -48,10 +48,12 @@ def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
     """Forks its helpers, so no loop or thread may be running yet. Returns what this process must run."""
 
     def run_helper(number: int, channel: socket.socket) -> None:
+        bounds.take_seat(number)
         run_loop(_help(config, node, recent, bounds, number, channel))
 
     keep_freed_memory()
-    node, recent, bounds = node_named(config.stores, name), RecentFrames(), Bounds()
+    node = node_named(config.stores, name)
+    recent, bounds = RecentFrames(), Bounds(cores_of(node))
     return _own(config, node, recent, bounds, fork_helpers(cores_of(node) - 1, run_helper))
 
 

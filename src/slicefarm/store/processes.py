@@ -12,6 +12,7 @@ import functools
 import gc
 import itertools
 import logging
+import math
 import os
 import signal
 import socket
@@ -54,6 +55,8 @@ _IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.05, 0.65, 0.8
 _FULLY_LATE_S, _MOST_WAITING = 0.05, 2
 _LOAD_OF_A_CONNECTION = 0.001
 """Counted until the next report, so that a burst of connections is spread."""
+_SILENT_S = 1.0
+"""A helper that has connections, and has not reported for so long, is paused or stuck."""
 _TIMEOUT_S = 65.0
 
 
@@ -92,9 +95,26 @@ class Loads:
 
     def __init__(self, count: int) -> None:
         self.shares = [0.0] * count
+        self._owing_s: dict[int, float] = {}
+        """For how long each helper that has connections has not reported."""
+
+    def hear(self, number: int, load: float | None) -> None:
+        """None says that the helper has no connection, and rests."""
+        self.shares[number], self._owing_s[number] = load or 0, 0
+        if load is None:
+            del self._owing_s[number]
+
+    def pass_over_silent(self, elapsed_s: float) -> list[int]:
+        """Those helpers get no connection until they report again."""
+        self._owing_s = {number: owing_s + elapsed_s for number, owing_s in self._owing_s.items()}
+        for number in (silent := [number for number, owing_s in self._owing_s.items() if owing_s > _SILENT_S]):
+            self.shares[number] = math.inf
+        return silent
 
     def choose(self) -> int:
         self.shares[number := self._best()] += _LOAD_OF_A_CONNECTION
+        if number:
+            self._owing_s.setdefault(number, 0)
         return number
 
     def should_shed(self, number: int) -> bool:
@@ -110,7 +130,7 @@ class _Report(msgspec.Struct):
     """What a helper has done since its last report."""
 
     number: int
-    load: float
+    load: float | None
     cpu_s: float
     is_holding_back: bool
     counts: dict[str, int]
@@ -176,6 +196,9 @@ class Helpers:
 
         async def keep_shedding() -> None:
             async for self._loads.shares[0] in _loads():
+                # Time counts as planned, so that the owner's own stall is not held against a helper.
+                for number in self._loads.pass_over_silent(_pause_s(self._loads.shares[0])):
+                    self._intake.tally.held_back.set_running(False, number)
                 self._front.shed(shed if self._loads.should_shed(0) else None)
 
         try:
@@ -187,7 +210,8 @@ class Helpers:
             await self._private.aclose()
 
     async def _hear(self, report: _Report) -> tuple[StoreOrders, bool]:
-        intake, self._loads.shares[report.number] = self._intake, report.load
+        intake = self._intake
+        self._loads.hear(report.number, report.load)
         intake.tally.add(report.counts)
         intake.tally.helpers_cpu_s[report.number] = report.cpu_s
         intake.tally.held_back.set_running(report.is_holding_back, report.number)
@@ -239,7 +263,7 @@ class Owner(Writer):
                 is_needed.set()
             os._exit(0)  # Nothing that it holds was acknowledged.
 
-        async def report(load: float) -> None:
+        async def report(load: float | None) -> bool:
             tally, totals, packed = intake.tally, intake.meter.totals, intake.writer.packed
             figures = load, time.process_time(), tally.held_back.is_running, tally.take(), dict(totals), [*packed]
             totals.clear()
@@ -249,14 +273,18 @@ class Owner(Writer):
                 orders, should_shed = await self._call("/reports", news, tuple[StoreOrders, bool])
                 intake.obey(orders)
                 front.shed(functools.partial(self.pass_on, purpose=_FOR_ANY) if should_shed else None)
+                return True
+            return False
 
         async def keep_reporting() -> None:
             """One that has no connection is silent, since the reports of many would use up a store that lacks CPU."""
             async for load in _loads():
                 if not front.has_connections and not intake.tally.held_back.is_running:
                     is_needed.clear()
-                    await report(load := 0)
+                    while not await report(None):  # Or the owner would take its silence for a pause.
+                        await asyncio.sleep(_IDLE_REPORT_EVERY_S)
                     await is_needed.wait()
+                    load = 0
                 await report(load)
 
         await run_together(listen(), keep_reporting())
@@ -276,11 +304,15 @@ async def _loads() -> AsyncIterator[float]:
     """Several times a second, how full this process is."""
     load = 0.0
     while True:
-        pause_s = _REPORT_EVERY_S if load > _IDLE_LOAD else _IDLE_REPORT_EVERY_S
+        pause_s = _pause_s(load)
         began_s, had_s = time.monotonic(), time.process_time()
         await asyncio.sleep(pause_s)
         took_s = time.monotonic() - began_s
         yield (load := (load + load_of((time.process_time() - had_s) / took_s, took_s - pause_s)) / 2)
+
+
+def _pause_s(load: float) -> float:
+    return _REPORT_EVERY_S if load > _IDLE_LOAD else _IDLE_REPORT_EVERY_S
 
 
 def load_of(core_share: float, late_s: float) -> float:

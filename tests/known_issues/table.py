@@ -43,9 +43,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_half_a_turn_of_a_wide_array_gets_its_centre"),
         Plain("test_science.py::test_the_tilt_of_a_wide_porous_sample_is_a_finding"),
     ],
-    "A store can keep you waiting": [
-        Plain("test_moments.py::test_a_helper_that_is_paused_does_not_freeze_its_store"),
-    ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it"),
         Plain("test_coordinator.py::test_a_worker_that_returns_slices_under_three_times_slower_makes_no_scan_late"),

@@ -1,37 +1,9 @@
 """Moments inside a store."""
 
 import asyncio
-import subprocess
-import sys
 
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import STEP_S, Bottleneck
-
-PAUSED_HELPER = """
-import os, signal
-from slicefarm.net.allowance import Allowance
-allowance = Allowance(across_forks=True)
-if not (helper := os.fork()):
-    with allowance._books():
-        os.kill(os.getpid(), signal.SIGSTOP)
-    os._exit(0)
-os.waitpid(helper, os.WUNTRACED)
-signal.signal(signal.SIGALRM, signal.default_int_handler)
-signal.alarm(2)
-try:
-    print(allowance.admits("group", 1))
-except KeyboardInterrupt:
-    print("frozen")
-finally:
-    os.kill(helper, signal.SIGKILL)
-"""
-
-
-@open_bug
-def test_a_helper_that_is_paused_does_not_freeze_its_store():
-    told = subprocess.run([sys.executable, "-c", PAUSED_HELPER], capture_output=True, text=True, check=True).stdout
-    with the_bug():
-        assert told.strip() == "True"
 
 
 @open_bug

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import msgspec
 import pytest
@@ -183,6 +184,76 @@ async def test_a_ledger_that_has_lost_a_write_does_not_serve_the_node_that_calls
                     await reader.read_prefix("")
         await assert_refused(writer)
         await assert_refused(reader)
+
+
+async def assert_waits_for_b(rig):
+    """Well beyond the time after which a ledger on its own disks does without a node."""
+    async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, asyncio.timeout(TIMEOUT_S):
+        words = ""
+        while not (words.endswith("Not yet heard: b.") and "put back from a copy" in words):
+            refusals = await asyncio.gather(a.transact(), coordinator.transact(), return_exceptions=True)
+            assert all(isinstance(each, Problem) for each in refusals)
+            words = refusals[0].detail
+
+
+async def test_a_ledger_that_has_lost_a_write_serves_nobody_while_the_writer_is_down(rig):
+    async with nodes_of(rig) as (_, _, writer):
+        rig.copy_disks(*rig.members)
+        await write_records(writer, "late", 1)
+    await restart(rig, rig.put_copies_back)
+    await assert_waits_for_b(rig)
+    async with rig.caller("no node") as other:
+        await eventually(other.transact)
+    await restart(rig)
+    await assert_waits_for_b(rig)
+    async with rig.caller("b") as writer, rig.caller("a") as reader:
+        await assert_refused(writer)
+        await assert_refused(reader)
+
+
+async def test_a_database_that_is_copied_over_the_present_one_counts_as_put_back(tmp_path):
+    def overwrite(_):
+        for file in (tmp_path / "copy-0").glob("ledger.sqlite*"):
+            shutil.copy2(file, rig.data_dir(0))
+
+    with running_rig(tmp_path, 1) as rig:
+        async with nodes_of(rig) as (_, _, writer):
+            rig.copy_disks(0)
+            await write_records(writer, "late", 2)
+        await restart(rig, overwrite)
+        await assert_waits_for_b(rig)
+
+
+async def assert_served_without_b(rig, records):
+    async with rig.caller("coordinator") as coordinator, rig.caller("a") as a:
+        assert await asyncio.gather(everything(coordinator), everything(a)) == [records] * 2
+
+
+@pytest.mark.parametrize("ending", ["all are heard", "the loss is accepted"])
+async def test_a_ledger_that_was_put_back_waits_for_everybody_only_once(rig, ending):
+    def move_to_new_disks(*members):
+        rig.shelve("old", *members)
+        rig.unshelve("old", *members)
+        if ending == "the loss is accepted":
+            (rig.data_dir(0) / ACCEPT_LOSS_FILE).touch()
+
+    async with nodes_of(rig) as (_, _, writer):
+        records = await write_records(writer, "kept", 1)
+    await restart(rig, move_to_new_disks)
+    if ending == "all are heard":
+        async with nodes_of(rig):
+            pass
+    await assert_served_without_b(rig, records)
+    await restart(rig)
+    await assert_served_without_b(rig, records)
+
+
+async def test_one_etcd_disk_that_was_put_back_makes_nobody_wait_for_a_node_that_is_down(etcd):
+    async with nodes_of(etcd) as (_, _, writer):
+        etcd.copy_disks(0)
+        records = await write_records(writer, "kept", 1)
+    await restart(etcd, lambda *_: etcd.put_copies_back(0))
+    await assert_served_without_b(etcd, records)
 
 
 @pytest.mark.parametrize("nodes_came_along", [False, True], ids=["trial", "move"])

@@ -36,6 +36,8 @@ class Ancestor(msgspec.Struct, frozen=True, array_like=True):
     voters: tuple[str, ...] = ()
     """Its last ones. Each had to follow the next generation before that could open."""
     place: str = ""
+    is_put_back: bool = False
+    """It was taken over from disks that had been put back from a copy, so it may have gone on for longer."""
 
 
 class Lineage(msgspec.Struct, frozen=True):
@@ -47,6 +49,11 @@ class Lineage(msgspec.Struct, frozen=True):
 
     def continued(self, token: str, last_stamp: int, rank: Rank | None = None, voters: Iterable[str] = ()) -> "Lineage":
         return Lineage(token, (*self.ancestors, Ancestor(self.token, last_stamp, rank, tuple(voters), self.place)))
+
+    def from_disks_put_back(self) -> "Lineage":
+        """The same, with a note on the generation that this one continues."""
+        last = [msgspec.structs.replace(each, is_put_back=True) for each in self.ancestors[-1:]]
+        return msgspec.structs.replace(self, ancestors=(*self.ancestors[:-1], *last))
 
     def ancestor(self, token: str) -> Ancestor | None:
         return next((each for each in reversed(self.ancestors) if _is_same(each.token, token)), None)

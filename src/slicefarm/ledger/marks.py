@@ -5,6 +5,7 @@ mark, it has gone backwards. Otherwise it is one disk's word against another's, 
 is refused, until a stranger on a second machine shows that the fault is the ledger's.
 
 Only marks show that a ledger has gone backwards, so a new generation looks at those of all running nodes first.
+One whose disks were put back from a copy waits for those that are down too.
 """
 
 import logging
@@ -15,7 +16,7 @@ from typing import Protocol
 import msgspec
 
 from slicefarm.ledger.lineage import Ancestor, Lineage
-from slicefarm.ledger.protocol import ACCEPTER, Request, foreign_mark
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, ACCEPTER, Request, foreign_mark
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import unavailable
 from slicefarm.net.complaints import Complaints
@@ -79,13 +80,28 @@ class MarkJudge:
         roll_call.heard.add(request.caller)
         missing = [name for name in self._hosts if name not in roll_call.heard]
         has_waited = self._clock() - roll_call.began > self._patience_s(roll_call.heard, lineage)
-        roll_call.is_over = request.token == token or not missing or has_waited  # Another member may have ended it.
-        if not roll_call.is_over:
-            await self._back_end.last_stamp([request.caller])  # An alarm is the better answer.
-            raise unavailable(
-                "The ledger has just started, and waits to hear from other nodes that it has not gone backwards. "
-                f"Not yet heard: {', '.join(missing[:5])}."
-            )
+        if request.token != token and missing:  # With this token, another member has ended it.
+            unheard = f"Not yet heard: {', '.join(missing[:5])}."
+            if not has_waited:
+                await self._back_end.last_stamp([request.caller])  # An alarm is the better answer.
+                raise unavailable(
+                    "The ledger has just started, and waits to hear from other nodes that it has not gone backwards. "
+                    + unheard
+                )
+            if await self._is_unproven(lineage):
+                refusal = unavailable(
+                    "The ledger was put back from a copy, and only the nodes' marks can show that it lacks no write. "
+                    "Start every store and coordinator. If one is gone for good, take it out of the ledger's "
+                    f"configuration, or create {ACCEPT_LOSS_FILE!r} in the data_dir of a ledger node. {unheard}"
+                )
+                self._complaints.add("Serving no node", refusal)
+                raise refusal
+        roll_call.is_over = True
+
+    async def _is_unproven(self, lineage: Lineage) -> bool:
+        """Since its disks were put back, no node has been served and no loss accepted. That outlasts restarts."""
+        stamps = [each.last_stamp for each in lineage.ancestors if each.is_put_back]
+        return bool(stamps) and await self._back_end.last_stamp([*self._hosts, ACCEPTER]) <= stamps[-1]
 
     def _patience_s(self, heard: set[str], lineage: Lineage) -> float:
         """Nodes that are down are hardly waited for, unless one mark is all that speaks for SQLite's only disk."""

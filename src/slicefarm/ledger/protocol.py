@@ -104,6 +104,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """Since it last served, it has agreed to found or join a cluster."""
     watched: bool = False
     """Its node has run ever since it served from this disk, so this is no old copy that was put back."""
+    is_put_back: bool = False
+    """Its files have been copied since its node last served from them."""
     damaged: bool = False
     """Its copy fails a check, so reading it again is of no use."""
     obstacle: str | None = None

@@ -41,6 +41,7 @@ from slicefarm.ledger.protocol import (
     loss_mark,
     rolled_back,
 )
+from slicefarm.ledger.receipts import Receipt, is_put_back, next_receipt
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.ledger.sqlite_rescue import sound_records
 from slicefarm.model.errors import Problem, invalid, unavailable
@@ -68,11 +69,12 @@ _REPLACE = "REPLACE INTO records VALUES (?, ?)"
 _BETWEEN = "SELECT key, sealed FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _CALLERS, _CALLER = b"\xff", struct.Struct("<QQ")
 """Each caller's stamp and round are a record beyond all keys. Up to 0.5.0 they were in `callers`, with no checksum."""
-_LINEAGE, _TOTAL = 2 * _CALLERS, 3 * _CALLERS
+_LINEAGE, _TOTAL, _RECEIPT = 2 * _CALLERS, 3 * _CALLERS, 4 * _CALLERS
 _DAMAGE = sqlite3.Error, DamagedError, UnicodeDecodeError
 
 
 class _Database(sqlite3.Connection):
+    data_dir: Path
     is_checked = False
     checksums = 0
     """The sum over all records but `_TOTAL`, as of the present transaction."""
@@ -226,12 +228,25 @@ def _begin_generation(database: _Database, data_dir: Path) -> None:
     previous = msgspec.msgpack.decode(saved, type=Lineage) if saved else Lineage()
     lineage = previous.continued(token, database.last_stamp) if saved or callers else Lineage(token)
     place = digest_of(os.fsencode(f"{data_dir.absolute()} on {socket.gethostname()}"))[:8]
-    database.lineage = msgspec.structs.replace(lineage, place=place)
+    if (receipt := _saved_receipt(database)) and is_put_back(data_dir, receipt):
+        lineage = lineage.from_disks_put_back()
+    database.data_dir, database.lineage = data_dir, msgspec.structs.replace(lineage, place=place)
+
+
+def _saved_receipt(database: _Database) -> Receipt | None:
+    saved = _find(database, [_RECEIPT]).get(_RECEIPT)
+    return msgspec.msgpack.decode(saved, type=Receipt) if saved else None
+
+
+def _renew_receipt(database: _Database) -> None:
+    with contextlib.suppress(OSError):  # The last one stands.
+        _put(database, {_RECEIPT: msgspec.msgpack.encode(next_receipt(database.data_dir, _saved_receipt(database)))})
 
 
 def _accept_loss(database: _Database) -> None:
     with _writing(database):
         _save_lineage(database)
+        _renew_receipt(database)
         accepted = _CALLER.pack(database.last_stamp + 1, 0)
         _put(database, {LOSS_KEY.encode(): loss_mark(), _CALLERS + ACCEPTER.encode(): accepted})
         database.execute("DELETE FROM alarm")
@@ -263,6 +278,7 @@ def _commit(database: _Database, requests: list[Request]) -> list[Reply | Proble
         with _writing(database):
             if not database.is_lineage_saved:
                 _save_lineage(database)
+            _renew_receipt(database)
             replies = [_answer(database, request) for request in requests]
         database.is_lineage_saved = True
         return replies

@@ -4,6 +4,7 @@ etcd/        etcd's own files, for one run of one process
 etcd/votes   names the cluster, before the member may vote. Without it, nothing acknowledged depends on these files
 salvaged     what the run before left, kept until the next one serves
 following    the member has agreed to be in a new run, which has not served yet
+receipt      shows, with `touched-*`, that these files were not put back from a copy
 set-aside/   copies that may hold what the ledger lacks, each in a folder that is a data_dir itself. Never removed
 reserve/     room for the day when the disk is full
 """
@@ -21,6 +22,7 @@ from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import place_aside, read_file, sync_directory, write_file
 from slicefarm.ledger.formats import STAMP_FILE
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+from slicefarm.ledger.receipts import Receipt, is_put_back, next_receipt
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
@@ -42,6 +44,7 @@ class Disk:
         self._votes = self.etcd_dir / "votes"
         self._salvaged = self._data_dir / "salvaged"
         self._following = self._data_dir / "following"
+        self._receipt = self._data_dir / "receipt"
         self._reserve = Reserve(self._data_dir)
         self._trying_since = math.inf
 
@@ -141,6 +144,24 @@ class Disk:
     async def note_serving(self) -> None:
         for path in (self._salvaged, self._following):
             await asyncio.to_thread(_unlink, path)
+
+    async def is_put_back(self) -> bool:
+        """A disk with no receipt cannot tell, and gets its first."""
+        if saved := await asyncio.to_thread(self._saved_receipt):
+            return await asyncio.to_thread(is_put_back, self._data_dir, saved)
+        await self.renew_receipt()
+        return False
+
+    async def renew_receipt(self) -> None:
+        with contextlib.suppress(OSError):  # The last one stands.
+            await asyncio.to_thread(
+                lambda: write_file(self._receipt, next_receipt(self._data_dir, self._saved_receipt()))
+            )
+
+    def _saved_receipt(self) -> Receipt | None:
+        with contextlib.suppress(OSError, DamagedError):
+            return read_file(self._receipt, Receipt)
+        return None
 
     async def set_aside(self) -> Path | None:
         """Leaves the disk blank. Returns where its copy went, if it had one."""

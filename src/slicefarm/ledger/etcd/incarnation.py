@@ -112,7 +112,7 @@ class Incarnation:
         await self.membership.enrol(self._seats[0].id)
         return self._seats[0]
 
-    async def run_as_founder(self, contents: Contents, followers: set[str]) -> None:
+    async def run_as_founder(self, contents: Contents, followers: set[str], is_put_back: bool) -> None:
         self.invitation = invitation = Invitation(sorted(followers), contents.rank, contents.lineage)
 
         async def opened() -> bool:
@@ -121,7 +121,7 @@ class Incarnation:
                 raise DamagedError("Another member has a cluster of its own, or writes that this copy lacks.")
             if not rules.may_open(self._cluster, seats, followers, peers):
                 return False
-            await self.keyspace.open(contents.next_founding(self._cluster))
+            await self.keyspace.open(contents.next_founding(self._cluster, is_put_back))
             return True
 
         self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
@@ -230,6 +230,7 @@ class Incarnation:
 
     async def _audit(self) -> NoReturn:
         while True:
+            await self._disk.renew_receipt()
             began = time.monotonic()
             try:
                 await self._heed_operator()

@@ -179,7 +179,7 @@ class Launcher:
             case rules.Found(invited=invited):
                 is_loss = any(disk.written_off is not None for disk in disks.values())
                 with self._counting_failure():
-                    await self._found(peers, report, set(invited) - {name}, is_loss)
+                    await self._found(peers, report, set(invited) - {name}, is_loss, rules.may_be_old(disks))
 
     @contextlib.contextmanager
     def _counting_failure(self) -> Iterator[None]:
@@ -200,7 +200,8 @@ class Launcher:
 
     async def _survey_disk(self) -> None:
         self._gave_up_joining = False
-        self._report = msgspec.structs.replace(await salvage(self._disk, self._spawner), watched=self._has_served)
+        report, is_put_back = await salvage(self._disk, self._spawner), await self._disk.is_put_back()
+        self._report = msgspec.structs.replace(report, watched=self._has_served, is_put_back=is_put_back)
         self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
         self._keep_room_at = time.monotonic() + _BRIEF_WAIT_S
 
@@ -235,7 +236,9 @@ class Launcher:
                 extra={"event": "ledger_set_aside"},
             )
 
-    async def _found(self, peers: Peers, report: DiskReport, followers: set[str], is_loss: bool) -> None:
+    async def _found(
+        self, peers: Peers, report: DiskReport, followers: set[str], is_loss: bool, may_be_old: bool
+    ) -> None:
         if not rules.may_clear(report, report):
             await self._set_aside(report)
         await self._disk.note_following()
@@ -249,7 +252,7 @@ class Launcher:
         async with self._spawner.member(self._cluster, {self._node.name: peer_url(self._node)}) as child:
             incarnation = self._new_incarnation(self._cluster, child, peers, [])
             self._seat, self._incarnation = await incarnation.load(contents), incarnation
-            await incarnation.run_as_founder(contents, followers)
+            await incarnation.run_as_founder(contents, followers, may_be_old)
 
     async def _join(self, peers: Peers, sponsor: str, status: Status, own: DiskReport | None) -> None:
         assert status.cluster

@@ -59,11 +59,13 @@ class Contents(msgspec.Struct, frozen=True):
     voters: list[str] = []
     lineage: Lineage = Lineage()
 
-    def next_founding(self, token: str) -> Founding:
+    def next_founding(self, token: str, is_put_back: bool = False) -> Founding:
         if self.rank is None:
             return Founding(1, self.stamps, Lineage(token))
         lineage = self.lineage.continued(token, max(self.stamps.values(), default=0), self.rank, self.voters)
-        return Founding(self.rank.generation + 1, self.stamps, lineage)
+        return Founding(
+            self.rank.generation + 1, self.stamps, lineage.from_disks_put_back() if is_put_back else lineage
+        )
 
 
 def witnesses_of(caller: str) -> etcd.Span:

@@ -83,6 +83,12 @@ def plan_founding(
     return Found(founder, source, invited)
 
 
+def may_be_old(disks: Mapping[str, DiskReport]) -> bool:
+    """Whether a disk that was put back is not the only bad one, so that even the newest copy may lack a write."""
+    bad = [disk for disk in disks.values() if disk.is_put_back or disk.rank is None]
+    return len(bad) > 1 and any(disk.is_put_back for disk in bad)
+
+
 def handicaps(statuses: Mapping[str, Status]) -> dict[str, tuple[int, ...]]:
     """Why others might be unable to join a member's cluster. The one with the least founds it.
 

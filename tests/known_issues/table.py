@@ -12,8 +12,8 @@ OPEN_BUGS = {
     "A backup can lack a scan's manifest": [
         Plain("test_coordinator.py::test_the_stores_have_a_scans_manifest_as_soon_as_it_is_complete"),
     ],
-    "A ledger that has gone back can be served while a node is down": [
-        Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
+    "A ledger that has gone back to a snapshot can be served while a node is down": [
+        Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],
     "A bridge can mistake unlabelled frames": [
         Plain("test_bridge.py::test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats"),

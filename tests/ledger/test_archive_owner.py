@@ -2,13 +2,21 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
 
-from slicefarm.ledger.archive_owner import Places, claim_archive, owner_of, refuse_second_identity, why_not_to_erase
+from slicefarm.ledger.archive_owner import (
+    Mark,
+    Places,
+    claim_archive,
+    owner_of,
+    refuse_second_identity,
+    why_not_to_erase,
+)
 from slicefarm.ledger.places import LedgerPlaces, places_of
-from slicefarm.model.config import LedgerNode
+from slicefarm.model.config import LedgerNode, Node
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import node_session
 from tests.ledger.rig import ALL, TIMEOUT_S
@@ -82,8 +90,7 @@ def test_a_copy_with_another_secret_gets_no_identity_of_its_own(archive):
 
 def may_erase(archive, ledger, is_of_earlier_release=False):
     places = places_of(LedgerNode(name="ledger", port=1, data_dir=str(ledger)))
-    claim_archive(archive / "identity-0", archive, places)
-    return not why_not_to_erase(archive / "identity-0", archive, places, is_of_earlier_release)
+    return may_erase_from(archive, places, is_of_earlier_release)
 
 
 @pytest.fixture
@@ -129,6 +136,61 @@ def test_a_clone_that_is_upgraded_first_cannot_go_by_what_release_0_7_noted(arch
     noted = {"archive": [str(archive)], "ledgers": sorted(owner_of(archive / "identity-0").ledgers)}
     (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))
     assert may_erase(archive, ledger) and not may_erase(archive, ledger, is_of_earlier_release=True)
+
+
+def may_erase_from(archive, places, is_of_earlier_release=False):
+    claim_archive(archive / "identity-0", archive, places)
+    return not why_not_to_erase(archive / "identity-0", archive, places, is_of_earlier_release)
+
+
+def seen_by_store(ledger, store):
+    members = [LedgerNode(name="ledger", port=1, data_dir=str(ledger))]
+    return LedgerPlaces(members, Node(name="store", port=2, data_dir=str(store))).current()
+
+
+def test_a_store_on_its_own_disk_vouches_for_a_restored_ledger_and_a_copied_one_does_not(archive, ledger, tmp_path):
+    (store := tmp_path / "store").mkdir()
+    assert may_erase_from(archive, seen_by_store(ledger, store))
+    shutil.copytree(ledger.rename(tmp_path / "before the restore"), ledger)
+    assert may_erase_from(archive, seen_by_store(ledger, store))
+    for folder in (ledger, store):
+        shutil.copytree(folder.rename(tmp_path / f"original {folder.name}"), folder)
+    assert not may_erase_from(archive, seen_by_store(ledger, store))
+
+
+@pytest.mark.parametrize("case", ["same folder", "copied folder", "archive on another disk"])
+def test_the_note_of_release_0_7_is_proof_only_on_the_disk_of_the_very_ledger(archive, ledger, tmp_path, case):
+    if case == "archive on another disk":
+        ledger = Path("/proc")
+    places = seen_by_store(ledger, tmp_path)
+    noted = {"archive": [str(archive)], "ledgers": [min(places.paths), f"inode {ledger.stat().st_ino}"]}
+    (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))
+    if case == "copied folder":
+        shutil.copytree(ledger.rename(tmp_path / "original"), ledger)
+    assert may_erase_from(archive, seen_by_store(ledger, tmp_path), True) == (case == "same folder")
+
+
+def running(mark, **earlier):
+    """All such clusters have the same places and seals."""
+    return Places({"original"}, {"seal"}, earlier | {mark.token: 1000}, mark)
+
+
+def test_a_perfect_clone_erases_nothing_once_its_original_has_gone_on(archive):
+    assert may_erase_from(archive, running(Mark("first", 20)))
+    assert not may_erase_from(archive, clone := running(Mark("clone", 99), first=10))
+    assert may_erase_from(archive, original := running(Mark("second", 30), first=25))
+    assert not may_erase_from(archive, running(Mark("clone", 99), first=25))
+    with pytest.raises(Problem, match="has not said"):
+        may_erase_from(archive, Places({"original"}, {"seal"}))
+    (archive / "sole-owner").touch()
+    assert may_erase_from(archive, clone) and not may_erase_from(archive, original)
+
+
+def test_a_ledger_whose_loss_is_accepted_goes_on_erasing(archive):
+    assert may_erase_from(archive, running(Mark("first", 20, loss_at=1)))
+    assert not may_erase_from(archive, running(Mark("restored", 11, loss_at=1), first=10))
+    assert may_erase_from(archive, running(Mark("restored", 11, loss_at=2), first=10))
+    assert not may_erase_from(archive, running(Mark("first", 21, loss_at=1)))
 
 
 async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from slicefarm.ledger.archive_owner import owner_of
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from tests.system.farm import Farm, scan_path
@@ -67,6 +68,44 @@ def test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive(t
         (archive / "sole-owner").touch()
         eventually(lambda: not any(frame.exists() for frame in frames), NEXT_SEARCH_S)
         eventually(lambda: not warning(farm, "deletions_held_up"))
+
+
+def test_a_scan_that_is_deleted_after_a_restore_of_the_ledger_leaves_the_archive(tmp_path):
+    folder, archive = tmp_path / "farm", tmp_path / "archive"
+    with running(folder, archive) as farm:
+        farm.run(scan := random_scan())
+        archived(farm, scan)
+    shutil.copytree(folder / "ledger-0", tmp_path / "backup")
+    with running(folder, archive):
+        wait_for_a_new_mark(archive)
+    restore(folder, tmp_path / "backup")
+    with running(folder, archive) as farm:
+        assert farm.ask("DELETE", scan_path(scan.name)).ok
+        eventually(lambda: not list(archive.glob("*/scan.json")) or warning(farm, "deletions_held_up"), NEXT_SEARCH_S)
+        assert not warning(farm, "deletions_held_up")
+
+
+def wait_for_a_new_mark(archive):
+    (identity,) = archive.glob("identity-*")
+    before = owner_of(identity).mark
+    eventually(lambda: owner_of(identity).mark != before, NEXT_SEARCH_S)
+
+
+def test_a_clone_with_the_same_paths_inodes_and_addresses_erases_nothing(tmp_path):
+    folder, archive = tmp_path / "farm", tmp_path / "archive"
+    with running(folder, archive) as farm:
+        farm.run(scan := random_scan())
+        archived(farm, scan)
+    shutil.copytree(folder, clone := tmp_path / "clone")
+    with running(folder, archive):
+        wait_for_a_new_mark(archive)
+    for file in folder.glob("ledger-0/ledger.sqlite*"):
+        file.unlink()
+    shutil.copytree(clone, folder, dirs_exist_ok=True)  # The folders keep their inodes.
+    with running(folder, archive) as farm:
+        assert farm.ask("DELETE", scan_path(scan.name)).ok
+        eventually(lambda: not list(archive.glob("*/scan.json")) or warning(farm, "deletions_held_up"), NEXT_SEARCH_S)
+        assert list(archive.glob("*/scan.json"))
 
 
 def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_removed(tmp_path):

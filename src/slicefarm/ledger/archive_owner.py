@@ -5,7 +5,8 @@ it for both. The copy's ledger is in other places, though. The first cluster to 
 Another may take the file over only in what is shown to be a copy of the archive.
 
 That is enough to read and to add. Erasing takes more: a clone has the same places, and an archive of an earlier release
-may have been claimed by the copy. Where the *seals* do not rule those out, it waits for the operator's word.
+may have been claimed by the copy. A clone has other *seals*, or else a ledger that lacks the *mark* which the original
+has left in the file since. Where such a copy is not ruled out, erasing waits for the operator's word.
 """
 
 import contextlib
@@ -26,12 +27,25 @@ SOLE_OWNER_FILE = "sole-owner"
 """An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
 
 
+class Mark(msgspec.Struct, frozen=True):
+    """A call that the ledger has acknowledged."""
+
+    token: str
+    stamp: int
+    loss_at: float = 0
+    """When the operator had last accepted a loss. A ledger that is restored from a backup lacks the mark too."""
+
+
 class Places(msgspec.Struct):
     """Where the ledger's members are."""
 
     paths: set[str]
     seals: set[str] = set()
-    """Each stands for a member's very folder on its very machine. A restored or cloned one has others."""
+    """Each stands for a member's or a store's very folder on its very machine. A restored or cloned one has others."""
+    generations: dict[str, int] = {}
+    """By token, the last stamp that the ledger holds of each."""
+    mark: Mark | None = None
+    local_folders: set[str] = set()
 
 
 class Owner(msgspec.Struct):
@@ -41,6 +55,7 @@ class Owner(msgspec.Struct):
     seals: set[str] = set()
     is_inherited: bool = True
     """The archive was there before it had seals, so it may hold another cluster's scans."""
+    mark: Mark | None = None
 
 
 def owner_of(identity: Path) -> Owner | None:
@@ -83,10 +98,12 @@ def why_not_to_erase(identity: Path, archive: Path, places: Places, is_of_earlie
     owner = owner_of(identity)
     if is_of_earlier_release and (not owner or owner.is_inherited):
         doubt = "They are from an earlier release, and this cluster may be a copy of the one that archived them."
-    elif owner and owner.seals and owner.seals.isdisjoint(places.seals):
-        if not places.seals:
-            raise unavailable("No ledger member has said where it is yet.")
-        doubt = "The ledger is on other disks or machines than the archive has noted, as after a restore or in a clone."
+    elif owner and ((owner.seals and not places.seals) or (owner.mark and not places.mark)):
+        raise unavailable("The ledger has not said where it is yet.")
+    elif owner and _has_other_seals(owner, places):
+        doubt = "The ledger and the stores are on other disks or machines than the archive has noted, as in a clone."
+    elif owner and _has_forked(owner, places):
+        doubt = "The archive has been used by a clone of this cluster, or by the original of which this is one."
     else:
         return None
     return f"{doubt} If no other cluster needs these scans, create the empty file {archive / SOLE_OWNER_FILE}."
@@ -140,16 +157,37 @@ def _are_apart(folder: Path, other: Path) -> bool:
         return True  # Nothing can be erased from it.
 
 
+def _has_other_seals(owner: Owner, places: Places) -> bool:
+    return bool(owner.seals) and owner.seals.isdisjoint(places.seals)
+
+
+def _has_forked(owner: Owner, places: Places) -> bool:
+    if not (noted := owner.mark) or not places.mark:
+        return False
+    return noted.stamp > places.generations.get(noted.token, 0) and noted.loss_at >= places.mark.loss_at
+
+
+def _lies_beside_its_ledger(owner: Owner, archive: Path, places: Places) -> bool:
+    """0.7.0 noted the inode of a ledger's folder. A copy has another, and a clone of that disk has its own archive."""
+    folders = [Path(folder).stat() for folder in places.local_folders if exists(Path(folder))]
+    return any(f"inode {each.st_ino}" in owner.ledgers and each.st_dev == archive.stat().st_dev for each in folders)
+
+
 def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) -> Owner:
     """Places that it has already stay, since a store may not have heard from every member."""
-    new = Owner({str(archive.absolute())}, places.paths, places.seals, is_inherited=not (owner or is_proven))
+    new = Owner({str(archive.absolute())}, places.paths, places.seals, not (owner or is_proven), places.mark)
     if not owner or owner.ledgers.isdisjoint(places.paths):  # The second is a copy of the archive.
         return new
     if owner.ledgers >= new.ledgers:
         new.ledgers = owner.ledgers
-    if owner.seals >= new.seals or (owner.seals and owner.seals.isdisjoint(new.seals) and not is_proven):
-        new.seals = owner.seals
-    new.is_inherited = owner.is_inherited and not is_proven
+    is_stranger = _has_other_seals(owner, places) or _has_forked(owner, places)
+    if is_stranger and not is_proven:
+        new.seals, new.mark = owner.seals, owner.mark
+    elif not is_stranger:
+        new.seals = owner.seals | places.seals
+        marks = [mark for mark in (None if is_proven else owner.mark, places.mark) if mark]
+        new.mark = max(marks, key=lambda mark: (mark.loss_at, mark.stamp), default=None)
+    new.is_inherited = owner.is_inherited and not (is_proven or _lies_beside_its_ledger(owner, archive, places))
     return new
 
 

@@ -75,6 +75,11 @@ class Ledger:
         self._alarm_logged = self._is_stranger = False
         self._standing_changed, self._complaints = Bell(), Complaints(log)
 
+    @property
+    def last_call(self) -> tuple[str, int]:
+        """Its token and stamp."""
+        return self._watermark.token, self._watermark.stamp
+
     async def transact(
         self,
         *,

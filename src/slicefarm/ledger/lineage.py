@@ -12,6 +12,7 @@ import msgspec
 
 LEGACY = "~"
 """Releases up to 0.7.0 drew no tokens. Their generations go by this one, followed by etcd's cluster id if known."""
+BEYOND_ALL_STAMPS = 1 << 62
 
 
 class Rank(NamedTuple):
@@ -54,6 +55,10 @@ class Lineage(msgspec.Struct, frozen=True):
         """The same, with a note on the generation that this one continues."""
         last = [msgspec.structs.replace(each, is_put_back=True) for each in self.ancestors[-1:]]
         return msgspec.structs.replace(self, ancestors=(*self.ancestors[:-1], *last))
+
+    def last_stamps(self) -> dict[str, int]:
+        """By token, how much it holds of each generation."""
+        return {each.token: each.last_stamp for each in self.ancestors} | {self.token: BEYOND_ALL_STAMPS}
 
     def ancestor(self, token: str) -> Ancestor | None:
         return next((each for each in reversed(self.ancestors) if _is_same(each.token, token)), None)

@@ -15,7 +15,7 @@ from typing import Protocol
 
 import msgspec
 
-from slicefarm.ledger.lineage import Ancestor, Lineage
+from slicefarm.ledger.lineage import BEYOND_ALL_STAMPS, Ancestor, Lineage
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, ACCEPTER, Request, foreign_mark
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import unavailable
@@ -24,7 +24,6 @@ from slicefarm.net.complaints import Complaints
 _REMEMBERED_S = 8.0
 """A stranger keeps calling every member. One that has stopped may have been given its right disk."""
 _ALL_CALL_WITHIN_S, _ALL_START_WITHIN_S = 2.0, 10.0
-_BEYOND_ALL_STAMPS = 1 << 62
 
 
 class BackEnd(Protocol):
@@ -62,7 +61,7 @@ class MarkJudge:
             if not self._are_on_two_machines(recent):
                 self._complaints.add(f"Refusing {caller}", refusal := foreign_mark(caller))
                 raise refusal
-        return msgspec.structs.replace(request, floor=_BEYOND_ALL_STAMPS)
+        return msgspec.structs.replace(request, floor=BEYOND_ALL_STAMPS)
 
     async def _is_from_a_trial(self, request: Request, lineage: Lineage, ancestor: Ancestor | None) -> bool:
         """The ledger has been elsewhere, and has served this name since, which the node itself knows nothing of."""

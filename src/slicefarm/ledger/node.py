@@ -46,8 +46,8 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
 
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | Places | None:
         if path == PLACES_CALL:
-            back_end.lineage()  # Only a member that serves has a place.
-            return places
+            lineage = back_end.lineage()  # Only a member that serves has a place.
+            return msgspec.structs.replace(places, generations=lineage.last_stamps())
         return None if path == "/ping" else await apply(caller, decode(message, _Sent))
 
     async def rpc(request: web.Request) -> web.StreamResponse:

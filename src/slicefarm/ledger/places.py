@@ -10,15 +10,19 @@ from pathlib import Path
 from typing import NoReturn
 
 import aiohttp
+import msgspec
 
-from slicefarm.ledger.archive_owner import Places, follow_move
-from slicefarm.model.config import LedgerNode, is_loopback
+from slicefarm.ledger.archive_owner import Mark, Places, follow_move
+from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.protocol import LOSS_KEY
+from slicefarm.model.config import LedgerNode, Node, is_loopback
 from slicefarm.model.errors import Problem
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.rpc import RpcConnection
 
 PLACES_CALL = "/places"
 _ASK_EVERY_S = _ANSWER_S = 1.0
+_NEW_MARK_EVERY_S = 10.0
 _NETWORK = Path("/sys/class/net")
 
 
@@ -60,15 +64,34 @@ def _paths_of(node: LedgerNode) -> set[str]:
 class LedgerPlaces:
     """As the members themselves last said, since they can be moved while a store runs on its old configuration."""
 
-    def __init__(self, members: Iterable[LedgerNode]) -> None:
+    def __init__(self, members: Iterable[LedgerNode], store: Node | None = None) -> None:
         self._told: dict[LedgerNode, Places | None] = dict.fromkeys(members)
+        self._store = store
+        self._mark: Mark | None = None
 
     def current(self) -> Places:
-        known = [
-            told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
-            for member, told in self._told.items()
-        ]
-        return Places({path for each in known for path in each.paths}, {seal for each in known for seal in each.seals})
+        places = Places(set(), local_folders={member.data_dir for member in self._told if is_loopback(member.host)})
+        for member, told in self._told.items():
+            known = told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
+            places.paths |= known.paths
+            places.seals |= known.seals
+            for token, stamp in known.generations.items():  # A silent member's may have ended since.
+                places.generations[token] = min(stamp, places.generations.get(token, stamp))
+        if self._store and places.seals:  # It stays when the ledger is restored, but not in a copy of the cluster.
+            places.seals |= {f"{self._store.name}: {seal}" for seal in _seals_of(Path(self._store.data_dir))}
+        places.mark = self._mark if self._mark and self._mark.token in places.generations else None
+        return places
+
+    async def keep_marking(self, ledger: Ledger) -> NoReturn:
+        """The archive notes the latest mark whenever it is used."""
+        while True:
+            try:
+                loss = (await ledger.transact(read=[LOSS_KEY])).values.get(LOSS_KEY)
+            except Problem:
+                await asyncio.sleep(_ASK_EVERY_S)
+                continue
+            self._mark = Mark(*ledger.last_call, msgspec.msgpack.decode(loss, type=float) if loss else 0)
+            await asyncio.sleep(_NEW_MARK_EVERY_S)
 
     async def keep_following(self, session: aiohttp.ClientSession, archive: Path) -> NoReturn:
         """Notes each move in the archive, so that it always shares a place with the ledger."""

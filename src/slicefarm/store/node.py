@@ -67,7 +67,7 @@ async def _own(
 async def _serve(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
 ) -> None:
-    outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers)
+    outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers, node)
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
@@ -112,7 +112,7 @@ async def _serve(
                                 node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey
                             )
                         ),
-                        *([places.keep_following(session, archive)] if archive else []),
+                        *([places.keep_following(session, archive), places.keep_marking(ledger)] if archive else []),
                         Expiry(node, config.authority, outbox.complaints).keep_complaining(),
                         intake.run(),
                         committer.run(),

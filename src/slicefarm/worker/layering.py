@@ -92,7 +92,10 @@ class Layering:
             )
 
         choices = [*sorted(holders, key=self._stores.crowding), _WHOLE]
-        return (await self._hedger.ask(choices, join, len(layer.blob))).popitem()[1]
+        try:
+            return (await self._hedger.ask(choices, join, len(layer.blob))).popitem()[1]
+        except Problem:  # The same layer would be refused again.
+            return None
 
     async def _put(
         self, route: str, job: Job[Pixels], layer: Packed, holders: tuple[str, ...], priority: Priority, store: str

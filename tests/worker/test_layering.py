@@ -1,0 +1,27 @@
+"""Whatever goes wrong with a slice's layers only makes it go whole."""
+
+from types import SimpleNamespace
+
+from slicefarm.blobs.protocol import Priority
+from slicefarm.model.errors import invalid
+from slicefarm.worker.layering import Layering
+
+
+class StoresWithoutTheirPeer:
+    def is_down(self, store):
+        return False
+
+    def crowding(self, store):
+        return 1
+
+    async def put(self, store, path, body, priority):
+        raise invalid("'b' is no peer of this store.")
+
+
+async def test_a_slice_whose_last_layer_is_refused_for_good_goes_whole():
+    job, layer = (
+        SimpleNamespace(scan=SimpleNamespace(id="0a")),
+        SimpleNamespace(name="layers.0.0", digest="0", blob=b""),
+    )
+    layering = Layering(StoresWithoutTheirPeer(), None, None, None, 0)
+    assert await layering.join(job, layer, ("a", "b"), Priority.BULK) is None

@@ -6,12 +6,22 @@
 |---|---|---|
 | A copy that was upgraded before its original erased the original's archived scans | Up to 0.6.0 an archive named no ledger, so the first to come owned it | Such an archive is noted as inherited. It is read and added to, but no scan of an earlier release is erased from it |
 | A clone with the same host names and paths did the same | It has the same places | Each member also has seals: its folder's inode with each built-in network card. Erasing needs one in common with the note |
+| A block-for-block clone with the same addresses, or in a like container, did the same | It has the same seals too | The stores note a recent mark of the ledger in the identity file. Two clusters that go on from one state fork, so the ledger of the one that comes second lacks that mark |
 | Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` says is unmounted, nor an empty one on the root file system while the stores are on another |
 
-In the first two cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
+In the first three cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
 
 **The first fix trusted the note of 0.7.0.** It has places but no seals, so a clone on which the upgrade was tried gave it its own, and erased. A model testing the fix from outside
 showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited too.
+
+**The fixes made a promise weaker.** Deleted scans stayed in the archive after every restore of the ledger and every upgrade, which a model that compared the promises with those of 0.7.0 pointed out.
+
+| Case | Now |
+|---|---|
+| A restored ledger | The stores have seals too. They keep them through a restore of the ledger, and lose them in a copy of the cluster. An accepted loss excuses the missing mark. No step is needed |
+| An upgrade from 0.7.0, with the archive on the file system of a ledger on loopback | 0.7.0 noted that folder's inode. A copy of the files has another, and a clone of the file system has its own archive. No step is needed |
+| Any other upgrade | It still takes `sole-owner`, and no rule can do without. Stop a cluster of 0.7.0, clone its machines, and upgrade one of the two. 0.7.0 noted nothing of the hardware, and a stopped cluster leaves no sign in the archive, so each would read the same bytes everywhere. What erases in the original therefore erases in the trial |
+| Folders of scans that a restored ledger does not know | No promise changed. 0.7.0 left them too, since it erased only what the ledger named as deleted, and `rollback_removes_nothing` demands that. Only the warning is new |
 
 **Dropped.**
 
@@ -19,13 +29,14 @@ showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited 
 - `/etc/machine-id`: clones often keep it. The boot id changes at every boot.
 - Emptying the identity file as the operator's word: 0.6.0 left it empty too.
 - Refusing every empty folder that is no mount point. `mkdir archive` is the manual's own way to begin one.
+- Taking a machine that has not booted since 0.7.0 last ran for the original. A clone starts its old services when it boots.
 - Hard links from the stores to an archive on their own file system. They would survive a later mount, but keep the room of an archive that was moved away.
 
 **What cannot be fixed.** On one machine, a mount point that is listed nowhere and lies on the stores' own file system is, to every system call, the manual's plain folder.
 Scans that go there stay on the same disk, and reappear when it is unmounted. The warning now says to look there. A block-for-block clone with the same network
-addresses, or with no card of its own as in a container, is likewise the same as its original.
+addresses that starts before its original has renewed the mark is, byte for byte, the original after a restart. The original is then the one that is warned.
 
-**Costs.** After every ledger member's folder or machine was replaced at once, as in a restore of SQLite, deletions from the archive wait for one `touch`. So do those of old scans
-after any upgrade, or after the identity file was emptied. An archive on the root file system of a machine with a data disk needs its identity file made by hand, if its folder is there and empty.
+**Costs.** After the folders or machines of all ledger members and stores were replaced at once, or went back to a snapshot without the archive, deletions from the archive wait for one `touch`. So do those of old scans
+after most upgrades, or after the identity file was emptied. Each store reads the ledger once more every 10 s, and rewrites the identity file at most that often. An archive on the root file system of a machine with a data disk needs its identity file made by hand, if its folder is there and empty.
 
 **Tests.** `tests/ledger/test_{archive_owner,mounts}.py`, `tests/store/test_archive.py` and `tests/system/test_kept_data.py`.

@@ -1,6 +1,7 @@
 """A new leader carries on with a scan that is partly in the archive."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
 from slicefarm.coordinator.archiver import Archiver
@@ -37,7 +38,9 @@ async def test_only_what_is_missing_or_damaged_is_written_again():
     blobs = [blob_name(slot, record.digest) for slot, record in scan.records.items()]
     damaged, missing = {blobs[3], blobs[20]}, set(blobs[40:])
     archive = SlowArchive(stage.config, set(blobs) - damaged - missing, damaged)
-    archiver = Archiver(SimpleNamespace(farm=stage.farm, running_tier=lambda: list(archive.nodes)), archive)
+    archiver = Archiver(
+        SimpleNamespace(farm=stage.farm, manifests=AsyncMock(), running_tier=lambda: list(archive.nodes)), archive
+    )
     for _ in range(200):
         if scan.header.archive != "done":
             await archiver.take_a_round(scan)

@@ -8,6 +8,7 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.history import History
+from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import blob_name
@@ -17,8 +18,9 @@ from tests.coordinator.stage import Stage, settings
 
 
 class SettledTerm:
-    def __init__(self, farm):
+    def __init__(self, farm, stores=None):
         self.farm, self.history = farm, History(farm.catalog, MemoryLedger())
+        self.manifests = ManifestWriter(self, stores)
 
     async def entry(self, name):
         return self.farm.catalog.entry(name)
@@ -70,7 +72,7 @@ async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
     stage.farm.scan_cancelled(scan)
     saved = blob_name("flats/0", scan.records["flats/0"].digest)
     stores = StoresThatCannotDrop(stage.config, {"s0": {saved}, "s1": set(), "s2": {"projections.0.bad"}})
-    auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm), stores).keep_auditing())
+    auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm, stores), stores).keep_auditing())
     await asyncio.wait_for(stores.copied.wait(), 5)
     auditing.cancel()
     assert saved in stores.blobs["s1"]

@@ -25,6 +25,7 @@ from slicefarm.coordinator.core.upkeep.repair import Copy
 from slicefarm.coordinator.salvage import Salvage
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Record, blob_name
+from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, config, settings
 from tests.coordinator.test_auditor import SettledTerm
 
@@ -100,8 +101,9 @@ class Term(SettledTerm):
 class Upkeep(Stage):
     def __init__(self, **fields):
         super().__init__(**fields)
-        self.disks, self.term = SetsOfNames(self.config), Term(self.farm)
-        self.term.salvage = Salvage(self.farm.fleet, self.disks)
+        self.disks = SetsOfNames(self.config)
+        self.term = Term(self.farm, self.disks)
+        self.term.salvage = Salvage(self.farm.fleet, self.disks, MemoryLedger(self.ledger))
         self.auditor, self.farm.audits.reconciliation_due = Auditor(self.term, self.disks), False
         self.scan = self.accept("g/a", settings(rows=4, columns=64, angles=4))
         self.disks.scan_id = self.scan.id
@@ -515,7 +517,7 @@ async def test_a_complete_scan_whose_record_went_with_a_damaged_ledger_keeps_tha
     del stage.ledger[f"data/{stage.scan.id}/records/slices/0"]
     stage.fail_over()
     stage.stores_report()
-    auditor = Auditor(Term(stage.farm), stage.disks)
+    auditor = Auditor(Term(stage.farm, stage.disks), stage.disks)
     await auditor._audit_and_move_out(stage.farm.catalog.in_memory(stage.scan.id))
     assert len(stage.holders("slices.0")) == 2
 

@@ -9,9 +9,6 @@ OPEN_BUGS = {
     "A bare mount point can pass for a new archive": [
         Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
     ],
-    "A backup can lack a scan's manifest": [
-        Plain("test_coordinator.py::test_the_stores_have_a_scans_manifest_as_soon_as_it_is_complete"),
-    ],
     "A ledger that has gone back to a snapshot can be served while a node is down": [
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],

@@ -104,6 +104,7 @@ class Archiver:
                 f"{', '.join(sorted(blind))} cannot see all that was written. "
                 "A mount that caches listings catches up by itself. If this lasts, is archive_dir mounted there?"
             )
+        await self._term.manifests.write_for_archive(scan)
         if scan.header.phase != "deleted":
             self._farm.catalog.change_header(scan, archived_twice=True)
         self._farm.scan_archived(scan)

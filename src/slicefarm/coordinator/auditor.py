@@ -35,7 +35,7 @@ from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
 from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs, spare_manifest
-from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.coordinator.scrubber import Scrubber
 from slicefarm.coordinator.term import Term
@@ -63,13 +63,14 @@ class _Found:
     """If the scan is whole, what each store holds after the drops."""
     has_manifest: bool = True
     """On the stores, whether or not its header names that one."""
+    first_manifest: Written | None = None
 
 
 class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._archiver, self._scrubber = Archiver(term, stores), Scrubber(term, stores)
-        self._manifests, self._reconciler = ManifestWriter(term, stores), Reconciler(term, stores)
+        self._manifests, self._reconciler = term.manifests, Reconciler(term, stores)
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
@@ -162,9 +163,9 @@ class Auditor:
         if outcome.again_in_s is not None or not self._farm.catalog.may_move_out(scan) or not scan.header.on_stores:
             await self._keep_a_spare(scan, found)
             return outcome
-        if not await self._move_out(scan.name):
+        if not await self._move_out(scan.name, first := found.first_manifest):
             return Outcome(_RETRY_S)
-        if found.has_manifest:
+        if found.has_manifest and not (first and scan.header.manifest == first.record):
             return Outcome(0)  # That round drops the earlier one.
         if found.kept and (manifest := scan.header.manifest):
             for store in manifest.holders:
@@ -177,9 +178,9 @@ class Auditor:
             with self._complaints.noting("A scan has its manifest only in the ledger for now"):
                 await self._manifests.write_spare(scan)
 
-    async def _move_out(self, name: str) -> bool:
+    async def _move_out(self, name: str, first: Written | None = None) -> bool:
         with self._complaints.noting("A manifest stays in the ledger for now"):
-            await self._manifests.move_out(await self._term.scan(name))
+            await self._manifests.move_out(await self._term.scan(name), first)
             return True
         return False
 
@@ -188,6 +189,7 @@ class Auditor:
 
     async def _delete(self, header: Header) -> Outcome:
         self._archiver.forget(header)
+        self._manifests.take_first(header.id)
         self._freeing_waits_since.pop(header.id, None)
         self._farm.audits.handed_over.pop(header.id, None)
         all_erased = await self._erase(header)
@@ -347,7 +349,7 @@ class Auditor:
     async def _audit(self, scan: Scan, found: _Found) -> Outcome:
         began = scan.header
         if began.ended and not scan.compacted:
-            await self._term.settle()  # After that no store can add a frame.
+            await self._manifests.require_first(scan)
         await self._term.look_for_frames(scan)
         records = scan.blobs
         listings, silent = await self._broadcast.list_scan(self._stores, scan.id)
@@ -400,6 +402,7 @@ class Auditor:
         self._farm.copies_moved(scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting and awaited - silent))
         if began.ended:
             self._farm.catalog.compact(scan)
+            found.first_manifest = self._manifests.take_first(scan.id, records.get(MANIFEST_SLOT))
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
         if repairs.whole:

@@ -1,34 +1,123 @@
 """Moving ended scans' values out of the ledger, by the usual rule: first the copies are safe, then the header says so.
 
 It happens in the scan's turn to be audited, so that no audit of this leader's takes the new blob for an orphan.
+
+A backup may be taken as soon as a status says that the scan has ended. So a *first* manifest is written before that,
+and before its first audit, which usually just names it. If the stores do not take it at once, the ledger keeps a copy.
 """
 
+import asyncio
+import contextvars
+import logging
 import random
 import secrets
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Protocol
 
+from msgspec.structs import replace
+
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import ArchiveRequest
 from slicefarm.coordinator.core.catalog import compacted_values
+from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.term import Term
 from slicefarm.model.config import one_a_machine
-from slicefarm.model.errors import unavailable
-from slicefarm.model.records import Record
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import FORMAT, Record
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
+
+log = logging.getLogger(__name__)
+
+_FIRST_WITHIN_S = 1.0
+"""A status waits for it."""
+_KEPT_IN_LEDGER = "The ledger keeps a copy of a scan's manifest, which could not be written in time"
+
+
+class _Term(Protocol):
+    farm: Farm
+
+    async def settle(self) -> None: ...
+
+    async def look_for_frames(self, scan: Scan) -> None: ...
+
+    def running_tier(self) -> list[str]: ...
+
+
+@dataclass(frozen=True)
+class Written:
+    record: Record
+    salt: bytes
 
 
 class ManifestWriter:
-    def __init__(self, term: Term, stores: Stores) -> None:
+    def __init__(self, term: _Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._hedger = Hedger()
+        self._hedger, self._complaints = Hedger(), Complaints(log)
+        self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
+        """By the scan's id, until its first audit."""
 
-    async def move_out(self, scan: Scan) -> None:
+    def owes_first(self, scan: Scan) -> bool:
+        """Whether it is too early to say that the scan has ended."""
+        first = self._firsts.get(scan.id)
+        return (
+            scan.header.ended and scan.header.phase != "deleted" and not scan.compacted and not (first and first.done())
+        )
+
+    def begin_first(self, scan: Scan) -> None:
+        if self.owes_first(scan) and scan.id not in self._firsts:
+            self._firsts[scan.id] = asyncio.create_task(self._write_first(scan), context=contextvars.Context())
+
+    async def require_first(self, scan: Scan) -> None:
+        """Afterwards all records of an ended scan are known, and a backup can restore them. Or it raises a 503."""
+        self.begin_first(scan)
+        if (first := self._firsts.get(scan.id)) and isinstance(failure := await asyncio.shield(first), Problem):
+            raise Problem(failure.status, failure.code, failure.detail, failure.extra)
+
+    def take_first(self, scan_id: str, found: Record | None = None) -> Written | None:
+        """Forgets it. Returns it if an audit has `found` it just as it was written."""
+        first = self._firsts.pop(scan_id, None)
+        if not (found and first and first.done() and isinstance(written := first.result(), Written)):
+            return None
+        return (
+            written if (found.digest, {*found.holders}) == (written.record.digest, {*written.record.holders}) else None
+        )
+
+    async def _write_first(self, scan: Scan) -> Written | Problem | None:
+        """A failure is returned, since nobody may be left to hear of it."""
+        try:
+            await self._term.settle()  # After that no store can add a frame.
+            await self._term.look_for_frames(scan)
+        except Exception as error:
+            self._firsts.pop(scan.id, None)
+            return error if isinstance(error, Problem) else unavailable(f"Its frames cannot be counted: {error!r:.300}")
+        if scan.header.manifest or not scan.header.on_stores or scan.header.format < FORMAT:
+            return None  # It ended long ago.
+        with self._complaints.noting(_KEPT_IN_LEDGER, Exception):
+            async with asyncio.timeout(_FIRST_WITHIN_S):
+                return await self._write_to_stores(scan)
+        with self._complaints.noting("Cannot keep a copy of a scan's manifest", Exception):
+            self._farm.catalog.keep_spare(scan, compacted_values(scan))
+        return None
+
+    async def write_for_archive(self, scan: Scan) -> None:
+        """The one that it will have once it counts as archived. A backup of the archive may be taken from then on."""
+        values = compacted_values(scan, {slot: replace(record, holders=()) for slot, record in scan.records.items()})
+        with self._complaints.noting(_KEPT_IN_LEDGER):  # Archiving must work on full stores.
+            await self._write_to_archive(scan, values)
+            return
+        self._farm.catalog.keep_spare(scan, values)
+
+    async def move_out(self, scan: Scan, first: Written | None = None) -> None:
         """Does nothing if the scan's values are out already, or must stay. After a 503 they are still in the ledger."""
         catalog, header = self._farm.catalog, scan.header
         if not catalog.may_move_out(scan):
             return
-        manifest = await (self._write_to_stores(scan) if header.on_stores else self._write_to_archive(scan))
+        is_current = first and header.on_stores and _salted(scan, first.salt)[0] == first.record.digest
+        manifest = first.record if first and is_current else await self._write(scan)
         if not catalog.may_move_out(scan):
             return
         if scan.header is not header or not catalog.draining.isdisjoint(manifest.holders):
@@ -39,28 +128,37 @@ class ManifestWriter:
     async def write_spare(self, scan: Scan) -> None:
         """For backups, while its values stay in the ledger. No header names it."""
         if scan.compacted and not scan.header.manifest and scan.header.phase != "deleted":
-            await (self._write_to_stores(scan) if scan.header.on_stores else self._write_to_archive(scan))
+            await self._write(scan)
 
-    async def _write_to_stores(self, scan: Scan) -> Record:
+    async def _write(self, scan: Scan) -> Record:
+        if scan.header.on_stores:
+            return (await self._write_to_stores(scan)).record
+        return await self._write_to_archive(scan, compacted_values(scan))
+
+    async def _write_to_stores(self, scan: Scan) -> Written:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
-        digest, batch = pack_manifest(compacted_values(scan) | {"salt": secrets.token_bytes(8)})
+        digest, batch = _salted(scan, salt := secrets.token_bytes(8))
 
         async def write(store: str) -> None:
             await self._stores.put_copy(store, scan.id, batch)
 
         staying = [store for store in self._term.running_tier() if store not in self._farm.catalog.draining]
         candidates = one_a_machine(self._hedger.best_first(staying), self._stores.nodes)
-        return Record(digest, tuple(await self._hedger.ask(candidates, write, len(batch.body), need=2)))
+        return Written(Record(digest, tuple(await self._hedger.ask(candidates, write, len(batch.body), need=2))), salt)
 
-    async def _write_to_archive(self, scan: Scan) -> Record:
+    async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:
         """It goes by way of one store's disk, which is erased afterwards."""
         if len(stores := one_a_machine(self._term.running_tier(), self._stores.nodes)) < 2:
             raise unavailable("No second machine can check the archive just now.")
         writer, checker = random.sample(stores, 2)
-        digest, batch = pack_manifest(compacted_values(scan))
+        digest, batch = pack_manifest(values)
         request = ArchiveRequest(scan.id, list(batch.blobs))
         await self._stores.put_copy(writer, scan.id, batch)
         await self._stores.write_to_archive(writer, request)
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
             raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")
         return Record(digest, ())
+
+
+def _salted(scan: Scan, salt: bytes) -> tuple[str, BlobBatch]:
+    return pack_manifest(compacted_values(scan) | {"salt": salt})

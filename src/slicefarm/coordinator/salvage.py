@@ -10,6 +10,7 @@ import random
 import time
 from collections import defaultdict
 
+import msgspec
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
@@ -17,6 +18,7 @@ from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, ScanKeys, blob_name, blob_slot, contents_of
 
@@ -25,8 +27,8 @@ _ARCHIVE_TIMEOUT_S, _ARCHIVE_REST_S = 4.0, 5.0
 
 
 class Salvage:
-    def __init__(self, fleet: Fleet, stores: Stores) -> None:
-        self._fleet, self._stores, self._broadcast = fleet, stores, Broadcast(fleet)
+    def __init__(self, fleet: Fleet, stores: Stores, ledger: Ledger) -> None:
+        self._fleet, self._stores, self._ledger, self._broadcast = fleet, stores, ledger, Broadcast(fleet)
         self._ask_archive_at = 0.0
         self._latest: dict[str, tuple[float, dict[str, Listing]]] = {}
 
@@ -60,7 +62,12 @@ class Salvage:
         for store, listing in (await self.listings(header)).items():
             if values := await self._any_manifest(header, listing.sound, [store], [store]):
                 return values
-        return await self._any_manifest(header, await self.archived(header) or set(), [], self._tier())
+        if values := await self._any_manifest(header, await self.archived(header) or set(), [], self._tier()):
+            return values
+        for spare in (await self._ledger.transact(read=[ScanKeys(header.id).spare])).values.values():
+            if await _is_of(header, values := msgspec.msgpack.decode(spare, type=dict[str, bytes])):
+                return values
+        return None
 
     async def archived_manifest(self, header: Header, archived: set[str]) -> dict[str, bytes] | None:
         """It may list more than the header knows."""
@@ -72,7 +79,7 @@ class Salvage:
         for blob in (blob for blob in blobs if blob_slot(blob) == MANIFEST_SLOT):
             with contextlib.suppress(Problem):
                 values = await ManifestReader(self._stores).read(header.id, _record(blob, holders), readers)
-                if not header.contents or header.contents == await asyncio.to_thread(_contents_in, header.id, values):
+                if await _is_of(header, values):
                     return values
         return None
 
@@ -96,6 +103,10 @@ class Salvage:
                     holders[blob].append(store)
         proven = dict(contents_of(holders.keys() | damaged).items() & header.contents.items())
         return {blob_slot(blob): _record(blob, on) for blob, on in holders.items() if blob.partition(".")[0] in proven}
+
+
+async def _is_of(header: Header, values: dict[str, bytes]) -> bool:
+    return not header.contents or header.contents == await asyncio.to_thread(_contents_in, header.id, values)
 
 
 def _contents_in(scan_id: str, values: dict[str, bytes]) -> dict[str, str]:

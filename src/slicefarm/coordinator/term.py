@@ -18,6 +18,7 @@ from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.history import History, read_keys, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
+from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.packing import Packer
 from slicefarm.coordinator.salvage import Salvage
 from slicefarm.coordinator.waiters import Waiters
@@ -58,7 +59,8 @@ class Term:
         """`loaded_at` is when the reading of the catalog began, which was the first look for every scan's frames."""
         self.farm, self.fence, self._ledger, self._loaded_at = farm, fence, ledger, loaded_at
         self.packer, self.history = Packer(), History(farm.catalog, ledger)
-        self._manifests, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores)
+        self._reader, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores, ledger)
+        self.manifests = ManifestWriter(self, stores)
         self._complaints = Complaints(log)
         self._over = False
         farm.clock_advanced(time.time())
@@ -202,7 +204,7 @@ class Term:
             return values, False
         running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
         try:
-            return await self._manifests.read(scan_id, manifest, running), False
+            return await self._reader.read(scan_id, manifest, running), False
         except Problem as problem:
             if problem.code != MANIFEST_MISSING or not (other := await self.salvage.other_manifest(entry.header)):
                 raise
@@ -222,9 +224,9 @@ class Term:
             return None, None
 
     async def status(self, name: str, listing_frames: bool = True) -> ScanStatus:
-        """It waits for the tail of a scan that has just completed."""
-        while (scan := await self.scan(name)) in self.farm.ending:
-            await self.settle()
+        """It waits for the first manifest and the tail of a scan that has just ended."""
+        while (owed := self.manifests.owes_first(scan := await self.scan(name))) or scan in self.farm.ending:
+            await (self.manifests.require_first(scan) if owed else self.settle())
         return self.farm.status(scan, listing_frames)
 
     async def with_sources(self, *statuses: ScanStatus) -> list[ScanStatus]:
@@ -280,6 +282,8 @@ class Term:
             written.set()
             self.read_clock()
             self.farm.endings_settled(ending)
+            for scan in ending:
+                self.manifests.begin_first(scan)
             self.farm.reruns_settled(reruns)
             self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)

@@ -15,6 +15,7 @@ data/ID/checks                the latest `RowCheck` of each row that is checked
 data/ID/open                  exists for as long as frames may be saved
 data/ID/records/KIND/INDEX    a `Record`, whose digest is written once: this frame is saved, or this slice is published
 data/ID/manifest              all records in one value, which replaces them once the scan has ended
+spares/ID/                    a copy of its manifest's values, if a backup of its blobs may lack that
 
 Soon after a scan has ended, its values under data/ID/ move to one blob, which its header names.
 
@@ -184,6 +185,8 @@ class ScanKeys:
         self.open = self.everything + "open"
         self.records = self.everything + "records/"
         self.manifest = self.everything + "manifest"
+        self.spare = f"spares/{scan_id}/"
+        """It outlasts `everything`."""
         self.summary = self.everything + "summary"
         """Only in format 2."""
 

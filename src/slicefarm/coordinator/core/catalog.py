@@ -223,7 +223,7 @@ class Catalog:
         before, scan_id = entry.header, entry.header.id
         entry.header = replace(before, phase="deleted", manifest=None, summary=None)
         put, gone = self.indexes.change(entry.name, before, entry.header)
-        self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything], [entry]))
+        self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything, ScanKeys(scan_id).spare], [entry]))
         self.open.pop(scan_id, None)
         self._idle.pop(scan_id, None)
         if scan := self._loaded.pop(scan_id, None):
@@ -237,6 +237,11 @@ class Catalog:
                 raise Problem(503, "unavailable", f"{size_bytes:,} bytes of {scan.name!r} do not fit one transaction.")
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
             self._save_header(scan, values, [ScanKeys(scan.id).records])
+
+    def keep_spare(self, scan: Scan, values: Mapping[str, bytes]) -> None:
+        """Until the scan is deleted, for a backup that lacks its manifest. Larger values never leave the ledger."""
+        if scan.header.phase != "deleted" and sum(map(len, values.values())) <= _MOST_COMPACTED_BYTES:
+            self.writes.append(Write({ScanKeys(scan.id).spare: msgspec.msgpack.encode(values)}))
 
     def recall(self, scan: Scan) -> None:
         """Brings a compacted scan's values back into the ledger. An audit then writes a new manifest."""
@@ -346,9 +351,9 @@ def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:
             scan.failures.verdict = f"Its frames cannot be found, since {lacking} cannot be loaded."
 
 
-def compacted_values(scan: Scan) -> dict[str, bytes]:
+def compacted_values(scan: Scan, records: Mapping[str, Record] | None = None) -> dict[str, bytes]:
     """All that `Catalog.load` needs of a compacted scan."""
-    return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(scan.records)}
+    return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(records or scan.records)}
 
 
 def _as_released(settings: ScanSettings, search: CenterSearch | None, header: Header) -> ScanSettings:

@@ -185,7 +185,7 @@ def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubt
             done.append((due[0], due[1].seconds))
         return done
 
-    assert probed() == [("disk", 0.5), ("link", 0.5)]
+    assert probed() == [("disk", 0.5), ("link", 0.5), ("cores", 0.5)]
     stage.save(scan := stage.accept("g/a", settings()))
     stage.workers |= {"w4": {}, "w5": {}}
     stage.wait(0.5)
@@ -225,3 +225,67 @@ def test_stores_that_were_slow_only_beside_readers_are_trusted_again_once_those_
     assert refusal(stage, "g/a", flood)["resource"] == "stores"
     stage.wait(3)
     assert stage.accept("g/a", flood) if reads else refusal(stage, "g/a", flood)["resource"] == "stores"
+
+
+STARVED = {"frames": 10, "cpu_s": 0.05, "runnable_s": 0.8, "disk_busy_s": 0.8, "disk_bytes": 1e5}
+TEN_SECONDS_OF_SAVING = settings(rows=8, columns=64, angles=300, fps=1000)
+
+
+def accepted_of_nine(stage):
+    for number in range(9):
+        try:
+            stage.accept(f"g/{number}", TEN_SECONDS_OF_SAVING)
+        except Problem as problem:
+            assert problem.extra["resource"] == "stores"
+    return len(stage.farm.catalog.active())
+
+
+@pytest.mark.parametrize("held_back_s", [0, 1])
+def test_stores_that_wait_for_a_core_get_only_what_they_can_save_and_no_disk_is_blamed(held_back_s):
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 10, **STARVED, held_back_s=held_back_s)
+    assert accepted_of_nine(stage) == 1 and stage.farm.fleet.meters.disk.rate > 1e11
+
+
+def test_a_new_leader_knows_that_the_stores_are_starved():
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 10, **STARVED)
+    stage.rates = stage.farm.fleet.meters.rates
+    stage.fail_over()
+    stage.wait(1)
+    assert accepted_of_nine(stage) == 1
+
+
+def test_a_probe_shows_starved_stores_before_their_first_scan():
+    stage = Stage(workers=8, store_speed=1)
+    stage.farm.fleet.meters.cores_probed(0.05, 1)
+    assert accepted_of_nine(stage) == 1
+
+
+def test_stores_that_wait_for_a_core_for_a_moment_are_not_taken_for_starved():
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 1.5, frames=1, cpu_s=0.001, runnable_s=1)
+    stage.wait(3)
+    assert accepted_of_nine(stage) == 9
+
+
+@pytest.mark.parametrize(("finds", "accepted"), [(0.05, 1), (1.0, 9)])
+def test_starved_stores_are_probed_again_while_the_cluster_is_idle(finds, accepted):
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 10, **STARVED)
+    probes, count = stage.farm.probes, 0
+    for _ in range(210):
+        if due := probes.next():
+            probes.begun(due[0])
+            stage.farm.fleet.meters.cores_probed(finds, 1)
+            probes.ended(*due)
+            count += due[0] == "cores"
+        stage.wait(1)
+    assert accepted_of_nine(stage) in (accepted, accepted + 1) and (count > 5) == (finds < 1)
+
+
+def test_stores_that_get_their_cores_back_under_traffic_are_soon_trusted():
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 10, **STARVED)
+    stores_work(stage, 10, frames=1000, cpu_s=0.3, runnable_s=0.3)
+    assert accepted_of_nine(stage) >= 6

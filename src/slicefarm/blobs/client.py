@@ -112,6 +112,10 @@ class Stores:
     async def probe_disk(self, store: str, probe: Probe) -> Probed:
         return await self._call(store, "/probes", probe, Probed, probe.seconds + _PROBE_GRACE_S)
 
+    async def probe_cores(self, store: str, probe: Probe) -> float:
+        """The share of a core that one of its threads gets."""
+        return await self._call(store, "/core-probes", probe, float, probe.seconds + _PROBE_GRACE_S)
+
     async def list_scans(self, store: str) -> list[str]:
         return await self._call(store, "/scans", None, list[str], _LONG_LIST_TIMEOUT_S)
 

@@ -1,9 +1,10 @@
-"""Probes the disks and the link. All nodes take part at once, since they may share a disk, a switch or a cable."""
+"""Probes the disks, the link and the stores' cores. All nodes take part at once, since they may share any of those."""
 
 import asyncio
 import itertools
 import logging
 import secrets
+import statistics
 
 from msgspec.structs import replace
 
@@ -28,13 +29,14 @@ class Prober:
 
     async def keep_probing(self) -> None:
         probes, complaints = self._farm.probes, Complaints(log)
+        ways = {"disk": self._probe_disks, "link": self._probe_link, "cores": self._probe_cores}
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             while (due := probes.next()) and self._farm.is_idle:
                 subject, probe = due
                 probes.begun(subject)
                 with complaints.noting(f"Cannot measure the {subject}"):
-                    await (self._probe_disks(probe) if subject == "disk" else self._probe_link(probe))
+                    await ways[subject](probe)
                 probes.ended(subject, probe)
 
     async def _probe_disks(self, probe: Probe) -> None:
@@ -48,6 +50,17 @@ class Prober:
         return log.info(
             "%d disks take %.0f MB/s together.", len(results), rate / 1e6, extra={"event": "disks_measured"}
         )
+
+    async def _probe_cores(self, probe: Probe) -> None:
+        fleet, brief = self._farm.fleet, replace(probe, seconds=probe.seconds / 2)
+        calls = (self._stores.probe_cores(store.node.name, brief) for store in fleet.tier_in_use())
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+        if not (shares := [answer for answer in answers if isinstance(answer, float)]):
+            raise unavailable(str(answers[0]))
+        if not self._farm.is_idle:
+            return self._farm.probes.interrupted("cores")
+        fleet.meters.cores_probed(each := statistics.fmean(shares), statistics.fmean(fleet.store_cores() or [1]))
+        return log.info("A store's thread gets %.2f of a core.", each, extra={"event": "cores_measured"})
 
     async def _probe_link(self, probe: Probe) -> None:
         rates, each_way = [], replace(probe, most_bytes=probe.most_bytes // 2)

@@ -255,6 +255,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """How many it can use."""
     cpu_s: float = 0
     """Of all its processes. This and the figures down to `held_back_s` are totals since it started."""
+    runnable_s: float = 0
+    """For how long its event loop had a core or waited for one."""
     bands: int = 0
     band_bytes: int = 0
     """What it gave to workers."""

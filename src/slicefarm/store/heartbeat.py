@@ -6,6 +6,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
+from pathlib import Path
 
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
@@ -57,7 +58,7 @@ async def keep_reporting(
     tally: Tally,
     obey: Callable[[StoreOrders], None],
 ) -> None:
-    boot, rates = secrets.token_hex(8), None
+    boot, rates, runnable_s = secrets.token_hex(8), None, 0.0
     while True:
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
@@ -69,6 +70,7 @@ async def keep_reporting(
             total_bytes=int(disk.total_bytes * node.disk_share),
             cores=cores,
             cpu_s=time.process_time() + sum(tally.helpers_cpu_s.values()),
+            runnable_s=(runnable_s := _runnable_s() or runnable_s),
             bands=tally.bands,
             band_bytes=tally.band_bytes,
             slice_bytes=tally.slice_bytes,
@@ -93,3 +95,12 @@ async def keep_reporting(
         obey(orders)
         await asyncio.sleep(_LEAST_GAP_S)
         await wait_until_set(outbox.has_news, HEARTBEAT_S)
+
+
+def _runnable_s() -> float:
+    """Zero if it cannot be read, as when the store is out of file descriptors."""
+    try:
+        running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
+    except OSError:
+        return 0
+    return (int(running_ns) + int(waiting_ns)) / 1e9

@@ -1,10 +1,12 @@
-"""A store's part in measuring its disk and the link."""
+"""A store's part in measuring its disk, its cores and the link."""
 
 import asyncio
 import contextlib
 import functools
+import hashlib
 import os
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
@@ -31,6 +33,7 @@ class ProbeService:
             web.post("/noise", _give_noise),
             route("PUT", "/noise", _take_noise),
             web.post("/probes", self._probe_disk),
+            web.post("/core-probes", _probe_cores),
         ]
 
     async def _probe_disk(self, request: web.Request) -> web.Response:
@@ -58,6 +61,18 @@ class ProbeService:
             thread.submit(closing.close)  # After the write that may still be under way.
             thread.shutdown(wait=False)
         return message_response(probed)
+
+
+async def _probe_cores(request: web.Request) -> web.Response:
+    return message_response(await asyncio.to_thread(_share_of_a_core, (await read_message(request, Probe)).seconds))
+
+
+def _share_of_a_core(seconds: float) -> float:
+    """Hashing lets go of the interpreter's lock, so the store goes on serving."""
+    piece, began_s, used_s = bytes(1 << 20), time.monotonic(), time.process_time()
+    while time.monotonic() - began_s < seconds:
+        hashlib.sha256(piece)
+    return min(1.0, (time.process_time() - used_s) / (time.monotonic() - began_s))
 
 
 async def _give_noise(request: web.Request) -> web.Response:

@@ -20,7 +20,6 @@ from numpy.typing import NDArray
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows
 from slicefarm.coordinator.core.fleet import Fleet, Worker
-from slicefarm.coordinator.core.measuring.meters import serving_s
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
@@ -181,7 +180,7 @@ class Outlook:
         }
 
     def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
-        return serving_s(frames, bands, moved_bytes) / (self._store_cores * self._meters.serving_speed)
+        return self._meters.cpu_s(frames, bands, moved_bytes) / self._store_cores
 
     def _computing(self, settings: ScanSettings) -> tuple[float, float, float]:
         """Its time on all workers, how unevenly its rows go to them, and the share of it that is adding."""

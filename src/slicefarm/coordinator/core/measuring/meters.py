@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge
 from slicefarm.coordinator.core.measuring.packing import Packing
+from slicefarm.coordinator.core.measuring.starvation import Starvation
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Rates, StoreReport, WorkerReport
 from slicefarm.model.scan import FRAME_PACKING
@@ -17,8 +18,11 @@ _FRAME_S, _BAND_S, _BYTE_S = 250e-6, 10e-6, 0.5e-9
 _LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
 """The stores' speed goes by about so much of their latest work. While they use less of a core, overheads hide it."""
 _SLOWEST_STORE = 0.1
-_RECOVERING_S = 30.0
-"""Nothing probes how many cores the stores can really have. So a low reading doubles in this time, unless it recurs."""
+_RECOVERING_S, _DISPROVED_S = 30.0, 2.0
+"""A busy cluster is not probed. So a low reading of the stores' cores doubles in this time, unless it recurs.
+
+It takes the second time while starved stores use most of that reading, and hardly wait for it.
+"""
 _WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
 _LINK_SETTLING_S = _WORKERS_WINDOW_S + 2
 """Transfers count only when they end, so a queue's first seconds read low."""
@@ -50,6 +54,7 @@ class Meters:
         """The share of their cores that the stores get to use."""
         self.store_speed = Gauge(1)
         """The seconds of `serving_s` that they do in a second of CPU time."""
+        self.starvation = Starvation()
         self._left_by_readers = 1.0
         """The share of that speed which they have had beside readers, if there are any just now."""
         self.inherited = False
@@ -69,6 +74,11 @@ class Meters:
     def serving_speed(self) -> float:
         return self.store_speed.rate * self._left_by_readers
 
+    def cpu_s(self, frames: float, bands: float, moved_bytes: float) -> float:
+        """What these stores take for that."""
+        cost = self.starvation.request_cost
+        return serving_s(cost * frames, cost * bands, moved_bytes) / self.serving_speed
+
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
         self.workers.add_growth(before.usage, report.usage, "compute_s")
         if report.behind_link:
@@ -80,9 +90,10 @@ class Meters:
         """For a store of the tier. `before` is the last report of the same process."""
         if before:
             self.stores.add_growth(before, report, "frames", "frame_bytes", "bands", "band_bytes", "disk_bytes")
-            self.stores.add_growth(before, report, "cpu_s", "disk_busy_s", "held_back_s", "reads")
+            self.stores.add_growth(before, report, "cpu_s", "disk_busy_s", "held_back_s", "reads", "runnable_s")
         elif report.rates and not any(gauge.measured for gauge in self._gauges):
             self._inherit(report.rates)
+            self.starvation.told(self.store_cores.rate * report.cores)
 
     def scan_ended(self, frames: Packing, slices: Packing) -> None:
         self.frame_packing = frames.blended_into(self.frame_packing)
@@ -95,6 +106,13 @@ class Meters:
 
     def disks_probed(self, bytes_per_s: float) -> None:
         self.disk.set(bytes_per_s)
+
+    def cores_probed(self, each: float, cores_each: float) -> None:
+        """One thread of the average store got so much of a core. A good part of one says nothing about the others."""
+        was_starved = self.starvation.holds
+        self.starvation.told(each)
+        if self.starvation.holds or was_starved:
+            self.store_cores.set(each / cores_each if self.starvation.holds else 1)
 
     def link_flows(self, lately: bool = False) -> tuple[float, float]:
         """What counts against `fetching` and against `returning`, over some seconds or just the last."""
@@ -128,16 +146,27 @@ class Meters:
         flow = self.stores
         held_back, writing = flow["held_back_s"] / stores, flow["disk_busy_s"] / stores
         computing = flow["cpu_s"] / cores
-        self.stores_are_busy = held_back > _OFTEN or computing > _MOSTLY
-        queueing = held_back > _MOSTLY and not troubled
+        starvation = self.starvation
+        cores_each = starvation.observe(elapsed_s, flow["cpu_s"] / stores, flow["runnable_s"] / stores)
+        self.stores_are_busy = held_back > _OFTEN or computing > _MOSTLY or starvation.is_seen
+        queueing = held_back > _MOSTLY and not troubled and not starvation.is_seen
         for_disk = queueing and writing > _MOSTLY and computing < _OFTEN * self.store_cores.rate
         self.disk.observe(flow["disk_bytes"] / stores, for_disk, elapsed_s)
         self.store_cores.observe(computing, queueing and not for_disk, elapsed_s)
-        self.store_cores.rate = min(1, self.store_cores.rate * 2 ** (elapsed_s / _RECOVERING_S))
-        work_s = serving_s(flow["frames"], flow["bands"], flow["frame_bytes"] + flow["disk_bytes"] + flow["band_bytes"])
+        at_ease = starvation.holds and flow["cpu_s"] > _MOSTLY * flow["runnable_s"]
+        doubling_s = _DISPROVED_S if at_ease and computing > _MOSTLY * self.store_cores.rate else _RECOVERING_S
+        self.store_cores.rate = min(1, self.store_cores.rate * 2 ** (elapsed_s / doubling_s))
+        moved_bytes = flow["frame_bytes"] + flow["disk_bytes"] + flow["band_bytes"]
+        work_s = serving_s(flow["frames"], flow["bands"], moved_bytes)
+        if cores_each:
+            self.store_cores.set(cores_each * stores / cores)
+            if flow["frames"]:
+                left_s = flow["cpu_s"] * self.serving_speed - serving_s(0, 0, moved_bytes)
+                starvation.requests_took(left_s / serving_s(flow["frames"], flow["bands"], 0), elapsed_s)
+        starvation.believed(self.store_cores.rate * cores / stores)
         recovered = self._left_by_readers * 2 ** (elapsed_s / _RECOVERING_S)
         self._left_by_readers = min(1, recovered) if flow["reads"] else 1
-        if flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:
+        if flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores and not starvation.holds:
             # Other things take CPU time too, so a reading counts by the work that was done.
             weight = -math.expm1(-elapsed_s * work_s / stores / _LEARNING_CPU_S)
             speed = max(_SLOWEST_STORE, self.serving_speed + weight * (work_s / flow["cpu_s"] - self.serving_speed))

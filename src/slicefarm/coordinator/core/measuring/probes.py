@@ -1,4 +1,4 @@
-"""When the disks and the link are probed. The shell runs a probe only while no scan gets anywhere."""
+"""When the disks, the link and the stores' cores are probed. The shell runs a probe only while no scan gets anywhere."""
 
 import math
 import statistics
@@ -9,7 +9,7 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Probe, Probed
 
-Subject = Literal["disk", "link"]
+Subject = Literal["disk", "link", "cores"]
 
 _SHORT = Probe(seconds=0.5, most_bytes=16 << 20)
 _THOROUGH = Probe(seconds=1.0, most_bytes=256 << 20)
@@ -19,7 +19,9 @@ _INHERITING_S = 1.5
 _GROWTH = 1.25
 """A few workers may be unable to fill the link."""
 _SURE_FOR_S = 120.0
-_SUBJECTS: dict[str, Subject] = {"link": "link", "disk": "disk", "stores": "disk"}
+_SUBJECTS: dict[str, Subject] = {"link": "link", "disk": "disk", "stores": "cores"}
+_STARVED_FOR_S = 20.0
+"""Starved stores are probed this often, so that the reading is neither forgotten nor kept for too long."""
 
 
 def joint_rate(results: Collection[Probed]) -> float:
@@ -36,6 +38,7 @@ class Probes:
         """The boots of the tier's stores, and the number of workers behind the link."""
         self._changed_s = 0.0
         self._probed_stores, self._probed_workers = set[str](), 0
+        self._probed_cores, self._cores_at_s = set[str](), -math.inf
         self._doubted = set[Subject]()
         self._thorough_at_s: dict[Subject, float] = {}
         self.running = False
@@ -48,6 +51,7 @@ class Probes:
             self._nodes, self._changed_s = nodes, fleet.now_s
         if fleet.meters.inherited and fleet.now_s < _INHERITING_S:
             self._probed_stores = nodes[0] if fleet.meters.disk.measured else set()
+            self._probed_cores = self._probed_stores
             self._probed_workers = nodes[1] * fleet.meters.fetching.measured
 
     def doubt(self, resource: str) -> bool:
@@ -62,6 +66,8 @@ class Probes:
         stores, workers = self._present()
         grown = workers > _GROWTH * self._probed_workers and not self._link_is_stated
         due: dict[Subject, bool] = {"disk": not stores <= self._probed_stores, "link": grown}
+        is_old = self._fleet.meters.starvation.holds and self._fleet.now_s - self._cores_at_s > _STARVED_FOR_S
+        due["cores"] = is_old or not stores <= self._probed_cores
         return [subject for subject in due if stores and (due[subject] or subject in self._doubted)]
 
     def next(self) -> tuple[Subject, Probe] | None:
@@ -75,6 +81,8 @@ class Probes:
         self.running, (stores, workers) = True, self._present()
         if subject == "disk":
             self._probed_stores = stores
+        elif subject == "cores":
+            self._probed_cores, self._cores_at_s = stores, self._fleet.now_s
         else:
             self._probed_workers = workers
 
@@ -82,6 +90,8 @@ class Probes:
         """A scan began meanwhile, so the probe saw only a part of the resource."""
         if subject == "disk":
             self._probed_stores = set()
+        elif subject == "cores":
+            self._probed_cores = set()
         else:
             self._probed_workers = 0
 
@@ -90,7 +100,7 @@ class Probes:
         if probe == _THOROUGH:
             self._doubted.discard(subject)
             self._thorough_at_s[subject] = self._fleet.now_s
-        elif self._is_spread:
+        elif self._is_spread and subject != "cores":
             self._doubted.add(subject)
 
     def _present(self) -> tuple[set[str], int]:

@@ -15,6 +15,27 @@ tail is a small difference of large times, which noise in one speed would swing.
 **The first fix repeated too much.** In simulated shifts at 200% it backed up tasks that only waited behind earlier scans, and repeated 1.0 and 1.9% of the work in two of three.
 The worker must now be slower than others, too. No shift repeats anything.
 
-**Cost.** One pass over the leases each second. It goes by the speed that a worker reports, so a path that is under three times slower is still not backed up. That has a test among the known issues.
+## Slow paths, and many slow workers
 
-**Tests.** The last four in `tests/coordinator/test_lateness.py`. `test_an_overloaded_shift_with_no_fault_backs_nothing_up` is in `test_admission.py`.
+That fix went by the speed of adding alone, and compared a worker with the slowest of the fastest quarter. A model that listed the open bugs showed the first gap, and one that read the code suspected the second.
+
+| Case | Tail before | After | Deadline |
+|---|---|---|---|
+| A real cluster behind 3 MB/s, whose scan's only worker can send 1.6 MB/s | 22.1 s | 13.1 s | 15 s |
+| Simulated: one of eight workers returns at 40% | 13.6 s | In time | 13 s |
+| Simulated: six of eight fetch too slowly | 24.9 s | In time | 18 s |
+| Simulated: three of four turn slow at adding | 16.5 s | In time | 15 s |
+
+**Fix.** Each worker times its own transfers, and reports what a byte and a slice of each scan take. `Relief` forecasts each worker's end with those, and offers its rows to any worker that is quicker at
+anything, so the number of slow ones no longer matters. An overdue task ends once its backups have caught up, or both would send the same slices over one link.
+
+**Weighed and not built.** The leader could divide a worker's bytes by the time. But transfers count only when they end, so one with eight slices under way would look eight times too slow.
+
+**Wrong guess.** I first took an untried path to be like the team's usual one. On the real cluster the team was one worker, since the link was the limit, so nobody counted as quicker.
+
+**What cannot be helped.** A task's rows are summed together, so a backup redoes all of them. If the quick workers have no time for that, the scan is late. Paths are not judged while the stores are busy, since those keep some workers waiting longer than others.
+
+**Cost.** One pass over the leases each second, and two numbers for each scan in a worker's report. If the link itself has become slower than the leader knows, a lone worker of a late scan is backed up once in vain.
+
+**Tests.** Those from `test_workers_that_turn_only_twice_as_slow_are_backed_up_if_their_scan_would_be_late` on in `tests/coordinator/test_lateness.py`, and `tests/worker/test_paces.py`.
+`test_an_overloaded_shift_with_no_fault_backs_nothing_up` is in `test_admission.py`.

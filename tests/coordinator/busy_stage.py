@@ -1,7 +1,7 @@
 """A stage whose detectors stream and whose workers do what they are told, as a fluid."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 from slicefarm.model.messages import Usage
 from tests.coordinator.stage import Stage
@@ -19,7 +19,9 @@ class BusyStage(Stage):
         """By worker, where that is not 1: its true speed over the one that it reports."""
         self.tails_s, self.updates = {}, 0.0
         self._streams, self._ended_s, self._added, self._sent = {}, {}, Counter(), Counter()
-        self._returned = Counter()
+        self._returned, self._paces = Counter(), defaultdict(dict)
+        self.fetching = {}
+        """By worker: the bytes of pixels that its path brings in a second, if that is a limit."""
         self.wait(TICK_S)
 
     @property
@@ -60,10 +62,13 @@ class BusyStage(Stage):
         for lost in [key for key in self._added if key[0] == name and key[1] not in tasks]:
             del self._added[lost]
         updates, ready = self.workers[name]["gups"] * 1e9 * self.computing.get(name, 1) * TICK_S, []
+        fetching_s, byte_s = TICK_S, 1 / self.fetching.get(name, 1e15)
         for task in tasks:
             scan = self.farm.catalog.open[task.scan_id]
             each = scan.settings.updates(len(task.rows), 1)
-            added = min(scan.ready_angles, self._added[name, task] + updates / each)
+            band_s = len(task.rows) * scan.settings.row_bytes * byte_s
+            added = min(scan.ready_angles, self._added[name, task] + min(updates / each, fetching_s / band_s))
+            fetching_s -= (added - self._added[name, task]) * band_s
             spent = (added - self._added[name, task]) * each
             self._added[name, task], updates, self.updates = added, updates - spent, self.updates + spent
             if added == scan.settings.angles:
@@ -71,16 +76,20 @@ class BusyStage(Stage):
         waiting = Counter(scan for scan, _ in ready)
         sizes = {scan.id: (0, count * scan.settings.packed_slice_bytes) for scan, count in waiting.items()}
         self.workers[name] |= {"waiting_bytes": sizes, "usage": Usage(returned_bytes=self._returned[name])}
+        paces = {task.scan_id: (byte_s, self._paces[name].get(task.scan_id, 0)) for task in tasks}
+        self.workers[name]["paces"] = paces
         return [(scan, row) for scan, row in ready if self.farm.fleet.windows_of(scan).returning]
 
     def _return(self, queues):
         for name, slices in queues:
-            self._sent[name] += min(150e6, self.link_bytes_per_s / len(queues)) * self.returning.get(name, 1) * TICK_S
+            rate = min(150e6, self.link_bytes_per_s / len(queues)) * self.returning.get(name, 1)
+            self._sent[name] += rate * TICK_S
             for scan, row in slices:
                 if self._sent[name] < scan.settings.packed_slice_bytes:
                     break
                 self._sent[name] -= scan.settings.packed_slice_bytes
                 self._returned[name] += scan.settings.packed_slice_bytes
+                self._paces[name][scan.id] = scan.settings.packed_slice_bytes / rate
                 self.result(name, scan, row)
             else:
                 self._sent[name] = 0

@@ -202,3 +202,59 @@ def test_a_narrow_scan_is_not_given_to_a_worker_that_is_known_to_be_far_slower()
         stage.stream(f"g{number}/row", settings(1, 1024, 300, deadline_s=10))
     stage.run(60)
     assert not stage.backups and max(stage.tails_s.values()) < 2
+
+
+@pytest.mark.parametrize(("slow", "share"), [(1, 0.4), (1, 0.6), (2, 0.4)])
+def test_a_worker_that_returns_slices_under_three_times_slower_makes_no_scan_late(slow, share):
+    stage = BusyStage(8, gups=200, link_mb_s=1000)
+    stage.stream("g/a", settings(1024, 2048, 300, deadline_s=13))
+    stage.returning = {f"w{number}": share for number in range(slow)}
+    stage.run(60)
+    assert stage.tails_s["g/a"] < 13
+
+
+def test_a_worker_that_returns_slowly_is_left_alone_if_its_scan_has_time():
+    stage = BusyStage(8, gups=200, link_mb_s=1000)
+    stage.stream("g/a", settings(1024, 2048, 300))
+    stage.returning["w0"] = 0.4
+    stage.run(60)
+    assert not stage.backups and stage.tails_s["g/a"] < 30
+
+
+@pytest.mark.parametrize("slow", [1, 6])
+def test_workers_that_fetch_under_three_times_slower_make_no_scan_late(slow):
+    stage = BusyStage(8, gups=400, link_mb_s=2000)
+    stage.fetching = {f"w{number}": 30e6 for number in range(slow)}
+    stage.stream("g/a", settings(512, 2048, 6000, fps=200, deadline_s=18))
+    stage.run(90)
+    assert stage.tails_s["g/a"] < 18
+
+
+def test_nobody_is_backed_up_if_every_path_is_too_slow():
+    stage = BusyStage(8, gups=400, link_mb_s=2000)
+    stage.fetching = dict.fromkeys(stage.workers, 30e6)
+    stage.stream("g/a", settings(512, 2048, 6000, fps=200, deadline_s=18))
+    stage.run(90)
+    assert stage.tails_s["g/a"] > 18 and not stage.backups
+
+
+@pytest.mark.parametrize(("workers", "slow"), [(4, 3), (8, 6), (12, 10)])
+def test_slow_workers_are_backed_up_even_if_they_are_most(workers, slow):
+    stage = BusyStage(workers, gups=0.2)
+    stage.stream("g/a", settings(13 * workers, 256, 3000, fps=200, deadline_s=15))
+    stage.run(0.5)
+    for number, name in enumerate(stage.workers):
+        stage.workers[name]["gups"] *= 0.4 if number < slow else 3
+    stage.run(60)
+    assert stage.tails_s["g/a"] < 15
+
+
+def test_a_lone_worker_that_leaves_half_of_a_thin_link_unused_is_relieved_of_its_rows():
+    stage = BusyStage(3, gups=5, link_mb_s=3)
+    stage.stream("g/a", settings(180, 256, 40, fps=10, deadline_s=15, tolerance=0))
+    (holder,) = [name for name in stage.workers if stage.rows(name)]
+    stage.returning[holder] = 0.55
+    stage.run(10)
+    assert not stage.rows(holder)
+    stage.run(60)
+    assert stage.tails_s["g/a"] < 15

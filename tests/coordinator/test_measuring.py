@@ -281,7 +281,7 @@ def test_starved_stores_are_probed_again_while_the_cluster_is_idle(finds, accept
             probes.ended(*due)
             count += due[0] == "cores"
         stage.wait(1)
-    assert accepted_of_nine(stage) in (accepted, accepted + 1) and (count > 5) == (finds < 1)
+    assert accepted_of_nine(stage) == accepted and (count > 5) == (finds < 1)
 
 
 def test_stores_that_get_their_cores_back_under_traffic_are_soon_trusted():
@@ -289,3 +289,18 @@ def test_stores_that_get_their_cores_back_under_traffic_are_soon_trusted():
     stores_work(stage, 10, **STARVED)
     stores_work(stage, 10, frames=1000, cpu_s=0.3, runnable_s=0.3)
     assert accepted_of_nine(stage) >= 6
+
+
+@pytest.mark.parametrize(
+    ("earlier_angles", "is_saved", "accepted"), [(150, False, False), (150, True, True), (30, False, True)]
+)
+def test_frames_queue_for_the_stores_cpu_beside_a_live_scan_only_if_all_is_soon_done(
+    earlier_angles, is_saved, accepted
+):
+    stage = Stage(workers=8, store_speed=1)
+    stage.farm.fleet.meters.cores_probed(0.05, 1)  # About 30 frames a second.
+    earlier = stage.accept("g/a", settings(rows=8, columns=64, angles=earlier_angles, fps=30))
+    stage.save(earlier, None if is_saved else ["flats/0"])
+    stage.wait(0.2)
+    burst = settings(rows=8, columns=64, angles=120, fps=1000)
+    assert stage.accept("g/b", burst) if accepted else refusal(stage, "g/b", burst)["resource"] == "stores"

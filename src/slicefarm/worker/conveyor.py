@@ -24,6 +24,7 @@ from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
+from slicefarm.worker.paces import Pace
 
 Pixels = TypeVar("Pixels")
 
@@ -64,6 +65,7 @@ class KnownScan:
         self.to_search, self.search_tries = False, 0
         self.centers_by_value: tuple[float, ...] = ()
         self.from_archive, self.windows = False, Windows()
+        self.fetching_pace, self.returning_pace = Pace(), Pace()
 
     @property
     def sweep(self) -> Sweep | None:

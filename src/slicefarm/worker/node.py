@@ -51,6 +51,7 @@ from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk,
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
+from slicefarm.worker.paces import Path
 from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
@@ -107,6 +108,7 @@ class _Worker:
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
         self._conveyor = Conveyor[Pixels](settings, len(stores.in_zone("tier")))
         self._usage, self._news = Usage(), Bell()
+        self._from_stores, self._from_archive, self._back = Path(), Path(), Path()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
@@ -185,7 +187,11 @@ class _Worker:
         await self._while_held(chunk.job, self._fetch(chunk))
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
-        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions)
+        job, path = chunk.job, self._from_archive if chunk.job.scan.from_archive else self._from_stores
+        with path.timing(time.monotonic) as took_s:
+            frames = await self._fetcher.fetch(job.scan, job.band, chunk.positions)
+            if frames:
+                job.scan.fetching_pace.add(len(frames) * job.band_bytes, took_s())
         self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, time.monotonic())
         if len(frames) < len(chunk.positions):
@@ -241,7 +247,9 @@ class _Worker:
         while not records:
             began_s = time.monotonic()
             try:
-                records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
+                with self._back.timing(time.monotonic) as took_s:
+                    records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
+                    scan.returning_pace.add(len(records), took_s())
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(RETRY_S)
@@ -368,6 +376,7 @@ class _Worker:
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
+            paces={s.id: (s.fetching_pace.each_s, s.returning_pace.each_s) for s in conveyor.scans.values()},
             layers=layers,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},

@@ -75,6 +75,9 @@ class Demand:
             [computing_s.get(s, 0) + sum(costs.get(s, 0) * (1 - done) for costs, done in stages) for s in _SUPPLIES]
         )
 
+    def work_of(self, supply: Supply) -> float:
+        return float(self.work_s[_SUPPLIES.index(supply)])
+
 
 @dataclass(frozen=True, eq=False)
 class Forecast:

@@ -9,7 +9,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
-from slicefarm.coordinator.core.leases.relief import Relief
+from slicefarm.coordinator.core.leases.relief import Relief, overtaken
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
@@ -131,6 +131,10 @@ class Leasing:
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("judging leases"):
             self._relief.look(queue)
+            held = self._fleet.leases_by_scan()
+            for worker, lease in itertools.chain(*(overtaken(scan, held[scan.id]) for scan in queue)):
+                self._end(worker, lease.task)
+                self.wake([worker])
         with self._notes.surviving("scheduling"):
             self._fleet.windows = grant_windows(queue, self._fleet, self._slack)
             grants = iter(schedule(queue, self._fleet, self._task_rows))

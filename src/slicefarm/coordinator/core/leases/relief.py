@@ -1,26 +1,28 @@
-"""Backing up the leases that would make their scan late, however little their worker is slower than the rest.
+"""Backing up the leases that would make their scan late, however little their workers are slower, and however many.
 
-A lease is overdue if its worker is slower than others, has fallen behind the frames, would at its present speed use
-over half the deadline, and others could do those rows from the start in clearly less time. So a cluster that is merely
-full repeats nothing.
+A worker is in danger if saved frames or finished slices wait for it, and at its present pace its scan would be late.
+Its lease is overdue if workers that are quicker could do those rows from the start in clearly less time. So a cluster
+that is merely full repeats nothing, and nor does one whose link or stores slow everyone.
 """
 
 import heapq
-import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
-from slicefarm.coordinator.core.costs import able_to_take
+from slicefarm.coordinator.core.costs import Costs, able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import WINDOW_S
+from slicefarm.model.scan import FRAME_PACKING
 
 _EVERY_S = 1.0
 _LOOKS = 2
 """One reading of a worker's speed may be a pause."""
-_SAFE = 0.5
-"""Of the deadline."""
-_SLOWER = 1.25
-"""Than the slowest of the fastest quarter."""
+_SAFE_ADDING, _SAFE = 0.5, 0.85
+"""Of the deadline: for the sums alone, and with every transfer."""
+_SLOWER, _SLOWER_ON_A_FULL_LINK = 1.25, 2.0
+"""A full link is never shared quite evenly, and those who get less of it catch up once the others are done."""
 _SOONER, _SOONER_S = 0.8, 1.5
 
 
@@ -29,75 +31,169 @@ class Relief:
         self._fleet, self._at_s = fleet, 0.0
         self._looks: dict[tuple[Worker, str], int] = {}
         """For how many looks in a row each worker has needed relief, by the scan's id."""
+        self._paces: dict[str, dict[Worker, tuple[float, float]]] = {}
+        """By the scan's id, as last reported. Those that are done with it no longer report theirs."""
 
     def look(self, queue: Sequence[Scan]) -> None:
-        if self._fleet.now_s - self._at_s < _EVERY_S:
+        fleet = self._fleet
+        if fleet.now_s - self._at_s < _EVERY_S:
             return
-        before, self._looks, self._at_s = self._looks, {}, self._fleet.now_s
-        held, by_id = self._fleet.leases_by_scan(), {scan.id: scan for scan in queue}
-        loads = {worker: Load(worker, by_id) for worker in self._fleet.healthy_workers()}
+        before, self._looks, self._at_s = self._looks, {}, fleet.now_s
+        held, by_id = fleet.leases_by_scan(), {scan.id: scan for scan in queue}
+        loads = {worker: Load(worker, by_id) for worker in fleet.healthy_workers()}
+        self._paces = {scan.id: self._paces.get(scan.id, {}) for scan in queue}
         for scan in (scan for scan in queue if held[scan.id] and not scan.blocked):
-            own = dict[Worker, list[Lease]]()
+            own, paces = dict[Worker, list[Lease]](), self._paces[scan.id]
             for worker, lease in held[scan.id]:
-                if worker in loads and not lease.is_summed(scan):
+                if worker in loads:
                     own.setdefault(worker, []).append(lease)
-            for worker, lease in self._overdue(scan, own, loads):
+                    paces[worker] = worker.report.paces.get(scan.id, (0, 0))
+            for worker, lease in _Race(scan, fleet, own, loads, paces).overdue():
                 key = worker, scan.id
                 self._looks[key] = before.get(key, 0) + 1
                 lease.overdue |= self._looks[key] >= _LOOKS
             for worker, leases in own.items():
-                ready_s = _work_s(scan, worker, leases, scan.ready_angles)
-                loads[worker].add(scan, ready_s, _work_s(scan, worker, leases, scan.settings.angles) - ready_s)
+                ready_s = _adding_s(scan, worker, leases, scan.ready_angles)
+                loads[worker].add(scan, ready_s, _adding_s(scan, worker, leases, scan.settings.angles) - ready_s)
 
-    def _overdue(
-        self, scan: Scan, own: dict[Worker, list[Lease]], loads: dict[Worker, Load]
-    ) -> list[tuple[Worker, Lease]]:
-        left_s, angles = scan.arrival.left_s, scan.settings.angles
-        waited_s = 0 if scan.unsaved else self._fleet.now_s - scan.last_frame_s
-        due_s = left_s + max(0, _SAFE * scan.settings.deadline_s - waited_s)
 
-        def end_s(worker: Worker) -> float:
-            needed = [lease for lease in own.get(worker, ()) if not lease.overdue]
-            return loads[worker].ahead_of(scan, due_s) + _work_s(scan, worker, needed, angles)
+class _Pace(NamedTuple):
+    """A worker's seconds for one scan."""
 
-        behind = [w for w, leases in own.items() if any(e.is_behind(scan) and not e.overdue for e in leases)]
-        if not (slow := {worker: end_s(worker) for worker in behind if end_s(worker) > due_s}):
+    adding_s: float
+    """For all its rows."""
+    byte_s: float
+    """To fetch a byte of pixels."""
+    slice_s: float
+    """To return a slice."""
+
+
+class _Race:
+    """When each worker would be done with one scan."""
+
+    def __init__(
+        self,
+        scan: Scan,
+        fleet: Fleet,
+        own: dict[Worker, list[Lease]],
+        loads: dict[Worker, Load],
+        paces: dict[Worker, tuple[float, float]],
+    ) -> None:
+        self._scan, self._fleet, self._loads = scan, fleet, loads
+        self._own = {worker: [lease for lease in leases if not lease.overdue] for worker, leases in own.items()}
+        self._relieved = {worker for worker, leases in own.items() if any(lease.overdue for lease in leases)}
+        # Busy stores keep some waiting longer than others, and the archive is as slow for all.
+        counted = not fleet.meters.stores_are_busy
+        self._paces = {w: (each[0] * (not scan.reads_archive), each[1]) for w, each in paces.items() if counted}
+        self._tried = [sorted(pace[way] for pace in self._paces.values() if pace[way]) for way in (0, 1)]
+        self._sizes = FRAME_PACKING, scan.settings.packed_slice_bytes
+        self._left_s, deadline_s = scan.arrival.left_s, scan.settings.deadline_s
+        waited_s = 0 if scan.unsaved else fleet.now_s - scan.last_frame_s
+        self._added_by_s = self._left_s + max(0, _SAFE_ADDING * deadline_s - waited_s)
+        self._done_by_s = self._left_s + max(0, _SAFE * deadline_s - waited_s)
+
+    def overdue(self) -> list[tuple[Worker, Lease]]:
+        scan, own = self._scan, {worker: leases.copy() for worker, leases in self._own.items()}
+        awaited = (w for w, leases in own.items() if any(e.is_behind(scan) or e.is_summed(scan) for e in leases))
+        if not (slow := {w: self._end_s(w, own[w]) for w in awaited if self._is_in_danger(w, own[w])}):
             return []
-        able = able_to_take(scan, self._fleet.workers_in_use())
-        times_s = sorted(worker.report.speed.whole_scan_s(scan.settings) for worker in able)
-        usual_s = _SLOWER * times_s[len(times_s) // 4] if able else math.inf
-        slow = {w: slow_s for w, slow_s in slow.items() if w.report.speed.whole_scan_s(scan.settings) > usual_s}
-        ends_s = {w: end_s(w) for w in able if not w.late and not any(lease.overdue for lease in own.get(w, ()))}
+        able = [w for w in able_to_take(scan, self._fleet.workers_in_use()) if not (w.late or w in self._relieved)]
+        ends_s, paces = {w: self._end_s(w, own.get(w, [])) for w in able}, {w: self._pace(w) for w in able}
         overdue = []
         for worker in sorted(slow, key=slow.__getitem__, reverse=True):
-            others = {other: other_s for other, other_s in ends_s.items() if other is not worker}
-            for lease in sorted((lease for lease in own[worker] if not lease.overdue), key=lambda lease: lease.done):
-                tail_s = slow[worker] - left_s
-                limit_s = left_s + min(_SOONER * tail_s, tail_s - _SOONER_S)
-                if slow[worker] <= due_s or tail_s < _SOONER_S or not (more := _redone(scan, lease, others, limit_s)):
+            bar = self._bar(worker, slow[worker] > self._done_by_s)
+            quicker = [w for w in able if any(theirs < most for theirs, most in zip(paces[w], bar, strict=True))]
+            for lease in sorted(own[worker], key=lambda lease: lease.done) if quicker else ():
+                tail_s = self._end_s(worker, own[worker]) - self._left_s
+                in_time_s = self._done_by_s - self._left_s
+                limit_s = self._left_s + min(max(_SOONER * tail_s, in_time_s), tail_s - _SOONER_S)
+                takers_s = {w: ends_s[w] for w in quicker}
+                if not self._is_in_danger(worker, own[worker]) or not (more := self._redone(lease, takers_s, limit_s)):
                     break
-                others |= more
-                ends_s = others
-                slow[worker] -= _work_s(scan, worker, [lease], angles)
+                ends_s |= more
+                own[worker].remove(lease)
                 overdue.append((worker, lease))
         return overdue
 
+    def _is_in_danger(self, worker: Worker, leases: list[Lease]) -> bool:
+        adding_s = _adding_s(self._scan, worker, leases, self._scan.settings.angles)
+        adds_too_late = adding_s and self._ahead_s(worker) + adding_s > self._added_by_s
+        return bool(adds_too_late) or self._end_s(worker, leases) > self._done_by_s
 
-def _work_s(scan: Scan, worker: Worker, leases: list[Lease], angles: int) -> float:
+    def _pace(self, worker: Worker) -> _Pace:
+        byte_s, slice_s = self._paces.get(worker, (0, 0))
+        adding_s = worker.report.speed.whole_scan_s(self._scan.settings)
+        return _Pace(adding_s, byte_s or self._untried_s(0), slice_s or self._untried_s(1))
+
+    def _untried_s(self, way: int) -> float:
+        """A path that has not been tried counts as the usual one. One worker alone says nothing of others."""
+        if len(tried := self._tried[way]) == 1:
+            return min(tried[0], self._sizes[way] / self._fleet.transfer_rates()[way])
+        return tried[(len(tried) - 1) // 2] if tried else 0
+
+    def _bar(self, worker: Worker, is_late: bool) -> _Pace:
+        """Whoever beats this at anything is quicker than the worker."""
+        own, windows = self._pace(worker), self._fleet.windows_of(self._scan, worker)
+
+        def for_path(way: int, each_s: float, window_bytes: float) -> float:
+            leaves_its_share = each_s * window_bytes / WINDOW_S > _SLOWER_ON_A_FULL_LINK * self._sizes[way]
+            competes = len(self._tried[way]) > 1 and not leaves_its_share
+            return is_late * each_s / (_SLOWER_ON_A_FULL_LINK if competes else _SLOWER)
+
+        paths = for_path(0, own.byte_s, windows.fetching), for_path(1, own.slice_s, windows.returning)
+        return _Pace(own.adding_s / _SLOWER, *paths)
+
+    def _ahead_s(self, worker: Worker) -> float:
+        return self._loads[worker].ahead_of(self._scan, self._added_by_s)
+
+    def _end_s(self, worker: Worker, leases: list[Lease]) -> float:
+        """With these leases. Its slices set out once they are summed, but those of one lease beside the next's sums."""
+        scan, angles = self._scan, self._scan.settings.angles
+        adding_s = _adding_s(scan, worker, leases, angles)
+        fetching_s = sum(self._fetching_s(worker, len(e.rows), scan.settings.frames - e.fetched) for e in leases)
+        summed_s = max(self._left_s, self._ahead_s(worker) + adding_s if adding_s or not leases else 0, fetching_s)
+        rows = [len(scan.unpublished.intersection(lease.rows)) for lease in leases]
+        slice_s = self._slice_s(worker)
+        return max(summed_s + slice_s * min(rows, default=0), self._left_s + slice_s * sum(rows))
+
+    def _fetching_s(self, worker: Worker, rows: int, frames: int) -> float:
+        settings = self._scan.settings
+        return self._pace(worker).byte_s * max(0, frames) * settings.band_rows(rows) * settings.row_bytes
+
+    def _slice_s(self, worker: Worker) -> float:
+        return max(self._pace(worker).slice_s, Costs.of(self._scan.settings, worker.report).finishing_s)
+
+    def _redone(self, lease: Lease, ends_s: dict[Worker, float], limit_s: float) -> dict[Worker, float]:
+        """The new ends of the workers that would share its rows. Empty if they could not do them by the limit."""
+        workers, rows, settings = list(ends_s), len(lease.rows), self._scan.settings
+
+        def row_s(worker: Worker) -> float:
+            adding_s = worker.report.speed.adding_s(settings, rows, settings.angles)
+            return max(adding_s, self._fetching_s(worker, rows, settings.frames)) / rows + self._slice_s(worker)
+
+        each_s, more = list(map(row_s, workers)), dict[Worker, float]()
+        heap = sorted((ends_s[worker] + each_s[number], number) for number, worker in enumerate(workers))
+        for _ in self._scan.unpublished.intersection(lease.rows):
+            if heap[0][0] > limit_s:
+                return {}
+            end_s, number = heap[0]
+            more[workers[number]] = end_s
+            heapq.heapreplace(heap, (end_s + each_s[number], number))
+        return more
+
+
+def overtaken(scan: Scan, leases: list[tuple[Worker, Lease]]) -> list[tuple[Worker, Lease]]:
+    """The overdue leases whose backups have caught up. They would only take the link from those."""
+    sound = [lease for worker, lease in leases if not (worker.late or lease.stuck or lease.overdue)]
+
+    def is_overtaken(lease: Lease) -> bool:
+        ahead = (other.rows for other in sound if other.projections >= max(1, lease.projections))
+        return not scan.unpublished.intersection(lease.rows).difference(*ahead)
+
+    return [(worker, lease) for worker, lease in leases if lease.overdue and is_overtaken(lease)]
+
+
+def _adding_s(scan: Scan, worker: Worker, leases: list[Lease], angles: int) -> float:
     """Until so many projections are added."""
-    speed = worker.report.speed
-    return sum(speed.adding_s(scan.settings, len(each.rows), max(0, angles - each.projections)) for each in leases)
-
-
-def _redone(scan: Scan, lease: Lease, ends_s: dict[Worker, float], limit_s: float) -> dict[Worker, float]:
-    """The new ends of the workers that would share its rows. Empty if they could not do them by the limit."""
-    workers, rows, settings = list(ends_s), len(lease.rows), scan.settings
-    row_s = [worker.report.speed.adding_s(settings, rows, settings.angles) / rows for worker in workers]
-    heap, more = sorted((ends_s[w] + row_s[n], n) for n, w in enumerate(workers)), dict[Worker, float]()
-    for _ in range(rows):
-        if not heap or heap[0][0] > limit_s:
-            return {}
-        end_s, number = heap[0]
-        more[workers[number]] = end_s
-        heapq.heapreplace(heap, (end_s + row_s[number], number))
-    return more
+    speed, left = worker.report.speed, ((len(each.rows), angles - each.projections) for each in leases)
+    return sum(speed.adding_s(scan.settings, rows, more) for rows, more in left if more > 0)

@@ -1,6 +1,6 @@
 """How long this worker's own path to the stores takes. Pure: time comes in as an argument.
 
-Transfers overlap, and count only when they end. So each is charged an equal part of the time that it shared with others.
+Transfers overlap, and count only when they end. So each is charged an equal part of the time that it shared.
 """
 
 import contextlib

@@ -38,7 +38,7 @@ _SEARCH_S = 2.0
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
-"""A store's CPU is shared by all that is in service, in no order. So beside an earlier scan that is still sending, frames
+"""A store's CPU is shared by all that is in service, in no order. So beside a scan that is still sending, frames
 may wait for it only so long, unless all the stores' work takes no more than the second time."""
 
 

@@ -1,4 +1,4 @@
-"""When the disks, the link and the stores' cores are probed. The shell runs a probe only while no scan gets anywhere."""
+"""When the disks, the link and the stores' cores are probed. The shell does so only while no scan gets anywhere."""
 
 import math
 import statistics

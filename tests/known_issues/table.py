@@ -42,7 +42,6 @@ OPEN_BUGS = {
     ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it"),
-        Plain("test_coordinator.py::test_a_worker_that_returns_slices_under_three_times_slower_makes_no_scan_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"

@@ -3,7 +3,6 @@
 import contextlib
 
 from slicefarm.model.errors import Problem
-from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -25,14 +24,3 @@ def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
         stage.rerun("g/same", source)
     with the_bug():
         assert not stage.farm.catalog.entry("g/same")
-
-
-@open_bug
-def test_a_worker_that_returns_slices_under_three_times_slower_makes_no_scan_late():
-    stage = BusyStage(8, gups=200, link_mb_s=1000)
-    stage.stream("g/a", settings(1024, 2048, 300, deadline_s=13))
-    stage.returning["w0"] = 0.4
-    stage.run(60)
-    tail_s = stage.tails_s["g/a"]
-    with the_bug():
-        assert tail_s < 13

@@ -48,7 +48,6 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 ## Promises that 0.8.0 narrows
 
 - O9: only a scan that keeps to its declared rate is sure of its place. One that outruns it must give way, or it would break F12 and make others late.
-- F10: a frame can get its 503 sooner than 20 s, just after a sender of its group has hung up. That keeps starved stores from saving frames in vain.
 - D5 and D16: after an upgrade or a restore, deleted scans stay in the archive until the operator confirms, since a copy of the cluster may need them.
 
 ## Found on the way

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import os
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -13,6 +15,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.accepting import accepting
 from slicefarm.net.certificates import authority_pem
+from slicefarm.net.connections import IDLE_S, TICK_S, Connection, Connections
 from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
 from slicefarm.net.pool import Answer, Pool
@@ -183,3 +186,32 @@ async def test_what_other_clients_may_send(server, sent, statuses, ending):
     received = await server.raw(sent)
     assert [int(answer[:3]) for answer in received.split(b"HTTP/1.1 ")[1:]] == statuses
     assert received.endswith(ending)
+
+
+async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
+    among, looks = Connections(), []
+    idle, busy = Connection(among), Connection(among)
+    for connection, timeout_s in (idle, IDLE_S), (busy, 20):
+        connection.connection_made(Mock(**{"get_extra_info.return_value": None, "is_closing.return_value": False}))
+        connection.allow(timeout_s)
+        connection.look_at_upload = functools.partial(looks.append, connection)
+    reading = asyncio.create_task(idle.read_some())
+    for ticks in int((IDLE_S - 1) / TICK_S), int(61 / TICK_S):
+        await asyncio.sleep(0)
+        assert not reading.done()
+        for _ in range(ticks):
+            among._timer.cancel()
+            among._tick()
+    among._timer.cancel()
+    assert looks.count(idle) < looks.count(busy) / 100
+    with pytest.raises(TimeoutError):
+        await reading
+
+
+async def test_a_crowd_that_is_costly_to_count_is_counted_seldom(monkeypatch):
+    front = Front([], [], crowd=(crowd := Mock()))
+    monkeypatch.setattr("time.thread_time", itertools.count(step=0.01).__next__)
+    front._connections.open.add(Mock())
+    for _ in range(10):
+        front._tick()
+    assert crowd.thin.call_count == 1

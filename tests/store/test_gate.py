@@ -198,7 +198,7 @@ async def test_one_groups_bodies_never_keep_another_out_of_an_idle_store(body_s,
     assert len(waits_s) > 55 and max(waits_s) < 0.6
 
 
-@pytest.mark.parametrize(("group", "later_s", "expected"), [("g", 1.2, "x+"), ("other", 1.2, "+."), ("g", 11, "+.")])
+@pytest.mark.parametrize(("group", "later_s", "expected"), [("g", 1.2, ".+"), ("other", 1.2, "+."), ("g", 11, "+.")])
 async def test_no_frame_is_begun_that_its_sender_is_about_to_give_up(group, later_s, expected):
     queue = Queue()
     serving = [await queue.add(has_arrived=True) for _ in range(2)]
@@ -206,11 +206,27 @@ async def test_no_frame_is_begun_that_its_sender_is_about_to_give_up(group, late
     queue.store.now_s += 2
     queue.tasks.pop(leaving).cancel()
     queue.gate.leave(leaving)
-    await queue.add(has_arrived=True)
+    (await queue.add(has_arrived=True)).timeout_s = 20
     queue.store.now_s += later_s
     await queue.add(has_arrived=True)
     queue.gate.leave(serving[0])
     assert (await queue.after(0))[2:] == expected
+
+
+@pytest.mark.parametrize(("patience_s", "waited_s"), [(2, 1.2), (2, 1.9), (15, 8), (15, 14)])
+async def test_a_small_frame_is_neither_refused_nor_long_put_off_because_another_sender_hung_up(patience_s, waited_s):
+    queue = Queue()
+    serving = [await queue.add(has_arrived=True) for _ in range(2)]
+    leaving = await queue.add(has_arrived=True)
+    queue.store.now_s += patience_s - min(waited_s, patience_s - 1)
+    (await queue.add(has_arrived=True)).timeout_s = 20
+    queue.store.now_s = leaving.since_s + patience_s
+    queue.tasks.pop(leaving).cancel()
+    queue.gate.leave(leaving)
+    queue.store.now_s += waited_s - min(waited_s, patience_s - 1)
+    queue.gate.leave(serving[0])
+    assert (await queue.after(0))[2] != "x"
+    assert (await queue.after(2))[2] == "+"
 
 
 async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():

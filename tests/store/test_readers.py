@@ -24,6 +24,8 @@ from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.disk import Disk
 from slicefarm.store.pack import Extent
 from slicefarm.store.readers import Previews, ReaderService
+from slicefarm.store.strain import SpareTime, Strain
+from slicefarm.store.tally import Tally
 
 SCAN, BLOB = "ab", "slices.0.cd"
 IMAGE = np.random.default_rng(0).random((1100, 1100), np.float32)
@@ -63,6 +65,26 @@ async def read(disk, tmp_path):
 async def test_each_size_gets_its_own_picture_also_from_the_cache(read):
     for size in (1, 256, 1099, 1100, 5000, None) * 2:
         np.testing.assert_array_equal(await read(size), reduced(IMAGE, size or 1100))
+
+
+async def test_a_strained_store_holds_back_both_new_readers_and_the_rest_of_a_large_slice(disk):
+    spare = SpareTime(strain := Strain(), Tally(under_way_bytes=1), cpu_clock=lambda: 0)  # No debt is ever paid.
+    path = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links)
+    for _ in range(50):
+        strain.note(1)
+    with ThreadPoolExecutor(2) as pool:
+        (app := web.Application()).add_routes(
+            ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), spare=spare).routes()
+        )
+        async with TestClient(TestServer(app)) as client, asyncio.TaskGroup() as tasks:
+            running, begun = tasks.create_task(spare.run()), await client.get(path)
+            held = [tasks.create_task(begun.read()), asyncio.ensure_future(client.get(path))]
+            assert not (await asyncio.wait(held, timeout=0.5))[0]
+            for _ in range(50):
+                strain.note(0)
+            for content in await held[0], await (await held[1]).read():
+                np.testing.assert_array_equal(np.load(io.BytesIO(content)), IMAGE)
+            running.cancel()
 
 
 async def test_an_erased_slice_is_not_served_from_the_cache(read, disk):

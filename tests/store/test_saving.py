@@ -16,6 +16,7 @@ from slicefarm.store.disk import Disk
 from slicefarm.store.frames import Frame
 from slicefarm.store.heartbeat import Outbox
 from slicefarm.store.saving import Saver
+from slicefarm.store.strain import Strain
 from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
@@ -35,9 +36,11 @@ class RecordingPeers(Stores):
 class Store:
     def __init__(self, folder, pool):
         self.disk, self.peers = Disk(folder, lambda _: None, lambda _: None), RecordingPeers(cluster := config())
-        self.ledger, self.outbox = MemoryLedger(), Outbox()
+        self.ledger, self.outbox, self.strain = MemoryLedger(), Outbox(), Strain()
         self.committer = Committer(self.ledger, self.outbox)
-        self.saver = Saver(CopyWriter(cluster.stores[0], self.disk, self.peers, pool), self.committer.commit)
+        self.saver = Saver(
+            CopyWriter(cluster.stores[0], self.disk, self.peers, pool), self.committer.commit, self.strain
+        )
 
     async def save(self, *frames):
         async def save(scan_id, index, digest):
@@ -78,6 +81,18 @@ async def test_small_frames_share_batches_by_scan_and_each_is_on_both_holders_of
             assert any(batch[:2] == (there, scan_id) and name in batch[2] for batch in store.peers.batches)
     assert sorted(len(names) for _, _, names in store.peers.batches) == [6, 6, MOST_BLOBS, MOST_BLOBS]
     assert len(store.outbox.saved) == 140
+
+
+async def test_frames_that_a_strained_store_takes_in_one_by_one_still_share_a_batch(store):
+    for _ in range(100):
+        store.strain.note(0.04)
+
+    async def save(index):
+        await asyncio.sleep(0.02 * index)
+        await store.save(("5c", index, "aa"))
+
+    await asyncio.gather(*map(save, range(4)))
+    assert [len(names) for _, _, names in store.peers.batches] == [4]
 
 
 async def test_the_first_record_wins_within_a_batch_and_against_an_earlier_one_and_spares_the_others(store):

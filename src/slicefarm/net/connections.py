@@ -30,6 +30,8 @@ _PIECE_BYTES = 1 << 20
 _RECORD_BYTES = 1 << 14
 """So much of a body may have left the kernel, and wait in TLS for the end of its record."""
 _CLOSING_S = 60
+IDLE_S, _TICKS_A_SWEEP = 3600, 240
+"""Connections that may be silent for so long are looked at only once in so many ticks, since there may be thousands."""
 
 
 class Connections:
@@ -37,6 +39,8 @@ class Connections:
 
     def __init__(self, on_tick: Callable[[], None] = lambda: None) -> None:
         self.open: set[Connection] = set()
+        self.watched: set[Connection] = set()
+        self._ticks = 0
         self.scratch = memoryview(bytearray(_UNREAD_BYTES))
         self._on_tick = on_tick
         self._timer: asyncio.TimerHandle | None = None
@@ -44,6 +48,10 @@ class Connections:
     def add(self, connection: "Connection") -> None:
         self.open.add(connection)
         self._timer = self._timer or asyncio.get_running_loop().call_later(TICK_S, self._tick)
+
+    def discard(self, connection: "Connection") -> None:
+        self.open.discard(connection)
+        self.watched.discard(connection)
 
     async def aclose(self) -> None:
         for connection in list(self.open):
@@ -55,8 +63,9 @@ class Connections:
 
     def _tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick) if self.open else None
-        for connection in self.open:
-            connection.silent_s += TICK_S
+        self._ticks += 1
+        for connection in self.watched if self._ticks % _TICKS_A_SWEEP else self.open:
+            connection.silent_s += TICK_S if connection in self.watched else _TICKS_A_SWEEP * TICK_S
             connection.look_at_upload()
             connection.sleep_until(1)  # Or a slow body would pass for silence.
             if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
@@ -91,7 +100,7 @@ class Connection(asyncio.BufferedProtocol):
         except BaseException:
             if self in self._among.open:
                 self.transport.abort()
-                self._among.open.discard(self)
+                self._among.discard(self)
             raise
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -102,7 +111,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, _: Exception | None) -> None:
         self.is_lost = True
-        self._among.open.discard(self)
+        self._among.discard(self)
         self.wake()
 
     def get_buffer(self, _: int) -> memoryview:
@@ -149,6 +158,10 @@ class Connection(asyncio.BufferedProtocol):
 
     def allow(self, timeout_s: float) -> None:
         self.silent_s, self.timeout_s = 0, timeout_s
+        if timeout_s < IDLE_S and self in self._among.open:
+            self._among.watched.add(self)
+        else:
+            self._among.watched.discard(self)
 
     async def read_head(self) -> bytearray:
         searched = 0

@@ -10,6 +10,7 @@ import logging
 import re
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from types import SimpleNamespace
@@ -23,14 +24,16 @@ from yarl import URL
 
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
-from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
+from slicefarm.net.connections import IDLE_S, PROCESSING, Bytes, Connection, Connections
 from slicefarm.net.crowd import CARRIED, Caller, Crowd
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, own_fault, problem_response
 
 log = logging.getLogger(__name__)
 
-_IDLE_S, _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 3600, 20, 30, 10
+_BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 20, 30, 10
+_THINNING_REST_FACTOR, _LONGEST_REST_S = 1000, 10
+"""Counting thousands of connections on every tick could take all of a small CPU."""
 _MAX_MESSAGE_BYTES = 16_000_000
 _SHED_SHARE = 0.2
 _MOST_SHED_BYTES = 1 << 17
@@ -198,7 +201,7 @@ class Front:
         `pass_on` gets each connection whose request begins like none of the routes, and the bytes that were read.
         """
         self._takers: list[PassOn] = []
-        self._pass_on, self._crowd = pass_on, crowd
+        self._pass_on, self._crowd, self._thin_at_s = pass_on, crowd, 0.0
         self._routes: dict[str, list[tuple[Any, Any, web.RouteDef]]] = {}
         for each in routes:
             resource = web.UrlDispatcher().add_resource(each.path)
@@ -252,7 +255,7 @@ class Front:
 
     async def _answer(self, connection: Connection, caller: Caller) -> bool:
         """Returns whether another request may follow, or raises if the connection can be closed at once."""
-        connection.allow(_IDLE_S)
+        connection.allow(IDLE_S)
         try:
             request = Request(connection, head := await connection.read_head())
             self._find_route(request)
@@ -303,7 +306,7 @@ class Front:
                 caller.begin()
                 target.allow(_READER_SILENCE_S)
                 await target.send(b"", piece)
-                target.allow(_IDLE_S)
+                target.allow(IDLE_S)
                 caller.end()
 
         connection.unread[:0] = head
@@ -343,8 +346,11 @@ class Front:
 
     def _tick(self) -> None:
         self._send_interims()
-        if self._crowd:
+        if self._crowd and (time.monotonic() > self._thin_at_s or not self._connections.open):
+            began_s = time.thread_time()
             self._crowd.thin()
+            rest_s = _THINNING_REST_FACTOR * (time.thread_time() - began_s)
+            self._thin_at_s = time.monotonic() + min(rest_s, _LONGEST_REST_S)
 
     def _send_interims(self) -> None:
         """They tell a caller that waiting is not in vain, so it need not send its bytes elsewhere."""

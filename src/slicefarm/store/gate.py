@@ -34,7 +34,9 @@ _SLOW_S, _IN_THE_WAY_S = 0.5, 0.1
 _QUITTER_S = 2.0
 """For so long a group's bodies are taken for slow, after it gave one up while another group waited."""
 _LEAST_PATIENCE_S, _IMPATIENT_FOR_S = 1.0, 10.0
-"""Once a group has hung up on a frame that waited so long, its others are begun only with half of that time left."""
+"""Once a group has hung up on a frame that waited so long, that wait is taken for its patience."""
+_MOST_NEEDED_S, _OUTLASTED_S = 2.0, 0.5
+"""A frame is not begun from half its group's patience, or so long before its end, until it has outlasted it."""
 _LOOK_EVERY_S = 0.1
 
 
@@ -111,6 +113,8 @@ class Gate:
         self._quit_s: dict[str | None, float] = {}
         self._hang_ups: dict[str, tuple[float, float]] = {}
         """By group, after how long a wait it last hung up, and when."""
+        self._passed_over: list[Turn] = []
+        """Their senders are about to give up, it seems."""
         self._moved_s, self._needs_review = clock(), asyncio.Event()
 
     async def enter(self, turn: Turn) -> None:
@@ -152,7 +156,7 @@ class Gate:
         while await self._needs_review.wait():
             await asyncio.sleep(_LOOK_EVERY_S)
             self.review()
-            if not (self._queues or self._arriving or self._slow or self._quit_s):
+            if not (self._queues or self._passed_over or self._arriving or self._slow or self._quit_s):
                 self._needs_review.clear()
 
     def review(self) -> None:
@@ -165,6 +169,12 @@ class Gate:
                 self._uncount(turn)
                 self._call_slow(turn)
         self._quit_s = {group: at_s for group, at_s in self._quit_s.items() if now_s - at_s < _QUITTER_S}
+        passed_over, self._passed_over = self._passed_over, []
+        for turn in reversed(passed_over):
+            if self._is_about_to_leave(turn) and now_s - turn.since_s <= turn.timeout_s:
+                self._passed_over.insert(0, turn)
+            else:
+                self._queues.setdefault((turn.priority, turn.scan_id), deque()).appendleft(turn)
         is_stuck = not self._arriving and now_s - self._moved_s > _STUCK_S
         for key, queue in self._queues.items():
             for turn in queue:
@@ -205,12 +215,19 @@ class Gate:
             if not self._queues[key]:
                 del self._queues[key]
             if turn.granted and not turn.granted.done():
-                # A frame that is saved after its sender has left comes again, and then costs more than the first time.
-                if is_in_time := self._clock() - turn.since_s <= self.patience_s(turn.group) / 2:
+                if self._is_about_to_leave(turn):
+                    self._passed_over.append(turn)
+                else:
                     self._admit(turn)
-                turn.granted.set_result(is_in_time)
+                    turn.granted.set_result(True)
         # Early layers take only what is spare, so their wait shows no shortage.
-        self._tally.held_back.set_running(any(priority < Priority.EARLY for priority, _ in self._queues))
+        is_holding_back = any(priority < Priority.EARLY for priority, _ in self._queues)
+        self._tally.held_back.set_running(is_holding_back or bool(self._passed_over))
+
+    def _is_about_to_leave(self, turn: Turn) -> bool:
+        """A frame that is saved after its sender has left comes again, and then costs more than the first time."""
+        patience_s, waited_s = self.patience_s(turn.group), self._clock() - turn.since_s
+        return max(patience_s / 2, patience_s - _MOST_NEEDED_S) < waited_s < patience_s + _OUTLASTED_S
 
     def _next(self) -> tuple[Priority, str] | None:
         priority, scan_id = first = next(iter(self._queues))

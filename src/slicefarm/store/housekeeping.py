@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.net.complaints import Complaints
@@ -38,7 +38,7 @@ async def keep_measuring(disk: Disk) -> None:
         await asyncio.to_thread(look)
 
 
-async def keep_scrubbing(disk: Disk) -> None:
+async def keep_scrubbing(disk: Disk, is_short_of_cpu: Callable[[], bool] = lambda: False) -> None:
     """Slowly reads every blob from the medium, so that damage is found while the other copy is still sound."""
     looks = deque([(time.monotonic(), time.thread_time(), disk.written_bytes)], _LOOKS)
 
@@ -58,6 +58,8 @@ async def keep_scrubbing(disk: Disk) -> None:
                     names = iter(await asyncio.to_thread(disk.in_order, scan_id))
                     while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names, prove):
                         await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S * (_BUSY_FACTOR if is_busy() else 1))
+                        if is_short_of_cpu():
+                            await asyncio.sleep(_SCRUB_REST_S)
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
 
 

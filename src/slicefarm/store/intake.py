@@ -29,6 +29,7 @@ from slicefarm.store.gate import Gate
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.receiving import Receiver
 from slicefarm.store.saving import Saver
+from slicefarm.store.strain import Strain
 from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
@@ -69,8 +70,8 @@ class Intake:
         bounds: Bounds,
     ) -> None:
         self._stores, self.writer, self.commit, self.meter = stores, writer, commit, meter
-        self.urgency, self.tally, self.orders = Urgency(), Tally(), StoreOrders([])
-        self._gate, self._saver = Gate(self.urgency, self.tally), Saver(writer, commit)
+        self.urgency, self.tally, self.orders, self.strain = Urgency(), Tally(), StoreOrders([]), Strain()
+        self._gate, self._saver = Gate(self.urgency, self.tally), Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
         self._ingest = Ingest(

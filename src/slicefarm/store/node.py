@@ -39,6 +39,7 @@ from slicefarm.store.probes import ProbeService
 from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.recent import RecentFrames
+from slicefarm.store.strain import SpareTime
 from slicefarm.store.threads import Threads
 
 _WRITER_THREADS = 16
@@ -88,9 +89,9 @@ async def _serve(
             writer = CopyWriter(node, disk, stores, write_pool, recent)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
             layers = LayerService(node.name, disk, writer, intake.receiver, stores)
-            deletions = Deletions(ledger)
+            deletions, spare = Deletions(ledger), SpareTime(intake.strain, intake.tally)
             readers = ReaderService(
-                config, disk, previews, read_pool, deletions.require_kept, archived, layers, intake.tally
+                config, disk, previews, read_pool, deletions.require_kept, archived, layers, intake.tally, spare
             )
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
@@ -122,7 +123,8 @@ async def _serve(
                         disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
                         readers.keep_expiring(intake.urgency.is_listed),
                         layers.keep_expiring(intake.urgency.is_listed),
-                        keep_scrubbing(disk),
+                        keep_scrubbing(disk, lambda: spare.is_short),
+                        spare.run(),
                         stores.keep_connected(node.zone),
                     )
 

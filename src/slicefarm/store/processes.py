@@ -40,6 +40,7 @@ from slicefarm.store.commits import Commit, Saved
 from slicefarm.store.copies import Writer
 from slicefarm.store.intake import Intake
 from slicefarm.store.recent import RecentFrames
+from slicefarm.store.strain import Strain
 from slicefarm.store.tally import Tally
 
 T = TypeVar("T")
@@ -195,9 +196,10 @@ class Helpers:
             self.distribute(socket.socket(fileno=os.dup(connection.fileno())), unread)
 
         async def keep_shedding() -> None:
-            async for self._loads.shares[0] in _loads():
+            async for load in _loads(self._intake.strain):
+                self._loads.shares[0] = load
                 # Time counts as planned, so that the owner's own stall is not held against a helper.
-                for number in self._loads.pass_over_silent(_pause_s(self._loads.shares[0])):
+                for number in self._loads.pass_over_silent(_pause_s(load)):
                     self._intake.tally.held_back.set_running(False, number)
                 self._front.shed(shed if self._loads.should_shed(0) else None)
 
@@ -278,7 +280,7 @@ class Owner(Writer):
 
         async def keep_reporting() -> None:
             """One that has no connection is silent, since the reports of many would use up a store that lacks CPU."""
-            async for load in _loads():
+            async for load in _loads(intake.strain):
                 if not front.has_connections and not intake.tally.held_back.is_running:
                     is_needed.clear()
                     while not await report(None):  # Or the owner would take its silence for a pause.
@@ -300,7 +302,7 @@ class Owner(Writer):
         return near
 
 
-async def _loads() -> AsyncIterator[float]:
+async def _loads(strain: Strain) -> AsyncIterator[float]:
     """Several times a second, how full this process is."""
     load = 0.0
     while True:
@@ -308,6 +310,7 @@ async def _loads() -> AsyncIterator[float]:
         began_s, had_s = time.monotonic(), time.process_time()
         await asyncio.sleep(pause_s)
         took_s = time.monotonic() - began_s
+        strain.note(took_s - pause_s)
         yield (load := (load + load_of((time.process_time() - had_s) / took_s, took_s - pause_s)) / 2)
 
 

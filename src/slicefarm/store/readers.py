@@ -1,6 +1,7 @@
 """Serving slices and previews to readers who follow a signed link.
 
-Readers have two threads of their own, and each holds one block at a time, so neither many nor slow ones hold up a scan.
+Readers have two threads of their own, each holds one block at a time, and they get little of a CPU that scans need.
+So neither many nor slow ones hold up a scan.
 A reader who asks for packed blobs gets the stored bytes, checked, and does the unpacking itself.
 Pictures are reduced one at a time, which leaves the other thread to those who read whole slices.
 """
@@ -31,11 +32,12 @@ from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.server import GROUP, LINK_PATH
+from slicefarm.net.server import GROUP, LINK_PATH, require_still_in_force
 from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.blob_source import BlobSource, NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.layers import LayerService
+from slicefarm.store.strain import SpareTime, Strain
 from slicefarm.store.tally import Tally
 from slicefarm.store.threads import to_its_end
 
@@ -45,6 +47,8 @@ READER_THREADS = 2
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
 _UNUSED_S = 30.0
+_STEP_S = 0.002
+"""What a step of a read costs the event loop."""
 _PIECE_BYTES, _STRIP_BYTES = 1 << 20, 4 * STRIP_PIXELS
 
 
@@ -104,8 +108,13 @@ class ReaderService:
         archive: ArchiveSource | None = None,
         layers: LayerService | None = None,
         tally: Tally | None = None,
+        spare: SpareTime | None = None,
     ) -> None:
         self._tally = tally or Tally()
+        self._spare, self._at_the_pool = (
+            spare or SpareTime(Strain(), self._tally),
+            asyncio.Semaphore(2 * READER_THREADS),
+        )
         self._archive, self._layers, self._require_kept = archive, layers, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
@@ -124,6 +133,8 @@ class ReaderService:
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
         self._tally.reads += 1
+        await self._spare.begin()
+        await require_still_in_force(request)
         try:
             await self._require_kept(link.scan_id)
         except Problem as problem:
@@ -163,7 +174,7 @@ class ReaderService:
 
         async def run(work: Callable[[], T]) -> T:
             """Only what fails in the thread counts against the copy, and not what fails on the reader's connection."""
-            return await (archive.run if archive else self._in_thread)(source.judging(link.scan_id, link.blob)(work))
+            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), archive)
 
         return source, source.opened(link.scan_id, link.blob), run
 
@@ -222,8 +233,17 @@ class ReaderService:
             self._reductions.keep(*key, file)
             return file
 
-    async def _in_thread(self, work: Callable[[], T]) -> T:
-        return await to_its_end(self._pool, work)
+    async def _in_thread(self, work: Callable[[], T], archive: ArchiveSource | None = None) -> T:
+        """Few wait at the pool, since there they no longer give way to scans."""
+
+        def timed() -> tuple[float, T, float]:
+            return time.thread_time(), work(), time.thread_time()
+
+        async with contextlib.nullcontext() if archive else self._at_the_pool:
+            await self._spare.go_on()
+            began_s, outcome, ended_s = await (archive.run(timed) if archive else to_its_end(self._pool, timed))
+        self._spare.spend(_STEP_S + ended_s - began_s)
+        return outcome
 
     def _archive_fault(self, link: Link, error: NoCopyError) -> str:
         """The scan may have been archived since the link was made."""

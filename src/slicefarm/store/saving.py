@@ -16,12 +16,15 @@ from slicefarm.model.records import Record, blob_name
 from slicefarm.store.commits import Commit, Saved
 from slicefarm.store.copies import Writer
 from slicefarm.store.frames import Frame
+from slicefarm.store.strain import Strain
 
 _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""
 _FEW_FRAMES, _FEW_FRAMES_GAPS = 8, 2.5
 """A batch costs as much as several frames. So a scan with fewer than that many waits for up to that many gaps."""
 _BATCH_BYTES = 4 << 20
+_STRAINED_GAPS = 6
+"""A strained process gathers for so many times its lateness. In the usual gaps it would take in only one frame."""
 
 
 @dataclass
@@ -34,8 +37,8 @@ class _PendingBatch:
 
 
 class Saver:
-    def __init__(self, writer: Writer, commit: Callable[[Commit], Awaitable[Saved]]) -> None:
-        self._writer, self._commit = writer, commit
+    def __init__(self, writer: Writer, commit: Callable[[Commit], Awaitable[Saved]], strain: Strain) -> None:
+        self._writer, self._commit, self._strain = writer, commit, strain
         self._gathering: dict[str, _PendingBatch] = {}
         self._wanted = asyncio.Event()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
@@ -61,6 +64,8 @@ class Saver:
         async with self._tasks:
             while True:
                 await self._wanted.wait()
+                if late_s := self._strain.late_s:
+                    await asyncio.sleep(_STRAINED_GAPS * late_s)
                 now_s, frames = time.monotonic(), sum(len(batch.frames) for batch in self._gathering.values())
                 gap_s = min(_GAP_A_FRAME_S * (frames - 1) + _GAP_A_SCAN_S * (len(self._gathering) - 1), _MOST_GAP_S)
                 most_wait_s = _FEW_FRAMES_GAPS * gap_s if len(self._gathering) > 1 else 0

@@ -1,0 +1,105 @@
+"""Whether a store's process is short of CPU, and what readers and scrubbing may then take from its scans.
+
+Its share of a core cannot tell, since a quota or a crowded machine may allow it very little. A late event loop does.
+"""
+
+import asyncio
+import math
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import NoReturn
+
+from slicefarm.model.errors import unavailable
+from slicefarm.store.tally import Tally
+
+_STRAINED_S, _MOST_LATE_S, _LOOKS = 0.007, 0.04, 8
+"""Neither a single stall nor the wait for another thread is taken for strain."""
+_SCANS_LINGER_S = 3.0
+_READERS_SHARE = 0.05
+_TICK_S, _LONGEST_WAIT_S = 0.05, 20.0
+"""A refusal costs a good part of a read, and brings the next request sooner. So it comes late."""
+
+
+class Strain:
+    """It is pure."""
+
+    def __init__(self) -> None:
+        self._late_s = 0.0
+
+    def note(self, late_s: float) -> None:
+        """By how much the loop has just missed a timer."""
+        self._late_s += (min(late_s, _MOST_LATE_S) - self._late_s) / _LOOKS
+
+    @property
+    def late_s(self) -> float:
+        """The loop's usual lateness, or 0 if that is too little to matter."""
+        return self._late_s if self._late_s > _STRAINED_S else 0
+
+
+class SpareTime:
+    """While scans need a strained process, readers get a twentieth of its CPU time. Otherwise they do not wait."""
+
+    def __init__(
+        self,
+        strain: Strain,
+        tally: Tally,
+        clock: Callable[[], float] = time.monotonic,
+        cpu_clock: Callable[[], float] = time.process_time,
+    ) -> None:
+        self._strain, self._tally, self._clock, self._cpu_clock = strain, tally, clock, cpu_clock
+        self._work, self._worked_s, self._paid_at_cpu_s = self._scans_work(), -math.inf, 0.0
+        self._waiting: deque[tuple[float, asyncio.Future[bool]]] = deque()
+        self._someone_waits, self._at_once = asyncio.Event(), 1
+
+    @property
+    def is_short(self) -> bool:
+        if (work := self._scans_work()) != self._work or self._tally.under_way_bytes:
+            self._work, self._worked_s = work, self._clock()
+        return bool(self._strain.late_s) and self._clock() - self._worked_s < _SCANS_LINGER_S
+
+    async def begin(self) -> None:
+        """A new reader waits here. The newest goes first, since it is the least likely to give up. Raises a 503."""
+        if self._waiting or self.is_short:
+            self._waiting.append((self._clock(), turn := asyncio.get_running_loop().create_future()))
+            self._someone_waits.set()
+            if not await turn:
+                raise unavailable("This store is short of CPU, and scans go first. Ask again.")
+
+    async def go_on(self) -> None:
+        """Before each step of a reader that has begun."""
+        while self._is_overdrawn():
+            await asyncio.sleep(_TICK_S)
+
+    def spend(self, cpu_s: float) -> None:
+        if self.is_short:
+            self._paid_at_cpu_s = max(self._paid_at_cpu_s, self._cpu_clock() - cpu_s) + cpu_s / _READERS_SHARE
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self._someone_waits.wait()
+            self.review()
+            began_s = self._clock()
+            await asyncio.sleep(_TICK_S)
+            is_calm = self._clock() - began_s - _TICK_S < _STRAINED_S and not self.is_short
+            # A crowd that is let in together would take seconds of a store that has just caught up.
+            self._at_once = max(1, min(2 * self._at_once, len(self._waiting))) if is_calm else 1
+
+    def review(self) -> None:
+        """Lets the next readers begin, and refuses those that have waited too long."""
+        waiting, count = self._waiting, 0 if self._is_overdrawn() else self._at_once
+        while waiting and count:
+            if not (turn := waiting.pop()[1]).done():
+                turn.set_result(True)
+                count -= 1
+        while waiting and (waiting[0][1].done() or self._clock() - waiting[0][0] > _LONGEST_WAIT_S):
+            if not (turn := waiting.popleft()[1]).done():
+                turn.set_result(False)
+        if not waiting:
+            self._someone_waits.clear()
+
+    def _is_overdrawn(self) -> bool:
+        return self.is_short and self._cpu_clock() < self._paid_at_cpu_s
+
+    def _scans_work(self) -> tuple[int, ...]:
+        return self._tally.frames, self._tally.bands, self._tally.slice_bytes

@@ -1,0 +1,59 @@
+"""What readers get of a store that is short of CPU, on made-up clocks."""
+
+import asyncio
+
+import pytest
+
+from slicefarm.store.strain import SpareTime, Strain
+from slicefarm.store.tally import Tally
+
+
+class Store:
+    def __init__(self, late_s):
+        self.now_s, self.strain, self.tally, self.readers = 0.0, Strain(), Tally(), []
+        self.spare = SpareTime(self.strain, self.tally, lambda: self.now_s, lambda: self.now_s / 10)
+        for _ in range(50):
+            self.strain.note(late_s)
+
+    async def read(self):
+        await self.spare.begin()
+        self.spare.spend(0.005)
+
+    async def play(self, seconds, readers_a_step=0, frames_a_step=1):
+        """It has a tenth of a core. Returns what has become of each reader."""
+        for _ in range(round(seconds * 10)):
+            self.now_s += 0.1
+            self.tally.frames += frames_a_step
+            self.readers += [asyncio.create_task(self.read()) for _ in range(readers_a_step)]
+            await asyncio.sleep(0)
+            self.spare.review()
+            await asyncio.sleep(0)
+        return "".join("." if not task.done() else "x" if task.exception() else "+" for task in self.readers)
+
+
+def test_one_stall_is_no_strain_and_a_strain_ends():
+    (strain := Strain()).note(60)
+    assert not strain.late_s
+    for late_s, expected in [(0.02, pytest.approx(0.02, rel=0.1)), (0.005, 0)]:
+        for _ in range(30):
+            strain.note(late_s)
+        assert strain.late_s == expected
+
+
+@pytest.mark.parametrize(("late_s", "frames_a_step"), [(0.002, 1), (0.03, 0)], ids=["CPU to spare", "no scan"])
+async def test_readers_do_not_wait_unless_scans_need_the_cpu(late_s, frames_a_step):
+    assert await Store(late_s).play(1, 20, frames_a_step) == "+" * 200
+
+
+async def test_beside_a_scan_readers_get_a_twentieth_of_a_strained_store_and_a_late_refusal():
+    store = Store(late_s=0.03)
+    outcomes = await store.play(10, readers_a_step=5)
+    assert 9 <= outcomes.count("+") <= 12 and "x" not in outcomes
+    assert outcomes.startswith("....+")  # The newest.
+    assert "." not in await store.play(20.2)
+
+
+async def test_readers_that_waited_are_all_served_once_the_scan_is_over():
+    store = Store(late_s=0.03)
+    await store.play(1, readers_a_step=5)
+    assert await store.play(10, frames_a_step=0) == "+" * 50

@@ -20,7 +20,7 @@ the clamping of long ones, which makes patches. Allowing for the flats' whole ra
 errors of every tilt from mirror images hid 178 of 435 right ones.
 
 At first the factor held under ten counts. A model testing the fix from outside found that shuffled angles then passed behind a wide sample with 11 to 41 counts. Of 24 such
-scans, with line integrals of 6 to 11, 3 were refused then, and now over half are. A factor of 4 refused a good one. Where hardly a count gets through, wrong angles still pass, with the warning about the counts.
+scans, with line integrals of 6 to 11, 3 were refused then, and now over half are. A factor of 4 refused a good one. [A later fix](bug-shuffled-angles-behind-a-starved-sample.md) finds the rest.
 
 **Counts**, with the kinds of `experiments/checks/awkward.py` and seeds 20 to 34, which were not tuned to.
 

@@ -11,11 +11,24 @@ The second took views within 2% for empty, and another such model showed a sampl
 
 **Failed attempt, in the engine.** A leading run with under a quarter of the contrast of all that follow got no say in the median. That left out up to 60 flats, with no false alarm
 in 500 good scans. But the same tester let a post enter at projection 50, before a light sample. The post became the sample, and 335 of 360 projections were left out.
-Asking the leading lines to be empty does not help in a row that is empty. It also changed the bytes of scans that no recipe marks. So it was undone, and that bug is open.
+Asking the leading lines to be empty does not help in a row that is empty. It also changed the bytes of scans that no recipe marks. So it was undone.
 
 **Tests.** `test_of_many_flats_among_the_projections_the_flats_are_to_be_skipped`, the one after it, and `test_a_post_that_enters_late_in_the_opening_costs_a_light_sample_no_projection`.
 
-## Left open: flats that show a faint, wide sample
+## Such a file is now refused
 
-In the test's scan such a flat is 7% dimmer than the others, and level to within 2% under noise of 0.7% a pixel. The good scans have beams that decay by 60% and
-wander by more than 2% between their flats. So no limit on the flats alone can drop the one and keep the others, and flats are judged before any projection is there.
+A row cannot tell leading flats from an empty view that a post then enters. Several rows and the whole scan mostly can, and the check has those. `check/mixups.py`
+names the projections that show nothing in any row, if they are most of the opening and the sample then appears at once. `reconstruct` and `submit` refuse the
+file, with the skips to give. No slice changes its bytes. That also names the right ones if over 70% are flats.
+
+**Wrong guesses.** The first version went by lines without their outliers, which moved the run's end by up to three projections. It also refused 4 of 25
+tiny samples that swing into view, so the sample must now appear away from the edges.
+
+**Counts** are in [the manual](../docs/bad-frames.md#frames-that-look-like-another-kind). Before, none of those 200 scans was refused.
+
+**Cost.** One of 100 sound scans of a tiny sample that swings into view is refused, until `--keep-bad-frames` is given. `submit --trust-angles` now reads the checked rows too.
+
+**Still open.** A stream's frames are summed before the check has seen them, and it has only the warning. Leaving them out in hindsight would change the bytes of
+scans that 0.7.0 began. Failing the scan was not tried: its slices are published by the time that the report is whole.
+
+**Tests.** `tests/engine/test_mixups.py`, and `test_a_file_with_mixed_up_frames_is_refused_until_they_are_skipped_and_a_stream_is_told` in `tests/system/test_report.py`.

@@ -371,7 +371,17 @@ def test_a_wide_samples_lean_of_three_degrees_is_a_finding(seed):
     assert codes(report(GOOD["wide"](random_scan(seed)).but(rows=256, grain_height=0.03, lean_deg=3))) == ["unmirrored"]
 
 
-def test_shuffled_angles_are_refused_behind_a_wide_sample_that_lets_a_few_dozen_counts_through():
-    scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=4.5)
+@pytest.mark.parametrize(
+    ("fault", "seed", "attenuation"),
+    [("shuffled", 0, 4.5), ("shuffled", 0, 7), ("shuffled", 2, 9), ("radians taken for degrees", 0, 7)],
+)
+def test_wrong_angles_are_refused_behind_a_wide_sample_that_lets_few_counts_through(fault, seed, attenuation):
+    scan = GOOD["wide"](random_scan(seed)).but(counts=18_000, attenuation=attenuation)
     assert report(scan).findings == []
-    assert codes(report(FAULTY["shuffled"][0](scan))) == ["wrong_angles"]
+    assert codes(report(FAULTY[fault][0](scan))) == ["wrong_angles"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_drifting_beam_behind_a_starved_sample_does_not_make_golden_steps_look_shuffled(seed):
+    scan = GOOD["golden steps"](AWKWARD["starved, centred"](random_scan(seed)))
+    assert report(scan.but(drift=0.4, flicker=0.01, rise_of_stripes=0.3)).findings == []

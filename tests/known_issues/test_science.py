@@ -48,8 +48,8 @@ def test_half_a_turn_of_a_wide_array_gets_its_centre():
 
 
 @open_bug
-def test_shuffled_angles_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through():
+def test_frames_out_of_order_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through():
     scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=7)
-    found = report(FAULTY["shuffled"][0](scan))
+    found = report(FAULTY["sorted by name"][0](scan))
     with the_bug():
         assert codes(found)

@@ -117,6 +117,29 @@ def test_a_file_whose_frames_contradict_its_angles_is_refused_unless_trusted(far
     assert json.loads(out.with_suffix(".recipe.json").read_text())["report"] == report(farm, name)
 
 
+@pytest.mark.parametrize("kind", ["flats", "projections"])
+def test_a_file_with_mixed_up_frames_is_refused_until_they_are_skipped_and_a_stream_is_told(farm, tmp_path, kind):
+    faint = SMALL.but(size=1.6, grains=60, attenuation=0.04, counts=50_000)
+    held = Held(faint if kind == "flats" else SMALL)
+    if kind == "flats":
+        held.frames["flats"][7:], bad = held.frames["projections"][:3], "7-9"
+    else:
+        held.frames["projections"][:40], bad = np.tile(held.frames["flats"], (4, 1, 1)), "0-39"
+    write_dxchange(held, file := tmp_path / "scan.h5")
+    name, out = random_scan().name, tmp_path / "out.npy"
+    commands = ["reconstruct", file, "--out", out], ["submit", file, "--cluster", farm.file, "--scan", name]
+    for command in commands:
+        assert f"--skip-{kind} {bad}." in refusal(*command, "--trust-angles")
+    assert (out.exists(), farm.ask("GET", scan_path(name)).status_code) == (False, 404)
+    for command in commands:
+        succeeds(*command, f"--skip-{kind}", bad)
+    assert json.loads(out.with_suffix(".recipe.json").read_text())["report"] == report(farm, name)
+    farm.open(held.scan)
+    farm.send(held.scan, held.scan.slots[::-1])
+    farm.wait(held.scan)
+    assert any(f"{kind} {bad.replace('-', ' to ')}" in warning for warning in farm.status(held.scan)["warnings"])
+
+
 def test_a_guessed_centre_keeps_its_warning_until_another_is_given(farm, tmp_path):
     held = Held(SMALL.but(rows=2, attenuation=0, given_px=None))
     farm.open(first := held.scan)

@@ -15,7 +15,7 @@ from slicefarm import engine
 from slicefarm.cli.flags import row_range
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable, tell, warn
-from slicefarm.engine.check import check_scan, listing_frames, refuse_wrong_angles, report_of
+from slicefarm.engine.check import check_scan, listing_frames, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flaws import total_flaws
 from slicefarm.model.paths import exists, is_dir, is_file
@@ -53,6 +53,7 @@ class Reconstruction:
         band, size_bytes = scan.settings.with_margins(rows), len(rows) * scan.settings.slice_bytes
         with self._npy(for_sweep=False) as npy, self._by_bands(band, size_bytes) as source:
             checks = check_scan(scan.settings, source.read_band, rows, scan.packed)
+            refuse_mixed_up_frames(checks, scan.settings)
             if not trust_angles:
                 refuse_wrong_angles(report_of(checks, scan.settings, rows))
             settings, search = self._with_center(source if len(band) == scan.settings.rows else None)

@@ -139,7 +139,7 @@ def submit(
     """
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import Reuse
-    from slicefarm.detector.submission import declared_settings, send_file, vet_angles
+    from slicefarm.detector.submission import declared_settings, send_file, vet_frames
     from slicefarm.sources.files import Choices, open_scan
 
     if "center" in recipe and center_from:
@@ -149,8 +149,7 @@ def submit(
     @connected
     async def send(client: "AsyncClient") -> None:
         warn(source.settings.notes)
-        if not trust_angles:
-            await vet_angles(client, source, source.packed, reuse)
+        await vet_frames(client, source, source.packed, reuse, trust_angles)
         if dry_run:
             if (tail_s := await client.dry_run(scan, await declared_settings(client, source, reuse))) is None:
                 typer.echo(f"{scan} exists with these settings. Nothing was sent.")

@@ -23,7 +23,7 @@ from slicefarm.client.reuse import Reuse
 from slicefarm.detector.joining import saved_frames, until_quiet
 from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import stream
-from slicefarm.engine.check import check_scan, refuse_wrong_angles, report_of
+from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
 from slicefarm.sources.source import Pixels, Source, read_frame
@@ -58,8 +58,8 @@ async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -
     return msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
 
 
-async def vet_angles(client: AsyncClient, source: Source, packed: bool = False, reuse: Reuse = _NOTHING) -> None:
-    """Refuses a file whose frames contradict its angles, before it takes a name. One lent flat or dark is enough."""
+async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:
+    """Refuses frames that contradict their kinds or angles, before they take a name. One lent flat or dark will do."""
     settings = await reuse.settings(client, source.settings)
     firsts = {kind: settings.used(kind)[:1] for kind in reuse.lenders}
     lent = {kind: await client.frame(reuse.lenders[kind], kind, k, settings) for kind in firsts for k in firsts[kind]}
@@ -69,7 +69,9 @@ async def vet_angles(client: AsyncClient, source: Source, packed: bool = False, 
         return lent[kind][None, rows.start : rows.stop] if kind in lent else source.read_band(kind, frames, rows)
 
     checks = await asyncio.to_thread(check_scan, settings, read_band, None, packed)
-    refuse_wrong_angles(report_of(checks, settings))
+    refuse_mixed_up_frames(checks, settings)
+    if not trust_angles:
+        refuse_wrong_angles(report_of(checks, settings))
 
 
 def _rounds(frames: list[Frame], saved: list[Frame]) -> list[list[Frame]]:

@@ -28,13 +28,18 @@ _MOST_UNSORTED, _MOST_UNSORTED_BYTES = 256, 1 << 22
 """Finding the neighbours goes through every angle of every row. So small chunks are kept whole for a while."""
 
 
+def opening_of(angles: int) -> int:
+    """It ends before rings are removed."""
+    return min(OPENING, angles - angles // 8)
+
+
 class Screen:
     """Follows one sum for each of `plans`. Its arrays are (projection, sum)."""
 
     def __init__(self, settings: ScanSettings, plans: Sequence[Plan]) -> None:
         self._plans, self._seen, shape = plans, 0, (settings.angles, len(plans))
         judging = settings.angles >= FEWEST_ANGLES and not settings.keep_bad_frames
-        self._opening_angles = judging * min(OPENING, settings.angles - settings.angles // 8)  # Ends before rings go.
+        self._opening_angles = judging * opening_of(settings.angles)
         self._opening: list[tuple[np.ndarray, np.ndarray]] = []
         self.histories = np.empty(0, HISTORY)
         """Empty for as long as lines are taken on trust."""

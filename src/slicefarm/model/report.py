@@ -36,6 +36,8 @@ class Finding(msgspec.Struct, frozen=True, omit_defaults=True):
     detail: str
     projections: Runs = ()
     """Those that it is about, as the first and the last of each run, if it is about some only."""
+    flats: Runs = ()
+    """Likewise."""
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,6 +96,19 @@ class Weight(msgspec.Struct, frozen=True, array_like=True):
     """Its second moment about the axis."""
 
 
+class Mixups(msgspec.Struct, frozen=True, array_like=True):
+    """The frames that look like another kind in one row."""
+
+    contrast: float
+    """Of its projections, in p."""
+    shaded_flats: Runs
+    """They show the sample."""
+    keeps_them: bool
+    """The engine uses some of those."""
+    empty: Runs | None
+    """The projections that show nothing, before others suddenly do. None if most of the first ones show something."""
+
+
 class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What one row shows. It is all that a worker tells the coordinator, and all that the ledger keeps."""
 
@@ -119,6 +134,7 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     blocked: Runs = ()
     is_among_flats: bool = False
     """The other projections show nothing. If that is so in every row, it is they that lack the sample."""
+    mixups: Mixups | None = None
     beam: float = 0
     """The counts of the open beam."""
     lit: Run | None = None

@@ -21,7 +21,7 @@ _LEAST_BINS, _MOST_BINS = 16, 64
 _WIDEST_STEP_DEG = 4.5
 _LEAST_PAIRS = 12
 _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
-_LEAST_CONTRAST = 0.01**2
+_LEAST_CONTRAST, _LEAST_OVER_CHANGES = 0.01**2, 1.3
 _DENSE, _PATCHY = 2, 8
 """Beyond this p, noise is measured by its mean. Under one count, pixels are mended and clamped in patches, which makes
 their noise so many times what the finest detail shows."""
@@ -66,16 +66,16 @@ class Views:
         self.drift = self.trend = 0.0
         """How far the flats differ over a good part of the row, in p: from each other, and the later from the rest."""
         if len(flat_lines) > 1:
-            parts = _levelled(binned(flat_lines, flat_lines.shape[1] // 8))
+            parts = levelled(binned(flat_lines, flat_lines.shape[1] // 8))
             self.drift = float(np.ptp(parts, axis=0).max())
             self.trend = float(np.ptp([half.mean(axis=0) for half in np.array_split(parts, 2)], axis=0).max())
-            flicker = _levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
+            flicker = levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
             self.noise = max(self.noise, float(np.quantile(flicker, 0.75)))
         taken = _smoothed(binned(outliers, self.bin)).var(axis=1) if len(outliers) else np.zeros(1)
         self.noise += _MISSED_OUTLIERS * float(taken.sum()) / len(lines)
         self._outlier = float(np.quantile(taken, 0.9))
         self.varies = self.variation > max(_LEAST_VARIATION, _LEAST_OVER_NOISE * self.noise)
-        contrast = float(_levelled(self.lines.mean(axis=0)[None]).var())
+        contrast = float(levelled(self.lines.mean(axis=0)[None]).var())
         self.has_sample = self.varies or contrast > max(_LEAST_CONTRAST, self.noise, 2 * self.variation)
         slopes = np.gradient(self.lines, axis=1)
         self.sharpness, self.turning_sharpness = float(slopes.var(axis=1).mean()), float(slopes.var(axis=0).mean())
@@ -98,7 +98,7 @@ class Views:
         return turns if turning else []
 
     def difference(self, one: int, other: int) -> float:
-        return float(_levelled(self.lines[[one]] - self.lines[other]).var())
+        return float(levelled(self.lines[[one]] - self.lines[other]).var())
 
     def steps(self, chosen: np.ndarray | None = None) -> Steps | None:
         """None if too few of the chosen projections have a close neighbour."""
@@ -110,8 +110,8 @@ class Views:
         if close.sum() < _LEAST_PAIRS:
             return None
         earlier, later = chosen[order][close], chosen[np.roll(order, -1)][close]
-        change = _levelled(self.lines[later] - self.lines[earlier])
-        slope = _levelled(np.gradient(self.lines[later] + self.lines[earlier], axis=1) / 2)
+        change = levelled(self.lines[later] - self.lines[earlier])
+        slope = levelled(np.gradient(self.lines[later] + self.lines[earlier], axis=1) / 2)
         whole, along, steep = (_mean_products(*pair) for pair in ((change, change), (change, slope), (slope, slope)))
         shift = np.clip(-along / np.maximum(steep, 1e-12), -2, 2)
         return Steps(later, degrees[close], whole, shift, whole + 2 * shift * along + shift * shift * steep)
@@ -138,7 +138,7 @@ class Views:
         forwards = sides.forwards[close, None]
         before, after = (self.lines[first[side[close]]] for side in (sides.before, sides.after))
         then = before + forwards * (after - before)
-        change, slope = _levelled(self.lines[turn[close]] - then), _levelled(np.gradient(then, axis=1))
+        change, slope = levelled(self.lines[turn[close]] - then), levelled(np.gradient(then, axis=1))
         others = np.linalg.eigh(change.T @ change)[1][:, :-_BEAM_PATTERNS]
         change, slope = change @ others, slope @ others
         change -= slope * (_mean_products(change, slope) / (_mean_products(slope, slope) + 1e-12))[:, None]
@@ -188,6 +188,23 @@ class Views:
         return np.asarray((squares / count.T).min(axis=1))
 
 
+def starved_views(angles_deg: np.ndarray, lines: np.ndarray) -> Views | None:
+    """Of a dense sample, if it is seen to turn. They can tell on the order and the unit of the angles, but no more.
+
+    The logarithm of a few counts is mostly noise, so each line's mean light is added first. That noise is known only
+    roughly, but it cannot exceed the change from one frame to the next, whatever the angles are said to be.
+    """
+    if not np.quantile(lines, 0.9) > _DENSE:
+        return None
+    light = np.exp(-lines)
+    views = Views(angles_deg, -np.log1p(light / light.mean(axis=1, keepdims=True)), lines[:0], lines[:0], math.inf)
+    views.noise = float(levelled(np.diff(views.lines, axis=0)).var())
+    slow = np.linalg.qr(np.vander(np.linspace(-1, 1, len(lines)), 4))[0]  # A drifting beam also changes by small steps.
+    turning = levelled(views.lines - slow @ (slow.T @ views.lines))
+    turns = 2 * turning.var() > _LEAST_OVER_CHANGES * np.diff(turning, axis=0).var()
+    return views if turns and views.variation > _LEAST_VARIATION else None
+
+
 def full_turns(angles_deg: Sequence[float]) -> list[range]:
     """Those with enough projections for a slice."""
     return [turn for turn in turns_of(angles_deg) if len(turn) >= _LEAST_IN_A_TURN]
@@ -201,14 +218,14 @@ def _fine_noise(lines: np.ndarray, beam: float) -> float:
 
 
 def _variation(lines: np.ndarray) -> float:
-    return 2 * float(_levelled(lines - lines.mean(axis=0)).var())
+    return 2 * float(levelled(lines - lines.mean(axis=0)).var())
 
 
 def _smoothed(lines: np.ndarray) -> np.ndarray:
     return np.asarray((lines[:, :-2] + 2 * lines[:, 1:-1] + lines[:, 2:]) / 4)
 
 
-def _levelled(lines: np.ndarray) -> np.ndarray:
+def levelled(lines: np.ndarray) -> np.ndarray:
     """Without their mean and their slope, which a drifting beam changes."""
     ramp = np.linspace(-1, 1, lines.shape[1], dtype=np.float32)
     basis = np.stack([np.full_like(ramp, 1 / math.sqrt(len(ramp))), ramp / np.linalg.norm(ramp)])

@@ -9,12 +9,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from slicefarm.engine.check.agreement import full_turns
+from slicefarm.engine.check.mixups import flats_in_the_opening, flats_with_the_sample
 from slicefarm.engine.check.placing import by_height, is_aslant, lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
 from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom, partner_rows
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.selection import numbers_of, runs, runs_of
 
 _KNOWN_WITHIN = 1.0
@@ -98,6 +99,7 @@ _BLENDED_STRETCHES = (
     "The sample moved or changed during the scan, so the slices blend several time steps. One turn has too few "
     "projections for a slice, so choose a stretch of time with --pick-projections."
 )
+_SHADED = "Counting from 0, flats {} show the sample: they look like projections, and the other flats do not."
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
 
 
@@ -114,8 +116,7 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
     """For the settings that the slices are made with. The checks count from the first of `slices`."""
     slices, pixel_size_um = slices or range(settings.slices), settings.pixel_size_um
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
-    least = least_beam(check.beam for check in checks)
-    lit, partners = [check for check in checks if check.beam >= least], partner_rows(len(slices))
+    lit, partners = _lit(checks), partner_rows(len(slices))
     checks = _with_agreed_scale([check for check in lit if check.row not in partners])
     findings = list(_symptoms(checks))
     if any(finding.code == "unmirrored" for finding in findings) and _is_tilted(checks, settings):
@@ -133,10 +134,14 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
         detail = f"The axis leans by about {lean_deg:+.1f} degrees along the beam, so parts of the sample rise and fall"
         of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))
     votes = Counter(index for check in checks for index in numbers_of(check.blocked))
-    if blocked := runs_of(index for index, count in votes.items() if 3 * count >= len(checks)):
+    if empty := flats_in_the_opening(lit):
+        findings.append(_blocked(empty))
+    elif blocked := runs_of(index for index, count in votes.items() if 3 * count >= len(checks)):
         if all(check.is_among_flats for check in checks if check.blocked or check.has_sample):
             blocked = runs_of(set(settings.used("projections")[:projections]).difference(numbers_of(blocked)))
         findings += [_blocked(blocked)] * bool(blocked)
+    if shaded := flats_with_the_sample(lit):
+        findings.append(_shaded(shaded))
     return Report(
         center=None if center is None else round(center, 2),
         tilt_deg=None if tilt_deg is None else round(tilt_deg, 3),
@@ -161,10 +166,11 @@ def listing_frames(report: Report, flaws: Flaws, slices: int, origin: Origin | N
     A re-run's frames are called by their numbers in the original.
     """
 
-    def numbered(frames: list[int]) -> Runs:
-        return runs_of(origin.numbers("projections", frames) if origin else frames)
+    def numbered(frames: list[int], kind: FrameKind = "projections") -> Runs:
+        return runs_of(origin.numbers(kind, frames) if origin else frames)
 
     findings = [finding for finding in report.findings if finding.code != "blocked_views"]
+    findings = [_shaded(numbered(numbers_of(one.flats), "flats")) if one.flats else one for one in findings]
     for finding in (finding for finding in report.findings if finding.code == "blocked_views"):
         gone = {index for some in flaws.left_out if some.kind == "projections" for index in some.frames}
         if kept := [index for index in numbers_of(finding.projections) if index not in gone]:
@@ -179,6 +185,36 @@ def refuse_wrong_angles(report: Report) -> None:
     for finding in report.findings:
         if finding.code == "wrong_angles":
             raise Problem(422, finding.code, f"{finding.detail} To use them all the same, add --trust-angles.")
+
+
+def refuse_mixed_up_frames(checks: Collection[RowCheck], settings: ScanSettings) -> None:
+    """Those that the engine would use, although they look like frames of another kind."""
+    if settings.keep_bad_frames:
+        return
+    if empty := flats_in_the_opening(_lit(checks)):
+        told = f"Counting from 0, projections {runs(numbers_of(empty))} show nothing, and the others suddenly do."
+        advice = f"If they are flats, add --skip-projections {_flag(empty, settings.skip_projections)}."
+    elif shaded := flats_with_the_sample(_lit(checks)):
+        told = _SHADED.format(runs(numbers_of(shaded)))
+        advice = f"Add --skip-flats {_flag(shaded, settings.skip_flats)}."
+    else:
+        return
+    raise Problem(422, "mixed_up_frames", f"{told} {advice} To use them all the same, add --keep-bad-frames.")
+
+
+def _flag(some: Runs, skipped: Collection[int]) -> str:
+    both = runs_of([*numbers_of(some), *skipped])
+    return ",".join(f"{first}-{last}" if last > first else str(first) for first, last in both)
+
+
+def _lit(checks: Collection[RowCheck]) -> list[RowCheck]:
+    least = least_beam(check.beam for check in checks)
+    return [check for check in checks if check.beam >= least]
+
+
+def _shaded(some: Runs) -> Finding:
+    advice = "Expect wrong values, unless you leave them out with --skip-flats."
+    return Finding("not_transmission", f"{_SHADED.format(runs(numbers_of(some)))} {advice}", flats=some)
 
 
 def _notes(checks: Collection[RowCheck], sound: bool) -> Iterator[str]:

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
 from slicefarm.engine.center.rivals import is_near
-from slicefarm.engine.check.agreement import Views
+from slicefarm.engine.check.agreement import Views, starved_views
+from slicefarm.engine.check.mixups import mixups_of
 from slicefarm.engine.check.placing import is_aslant, least_offset, weight_of
 from slicefarm.engine.check.sinogram import Sinogram, binned
 from slicefarm.engine.full_turn import is_one_sided, is_stitched
@@ -65,6 +66,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     raw, lines = lines, without_outliers(planned[: len(lines)], lines)
     outliers = lines[:0] if lines is raw else (raw - lines)[(raw != lines).any(axis=1)]
     odd = _odd_projections(lines)
+    plain = replace(plain, mixups=mixups_of(sinogram, ~odd))
     least, out = _least_offset(sinogram, planned, lines, settings.center) if odd.any() else (None, 0)
     if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
@@ -76,6 +78,10 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         return replace(plain, blocked=runs)
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
     views = Views(angles, lines, sinogram.flat_lines, outliers, sinogram.beam)
+    if not views.varies and (starved := starved_views(angles, raw[used])):  # Wrong angles make false outliers.
+        of_order = _judge_views(sinogram, starved, used, arc_deg(planned.tolist()), is_wide=False)
+        if of_order.keys() & {"short_arc", "disorder"}:
+            return replace(plain, has_sample=True, varies=True, symptoms=of_order, blocked=runs)
     if not views.has_sample:
         return replace(plain, blocked=runs)
     moments = moments_of(lines, noise_of(lines))

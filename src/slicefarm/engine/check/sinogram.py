@@ -21,6 +21,7 @@ class Sinogram:
     def __init__(self, settings: ScanSettings) -> None:
         self.numbers = settings.used("projections")
         """What the scan calls each projection here."""
+        self.flat_numbers = settings.used("flats")
         self.skipped = len(settings.skip_flats) + len(settings.skip_projections)
         self.settings = settings = settings.chosen
         self.lit, self.beam = range(settings.columns), 0.0
@@ -37,8 +38,8 @@ class Sinogram:
         """ln T of every column, for the projections that `opposites` need."""
         self._wanted = {frame for some in self._opposites for choice in some for frame in choice.frames}
         self._lines = np.empty((0, 0), np.float32)
-        self.flat_lines = self._lines
-        """Some flats, taken as projections. They show how much the beam itself flickers and drifts."""
+        self.all_flat_lines, self.flat_verdicts = self._lines, np.empty(0, np.uint8)
+        """The flats, taken as projections, and what the engine says of each."""
         self._exposures = no_references(1, settings.columns)
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
@@ -68,6 +69,11 @@ class Sinogram:
         """(projection, bin), so far."""
         return self._lines[: self.projections]
 
+    @property
+    def flat_lines(self) -> np.ndarray:
+        """Enough of them to show how much the beam itself flickers and drifts."""
+        return self.all_flat_lines[:: max(1, math.ceil(len(self.all_flat_lines) / _MOST_FLATS))]
+
     def column(self, bins: float) -> float:
         return self.lit.start + bins * self.bin + (self.bin - 1) / 2
 
@@ -77,12 +83,12 @@ class Sinogram:
     @functools.cached_property
     def _field(self) -> FlatField:
         darks, flats = map(np.concatenate, self._exposures.values())
-        field = flat_field(self.settings, darks, flats)[0]
+        field, verdicts, _ = flat_field(self.settings, darks, flats)
         self.lit, self.beam = field.lit()[0], float(field.beams()[0])
         self.bin = math.ceil(len(self.lit) / MOST_BINS)
         self._lines = np.empty((self.settings.angles, len(self.lit) // self.bin), np.float32)
-        if len(flats):
-            self.flat_lines = self._binned(field.logarithms(flats[:: math.ceil(len(flats) / _MOST_FLATS)])[:, 0])
+        self.all_flat_lines = self._binned(field.logarithms(flats)[:, 0]) if len(flats) else self._lines[:0]
+        self.flat_verdicts = verdicts["flats"][:, 0]
         return field
 
 

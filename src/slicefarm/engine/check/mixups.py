@@ -1,0 +1,124 @@
+"""Flats that show the sample and projections that do not, where the engine cannot tell.
+
+The engine judges flats by each other, and a row's first projections by their majority. The check has the whole scan and
+several rows. But it changes no slice, so it names the frames, and the user says what they are.
+"""
+
+import itertools
+import math
+from collections.abc import Collection
+
+import numpy as np
+
+from slicefarm.engine.bad_projections import opening_of
+from slicefarm.engine.check.agreement import levelled
+from slicefarm.engine.check.sinogram import Sinogram, binned
+from slicefarm.engine.verdicts import GOOD, SAMPLE
+from slicefarm.model.report import Mixups, RowCheck, Runs
+from slicefarm.model.selection import numbers_of, runs_of
+
+_PARTS, _END_VIEWS = 24, 8
+_LEAST_SHADOW, _SIGMAS, _GROWTH = 0.005, 4, 3
+_PLAINER, _NO_BEAM = 16, 2
+"""A view with the sample has so many times the variance of one without. Beyond this p, a part has no beam."""
+_LEAST_SHOWING, _FEW_RUNS, _MOST_RUNS = 0.1, 3, 100
+
+
+def mixups_of(sinogram: Sinogram, usual: np.ndarray) -> Mixups:
+    """`usual` marks the lines that are like most others."""
+    lines = sinogram.lines
+    size = max(1, lines.shape[1] // _PARTS)
+    judged = np.flatnonzero(np.isin(sinogram.flat_verdicts, (GOOD, SAMPLE)))
+    views, flats = (binned(some, size).astype(np.float64) for some in (lines, sinogram.all_flat_lines[judged]))
+    noise = float(np.median(np.diff(np.diff(lines[:_END_VIEWS], axis=0), 3) ** 2)) / 0.455 / 40 / size
+    kept = sinogram.flat_verdicts[judged] == GOOD
+    shaded = _showing_the_sample(flats, views[usual], noise)
+    empty = _opening_like_flats(views, flats[kept], noise, opening_of(sinogram.settings.angles))
+    return Mixups(
+        contrast=float(np.quantile(levelled(views).std(axis=1), 0.9)),
+        shaded_flats=runs_of(sinogram.flat_numbers[k] for k in judged[shaded].tolist())[:_MOST_RUNS],
+        keeps_them=bool((shaded & kept).any()),
+        empty=None
+        if empty is None
+        else runs_of(sinogram.numbers[k] for k in np.flatnonzero(empty).tolist())[:_MOST_RUNS],
+    )
+
+
+def flats_with_the_sample(checks: Collection[RowCheck]) -> Runs:
+    """Those that some row uses all the same. The row that shows the most must agree, or it is the beam that changed."""
+    rows = sorted((check.mixups for check in checks if check.mixups), key=lambda row: -row.contrast)
+    showing = [row for row in rows if row.shaded_flats]
+    if not any(row.keeps_them for row in showing) or len(showing) < min(2, len(rows)):
+        return ()
+    return showing[0].shaded_flats if 2 * showing[0].contrast > rows[0].contrast else ()
+
+
+def flats_in_the_opening(checks: Collection[RowCheck]) -> Runs:
+    """The projections that show nothing in any row, if they are most of the opening."""
+    rows = [check.mixups.empty for check in checks if check.mixups]
+    if None in rows or any("leaves" in check.symptoms for check in checks):
+        return ()
+    named = [set(numbers_of(some)) for some in rows if some]
+    return runs_of(set.intersection(*named)) if named else ()
+
+
+def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> np.ndarray:
+    """Marks the flats that are as dim as the first or the last views, and differ from the bright flats as those do.
+
+    Dimness alone may be the beam's, and so may a pattern alone.
+    """
+    none = np.zeros(len(flats), bool)
+    if len(flats) < 2 or len(views) < 2 * _END_VIEWS:
+        return none
+    levels, ends = flats.mean(axis=1), np.stack([views[:_END_VIEWS], views[: -_END_VIEWS - 1 : -1]])
+    first, last = np.median(ends.mean(axis=2), axis=1)
+    shadow = min(first, last) - levels.min()
+    if not shadow > max(_LEAST_SHADOW, 8 * np.median(np.abs(np.diff(ends.mean(axis=2))))):
+        return none
+    bright = levels < levels.min() + shadow / 2
+    at_first, at_last = levelled(ends.mean(axis=1) - flats[bright].mean(axis=0)).var(axis=1)
+    if at_last > _GROWTH * at_first:  # That pattern came during the scan, as the beam's stripes do.
+        return none
+    like_first, like_last = (np.abs(levels - level) < shadow / 4 for level in (first, last))
+    # The stage may have gone back for the last flats. The mean view has no noise, and serves in a steady beam.
+    choices = [(like_first, views[:1]), *itertools.product([like_last], (views[:1], views[-1:]))]
+    choices.append((like_first & like_last, views))
+    return next((dim for dim, seen in choices if dim.any() and _has_pattern(flats, dim, bright, seen, noise)), none)
+
+
+def _has_pattern(flats: np.ndarray, dim: np.ndarray, bright: np.ndarray, seen: np.ndarray, noise: float) -> bool:
+    """Whether the dim flats hold about all of the pattern by which these views differ from the bright flats."""
+    beam, free = flats[bright].mean(axis=0), flats.shape[1] - 2
+    pattern = levelled(seen - beam).mean(axis=0)
+    shared = free * noise / bright.sum()  # The bright flats' noise is on both sides.
+    power, along = pattern @ pattern - shared - free * noise / len(seen), levelled(flats - beam) @ pattern
+    strays = np.r_[along[dim] - along[dim].mean(), along[bright]]
+    scatter = max(noise * (pattern @ pattern), strays @ strays / max(1, len(strays) - 2))
+    held, error = along[dim].mean() - shared, math.sqrt(scatter * (1 / dim.sum() + 1 / bright.sum()))
+    rest = pattern - levelled(flats[dim] - beam).mean(axis=0)
+    is_whole = rest @ rest < 2 * free * noise * (1 / dim.sum() + 1 / len(seen)) + power / 10
+    return bool(held > _SIGMAS * error and held > 0.6 * power and is_whole)
+
+
+def _opening_like_flats(views: np.ndarray, flats: np.ndarray, noise: float, opening: int) -> np.ndarray | None:
+    """Marks the views that show nothing, if others suddenly show much. None unless most of the opening is empty."""
+    lit, patterns = views.min(axis=1) < _NO_BEAM, levelled(views)
+    contrast = patterns.var(axis=1)
+    if len(views) < opening or not lit[:opening].any():
+        return None
+    plain = 4 * np.quantile(contrast[:opening][lit[:opening]], 0.5, method="higher")
+    empty = lit & (contrast <= plain)
+    stripes = max(0, float(levelled(flats).var(axis=1).mean()) - 1.5 * noise) if len(flats) else 0
+    allowed = 3 * noise * (1 / empty[:opening].sum() + 1 / max(1, len(flats))) + 2 * stripes
+    if patterns[:opening][empty[:opening]].mean(axis=0).var() > allowed:
+        return None
+    showing = lit & (contrast > _PLAINER * plain / 4)
+    if showing.sum() < _LEAST_SHOWING * len(views):
+        return np.zeros(len(views), bool)
+    levels = views.mean(axis=1)
+    clear, shaded = np.median(levels[:opening][empty[:opening]]), np.quantile(levels[showing], 0.1)
+    empty &= levels < (clear + shaded) / 2  # From some sides, a sample may be as even as the beam.
+    # One that swings into view does so by degrees, from an edge, and with golden steps again and again.
+    inner = np.abs(views - clear)[:, views.shape[1] // 6 : -(views.shape[1] // 6)].mean(axis=1)
+    is_sudden = (empty[:-2] & (inner[2:] > np.median(inner[showing]) / 2) & ~empty[2:]).any()
+    return np.asarray(empty & is_sudden & (len(runs_of(np.flatnonzero(empty[:opening]).tolist())) <= _FEW_RUNS))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import struct
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
@@ -36,6 +37,10 @@ from slicefarm.net.loops import Bell
 
 _READING_LANES, _WRITING_LANES = 8, 2
 """Most of the work is in etcd's JSON, which takes one core for each request."""
+_TICK_BYTES = 8
+_CONFIRMING_TICK = struct.Struct(f">{_TICK_BYTES}x{_TICK_BYTES}sQ")
+"""After its own random bytes, the tick and the revision of the transaction that it makes durable."""
+_LAST_TICKS = 100
 
 
 class Keyspace:
@@ -111,9 +116,24 @@ class Keyspace:
         unchecked = iter(deletions)
         await _in_lanes(lane, _READING_LANES)
 
+    async def _check_last_ticks(self) -> None:
+        """If the database lacked changes from before its log begins, all later ones are under the wrong revisions."""
+
+        async def tick_at(revision: int) -> bytes:
+            return unsealed((await self._gateway.read_own_copy(only(TICK), revision=revision)).kvs).get(TICK, b"")
+
+        last = (await self._gateway.read_own_copy(only(TICK))).header.revision
+        with _until_compacted():
+            for revision in range(last, max(1, last - _LAST_TICKS), -1):
+                if len(tick := await tick_at(revision)) == _CONFIRMING_TICK.size:
+                    confirmed, confirmed_at = _CONFIRMING_TICK.unpack(tick)
+                    if confirmed_at >= revision or await tick_at(confirmed_at) != confirmed:
+                        raise DamagedError(f"The write of revision {confirmed_at} is lost, or under another.")
+
     async def dump(self) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
         await self.check_deletions()
+        await self._check_last_ticks()
         pages: list[etcd.Range] = []
         await self._read_all(pages.append, _READING_LANES)
         records = {record.key: record for page in pages for record in page.kvs}
@@ -161,8 +181,8 @@ class Keyspace:
 
         await _in_lanes(lane, lanes)
 
-    async def commit(self, steps: Sequence[Json]) -> Committed:
-        return await self._gateway.commit([sealed_put(TICK, os.urandom(8)), *steps])
+    async def commit(self, steps: Sequence[Json], tick: bytes = b"") -> Committed:
+        return await self._gateway.commit([sealed_put(TICK, tick or os.urandom(_TICK_BYTES)), *steps])
 
     async def commit_durably(self, steps: Sequence[Json]) -> Committed:
         """Returns once two disks hold not only the transaction, but the fact that it is committed.
@@ -170,9 +190,9 @@ class Keyspace:
         Salvage drops whatever a disk does not know to be committed, and etcd syncs that knowledge only along with a
         later entry. The entry must come from the same leader, as a new one may not have the knowledge yet.
         """
-        committed = await self.commit(steps)
-        term = committed.header.raft_term
-        while (later_term := (await self.commit([])).header.raft_term) != term:
+        committed = await self.commit(steps, tick := os.urandom(_TICK_BYTES))
+        term, name = committed.header.raft_term, tick + committed.header.revision.to_bytes(8)
+        while (later_term := (await self.commit([], os.urandom(_TICK_BYTES) + name)).header.raft_term) != term:
             term = later_term
         return committed
 

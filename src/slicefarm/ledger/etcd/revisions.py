@@ -4,15 +4,20 @@ etcd rebuilds its index from these entries, and passes over any that it cannot p
 record, or a deletion, where no read through etcd would meet a wrong checksum.
 """
 
+import bisect
 import struct
+from collections import defaultdict
 from pathlib import Path
+
+import msgspec
 
 from slicefarm.ledger.checksums import DamagedError, unseal
 from slicefarm.ledger.etcd.bolt import BoltFile, require
-from slicefarm.ledger.etcd.layout import TICK
+from slicefarm.ledger.etcd.layout import DATA, DELETED, TICK
 from slicefarm.ledger.etcd.protobuf import fields
 from slicefarm.ledger.etcd.replay import resumes_in_place
 from slicefarm.ledger.etcd.wal import entries_backwards
+from slicefarm.ledger.protocol import key_range
 from slicefarm.model.paths import exists
 
 _REVISION = struct.Struct(">QcQ")
@@ -39,6 +44,7 @@ def _check_history(database: BoltFile) -> tuple[int, bytes | None]:
     scheduled = dict(database.bucket(b"meta")).get(b"scheduledCompactRev")
     compacted = _REVISION.unpack(scheduled)[0] if scheduled else 1
     versions, last, tick = dict[bytes, int](), (compacted, 0), None
+    old = _OldChanges()
     for name, message in database.bucket(b"key"):
         revision, separator, place = _REVISION.unpack_from(name)
         mark, (texts, numbers) = name[_REVISION.size :], fields(message)
@@ -58,7 +64,39 @@ def _check_history(database: BoltFile) -> tuple[int, bytes | None]:
             unseal(key, texts.get(_VALUE, b""))
             if key == TICK:
                 tick = texts[_VALUE]
+        if not is_recent:
+            old.add(revision, key, None if mark else texts[_VALUE])
+    old.check_deletions()
     return last[0], tick
+
+
+class _OldChanges:
+    """Those up to the last compaction, which may be unfinished. etcd no longer answers for their revisions."""
+
+    def __init__(self) -> None:
+        self._put_at: dict[bytes, int] = {}
+        self._deleted_at = defaultdict[int, list[bytes]](list)
+        self._prefixes_at: dict[int, tuple[bytes, ...]] = {}
+
+    def add(self, revision: int, key: bytes, sealed: bytes | None) -> None:
+        if sealed is None:
+            self._put_at.pop(key, None)
+            self._deleted_at[revision] += [key] * key.startswith(DATA)
+        elif key == DELETED:
+            self._prefixes_at[revision] = msgspec.msgpack.decode(unseal(key, sealed), type=tuple[bytes, ...])
+        else:
+            self._put_at[key] = revision
+
+    def check_deletions(self) -> None:
+        """A compaction removes changes in their order, so never a deletion before what it deleted."""
+        keys = sorted(self._put_at)
+        for revision, prefixes in self._prefixes_at.items():
+            strays = [key for key in self._deleted_at[revision] if not key.startswith(prefixes)]
+            require(not strays, f"The deletion at revision {revision} names another key")
+            for start, end in map(key_range, prefixes):
+                left = keys[bisect.bisect_left(keys, start) : bisect.bisect_left(keys, end)]
+                is_whole = all(self._put_at[key] > revision for key in left)
+                require(is_whole, f"The deletion of {start[:200]!r} has missed a key")
 
 
 def _check_place(database: BoltFile, revision: int, tick: bytes | None, log: Path) -> None:

@@ -190,7 +190,7 @@ async def assert_waits_for_b(rig):
     """Well beyond the time after which a ledger on its own disks does without a node."""
     async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, asyncio.timeout(TIMEOUT_S):
         words = ""
-        while not (words.endswith("Not yet heard: b.") and "put back from a copy" in words):
+        while not (words.endswith("Not yet heard: b.") and "copied or changed from outside" in words):
             refusals = await asyncio.gather(a.transact(), coordinator.transact(), return_exceptions=True)
             assert all(isinstance(each, Problem) for each in refusals)
             words = refusals[0].detail
@@ -229,13 +229,16 @@ async def assert_served_without_b(rig, records):
         assert await asyncio.gather(everything(coordinator), everything(a)) == [records] * 2
 
 
-@pytest.mark.parametrize("ending", ["all are heard", "the loss is accepted"])
+@pytest.mark.parametrize("ending", ["all are heard", "b is replaced", "the loss is accepted"])
 async def test_a_ledger_that_was_put_back_waits_for_everybody_only_once(rig, ending):
     def move_to_new_disks(*members):
         rig.shelve("old", *members)
         rig.unshelve("old", *members)
         if ending == "the loss is accepted":
             (rig.data_dir(0) / ACCEPT_LOSS_FILE).touch()
+        if ending == "b is replaced":
+            config = rig.folder / "config.toml"
+            config.write_text(config.read_text().replace('name = "b"', 'name = "c"'))
 
     async with nodes_of(rig) as (_, _, writer):
         records = await write_records(writer, "kept", 1)
@@ -243,6 +246,9 @@ async def test_a_ledger_that_was_put_back_waits_for_everybody_only_once(rig, end
     if ending == "all are heard":
         async with nodes_of(rig):
             pass
+    if ending == "b is replaced":
+        async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, rig.caller("c") as c:
+            await asyncio.gather(*(eventually(node.transact) for node in (coordinator, a, c)))
     await assert_served_without_b(rig, records)
     await restart(rig)
     await assert_served_without_b(rig, records)

@@ -16,7 +16,7 @@ from typing import Protocol
 import msgspec
 
 from slicefarm.ledger.lineage import BEYOND_ALL_STAMPS, Ancestor, Lineage
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, ACCEPTER, Request, foreign_mark
+from slicefarm.ledger.protocol import ACCEPTER, Request, foreign_mark
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import unavailable
 from slicefarm.net.complaints import Complaints
@@ -89,9 +89,10 @@ class MarkJudge:
                 )
             if await self._is_unproven(lineage):
                 refusal = unavailable(
-                    "The ledger was put back from a copy, and only the nodes' marks can show that it lacks no write. "
-                    "Start every store and coordinator. If one is gone for good, take it out of the ledger's "
-                    f"configuration, or create {ACCEPT_LOSS_FILE!r} in the data_dir of a ledger node. {unheard}"
+                    "The ledger's files were copied or changed from outside, as by a restore or `chown -R`, and only "
+                    "the nodes' marks can show that it lacks no write. Start every store and coordinator. If one is "
+                    "gone for good, start it on an empty data_dir, or take it out of the configuration and restart "
+                    f"the ledger. {unheard}"
                 )
                 self._complaints.add("Serving no node", refusal)
                 raise refusal

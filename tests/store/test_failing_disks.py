@@ -1,6 +1,7 @@
 """Disks that fail to read, turn read-only or vanish."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import errno
 import fcntl
@@ -8,6 +9,7 @@ import os
 import random
 import shutil
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -21,15 +23,17 @@ from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe
-from slicefarm.store import housekeeping, lines
+from slicefarm.store import _native, housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.heartbeat import Outbox, keep_reporting
+from slicefarm.store.pack import Extent
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
 from slicefarm.store.pulse import Pulse
 from slicefarm.store.tally import Tally
 from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
+from tests.waiting import eventually
 
 
 @pytest.fixture
@@ -188,7 +192,8 @@ def test_a_disk_that_refuses_or_hangs_is_in_trouble_until_a_write_has_worked(tmp
 async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads(disk, monkeypatch, reads_hang):
     answers, reads, writes = threading.Event(), [], []
     monkeypatch.setattr(os, "fdatasync", lambda _: (writes.append(1), answers.wait(60)))
-    monkeypatch.setattr(os, "posix_fadvise", lambda *_: (reads.append(1), reads_hang and answers.wait(60)))
+    for function in ("posix_fadvise", "preadv"):
+        monkeypatch.setattr(os, function, lambda *_: (reads.append(1), reads_hang and answers.wait(60), 0)[-1])
     for name in ("pulse._EVERY_S", "heartbeat.HEARTBEAT_S", "heartbeat._LEAST_GAP_S"):
         monkeypatch.setattr(f"slicefarm.store.{name}", 0.001)
     disk.pulse = Pulse(disk.folder, clock := Mock(return_value=0))
@@ -214,6 +219,45 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
             assert leader.call.await_count == reports
             answers.set()
         await until(lambda: leader.call.await_count > reports)
+
+
+async def test_the_trial_read_is_of_a_whole_page_that_no_file_system_keeps_with_its_metadata(disk, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.pulse._EVERY_S", 0.001)
+    pulse, read = Pulse(disk.folder, Mock(return_value=0)), []
+    pulse.note_written()  # A store that is busy from its start needs one too.
+    with ThreadPoolExecutor(2) as threads:
+        running = asyncio.create_task(pulse.run(threads, stamp := disk.folder / "stamp"))
+        await asyncio.to_thread(eventually, lambda: any(f.stat().st_size for f in disk.folder.glob("pulse")), 10)
+        running.cancel()
+    monkeypatch.setattr(Extent, "read_uncached", lambda extent: read.append(os.pread(extent.descriptor, 1 << 20, 0)))
+    pulse._try_a_read(stamp)
+    assert len(zlib.compress(read[0])) >= 4096
+
+
+@pytest.mark.parametrize("first", ["remains", "resend"])
+def test_remains_never_replace_a_copy_that_is_sent_again_meanwhile(disk, monkeypatch, first):
+    name, append, is_first_in, may_end = "flats.1.ab", _native.append, threading.Event(), threading.Event()
+    writes = {
+        "remains": lambda: disk.keep_remains("5c", name, bytes(100)),
+        "resend": lambda: disk.write("5c", {name: pack_blocks(name, b"sound")}),
+    }
+
+    def slow_append(*how):
+        if not is_first_in.is_set():
+            is_first_in.set()
+            may_end.wait(60)
+        append(*how)
+
+    monkeypatch.setattr(_native, "append", slow_append)
+    with ThreadPoolExecutor(2) as threads:
+        one = threads.submit(writes.pop(first))
+        assert is_first_in.wait(60)
+        other = threads.submit(*writes.values())
+        concurrent.futures.wait([other], timeout=0.3)
+        may_end.set()
+        one.result(), other.result()
+    for each in disk, Disk(disk.folder, lambda _: None, lambda _: None):
+        assert name in each.listing("5c").sound and each.read_whole("5c", name, prove=True)
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):

@@ -203,8 +203,9 @@ class Disk(BlobSource):
             raise Problem(503, NO_COPY, f"Cannot open {name}: {error.strerror}.") from error
 
     def keep_remains(self, scan_id: str, name: str, remains: bytes) -> None:
-        """They replace no copy, and are marked as damaged before anyone lists them."""
-        with self.used_pack(scan_id).listing_lock, contextlib.suppress(NoCopyError):
+        """They replace no copy, not even one on its way, and are marked as damaged before anyone lists them."""
+        pack = self.used_pack(scan_id)
+        with pack.listing_lock, pack.alone(), contextlib.suppress(NoCopyError):
             if not self.held(scan_id, [name]):
                 self.write(scan_id, {name: remains or b"\0"})
                 self.read_whole(scan_id, name, prove=True)

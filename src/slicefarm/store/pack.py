@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 PACK_FILE, INDEX_FILE = "pack", "index"
 _OUR_FILES = re.compile(f"{PACK_FILE}|{INDEX_FILE}|{BLOB_PATTERN}")
 _PUNCH_HOLE = 3
-_MOMENT_S = 0.5
+_MOMENT_S, _ALONE_WITHIN_S = 0.5, 5.0
 _LARGEST_PAGE_BYTES = 2 << 20
 """The page cache lets go only of whole pages."""
 
@@ -166,6 +166,14 @@ class Pack:
             self._write(plan, taking_room)
         except FileNotFoundError:  # Someone removed a file. The failure has made it read the folder again.
             self._write(plan, taking_room)
+
+    @contextlib.contextmanager
+    def alone(self) -> Iterator[None]:
+        """No other thread writes during the block."""
+        with self._lock:
+            if not self._lock.wait_for(lambda: not self._appending, _ALONE_WITHIN_S):
+                raise unavailable("Other copies of this scan are being written.")
+            yield
 
     def reserve(self, before: int, size: int) -> Line:
         """Sets room aside for a draft. It is lost if any write fails, or if the pack goes."""

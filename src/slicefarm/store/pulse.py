@@ -17,10 +17,13 @@ from pathlib import Path
 
 from slicefarm.net.complaints import Complaints
 from slicefarm.store.lines import PAGE_BYTES
+from slicefarm.store.pack import Extent
 
 log = logging.getLogger(__name__)
 
 _EVERY_S, _HUNG_S = 1.0, 5.0
+_SAMPLE_FILE = "pulse"
+"""A page of noise. Btrfs keeps a smaller file among its metadata, and so reads it from memory."""
 
 
 class Pulse:
@@ -28,6 +31,7 @@ class Pulse:
         self._folder, self._clock, self._complaints = folder, clock, Complaints(log)
         self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
         self._reading_since = math.inf
+        self._unwritten_sample: Path | None = None
 
     @property
     def is_hung(self) -> bool:
@@ -52,10 +56,10 @@ class Pulse:
 
     async def run(self, threads: Executor, old_file: Path) -> None:
         """A store that is busy writing needs no trial. It takes two threads, which no other work may fill."""
-        reading = None
+        reading, self._unwritten_sample = None, old_file.with_name(_SAMPLE_FILE)
         while True:
             await asyncio.sleep(_EVERY_S)
-            if self._clock() - self._written_at > _EVERY_S:
+            if self._clock() - self._written_at > _EVERY_S or self._unwritten_sample:
                 trial = asyncio.wrap_future(threads.submit(self.try_a_write))
                 while not trial.done():
                     await asyncio.wait([trial], timeout=_EVERY_S)
@@ -72,15 +76,24 @@ class Pulse:
                 file.flush()
                 os.fdatasync(file)
             self.note_written()
+            self._keep_sample()
         except OSError as error:
             self._failure = f"The disk refused a write: {error.strerror}"
         finally:
             self._trying_since = math.inf
 
-    def _try_a_read(self, file: Path) -> None:
-        """An error is an answer too. Scrubbing meets those."""
+    def _keep_sample(self) -> None:
+        if sample := self._unwritten_sample:
+            with contextlib.suppress(OSError), sample.open("ab", buffering=0) as file:
+                if file.tell() < PAGE_BYTES:
+                    file.write(os.urandom(PAGE_BYTES))
+                    os.fdatasync(file)
+                self._unwritten_sample = None
+
+    def _try_a_read(self, old_file: Path) -> None:
+        """An error is an answer too. Scrubbing meets those. The disk may have hung before it had the sample."""
         self._reading_since = self._clock()
-        with contextlib.suppress(OSError), file.open("rb", buffering=0) as opened:
-            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            opened.read(PAGE_BYTES)
+        for file in old_file.with_name(_SAMPLE_FILE), old_file:
+            with contextlib.suppress(OSError), file.open("rb", buffering=0) as opened:
+                Extent(opened.fileno(), 0, PAGE_BYTES).read_uncached()
         self._reading_since = math.inf

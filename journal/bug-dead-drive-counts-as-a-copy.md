@@ -17,4 +17,8 @@ Calling every folder unreadable was the other option. It would copy the whole st
 **Cost.** It takes about 13 s to notice. Health then says only that the store is silent, and its log has the reason. It is then [drained like any store that is down](bug-drain-of-dead-store-never-ends.md).
 A drive that takes writes and hangs only on reads is not noticed.
 
-**Test.** `test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads`.
+**On btrfs.** A model that read this fix suspected that a cache could answer the trial. On a loop device with btrfs, six of six reads of the stamp never reached the device, since
+so small a file lies among the metadata. The store now keeps a page of noise in the file `pulse`, and reads that directly. Six of six reads of such a file reached the device, with and without compression.
+That costs one file and one write at the first start. ZFS could not be tried. Before 2.3 it has no way to pass its cache, so the manual names the setting that it needs.
+
+**Tests.** `test_the_trial_read_is_of_a_whole_page_that_no_file_system_keeps_with_its_metadata` and `test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads`.

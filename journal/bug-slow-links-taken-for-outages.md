@@ -10,6 +10,8 @@ Found by a model testing the clients from outside. Scripts: `clients/submit_coll
 
 **Options.** Sending fewer frames at once would suit any speed. But a frame that waits its turn at one store would then hold back frames for the others.
 
+**Cost.** An upload that trickles is never moved to another store, and a command can take longer than its patience to give up. Nothing was timed.
+
 **What is left.** The 16 streams of an export each need the stores' floor of 1 MiB in 30 s, which is about 5 Mbit/s in all. Fifty uploads each need a piece of 1 MiB in 38 s, or about 11 Mbit/s, and a quarter of that with TLS.
 Those are worked out, not measured.
 

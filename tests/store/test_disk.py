@@ -16,6 +16,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.store import _native
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
+from slicefarm.store.drafts import Draft
 
 NAME = "projections.0.abc"
 PIXELS = random.Random(1).randbytes(250)
@@ -332,6 +333,15 @@ def test_a_write_that_would_eat_the_reserve_is_refused_until_there_is_room(
     pretend_space(monkeypatch, 258)
     assert disk.free_bytes() == 2 << 20
     disk.write("6d", {NAME: bytes(2 << 20)})
+
+
+@pytest.mark.parametrize("write", [lambda disk: disk.write("6d", {NAME: BLOB}), lambda disk: Draft(disk, "6d", 100)])
+def test_a_store_that_is_out_of_inodes_takes_none_for_a_scan_that_it_refuses(disk, tmp_path, monkeypatch, write):
+    pretend_space(monkeypatch, 4000, free_files=10)
+    disk.free_bytes()
+    with pytest.raises(Problem, match="reserve"):
+        write(disk)
+    assert [folder.name for folder in (tmp_path / "blobs").iterdir()] == ["5c"]
 
 
 def test_damage_is_remembered_through_a_restart_until_the_file_reads_sound(disk, tmp_path):

@@ -20,6 +20,7 @@ import pytest
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
+from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe
@@ -258,6 +259,23 @@ def test_remains_never_replace_a_copy_that_is_sent_again_meanwhile(disk, monkeyp
         one.result(), other.result()
     for each in disk, Disk(disk.folder, lambda _: None, lambda _: None):
         assert name in each.listing("5c").sound and each.read_whole("5c", name, prove=True)
+
+
+async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_ledger(disk, monkeypatch):
+    for name in ("ledger.client._PAUSE_S", "ledger.client._CHECK_MARK_EVERY_S", "store.heartbeat.HEARTBEAT_S"):
+        monkeypatch.setattr(f"slicefarm.{name}", 0.001)
+    outbox, leader = Outbox(), Mock(call=AsyncMock())
+    ledger = Mock(transact=AsyncMock(side_effect=Problem(503, "unavailable", "Cut off.")))
+    node = StoreNode(name="s", port=1, data_dir="")
+    with contextlib.ExitStack() as stack:
+        reporting = keep_reporting(node, 1, leader, outbox, disk, MagicMock(), Tally(), Mock())
+        for loop in reporting, Ledger.keep_checking_mark(ledger, outbox.note_ledger):
+            stack.callback(asyncio.create_task(loop).cancel)
+        for trouble in "Cut off.", "":
+            async with asyncio.timeout(20):
+                while not leader.call.await_args or leader.call.await_args.args[1].trouble != trouble:
+                    await asyncio.sleep(0.001)
+            ledger.transact.side_effect = None
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):

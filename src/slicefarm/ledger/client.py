@@ -111,15 +111,24 @@ class Ledger:
                 return found
             start = max(page) + "\0"
 
-    async def keep_checking_mark(self) -> NoReturn:
-        """For a node that may have no other cause to call, and so could not show that the ledger has gone backwards."""
+    async def keep_checking_mark(self, tell_trouble: Callable[[str], None] = lambda _: None) -> NoReturn:
+        """For a node that may have no other cause to call, and so could not show that the ledger has gone backwards.
+
+        It tells why calls fail, from the second in a row, and tells an empty text once one works.
+        """
+        has_failed = False
         while True:
             rest_s = _CHECK_MARK_EVERY_S
             try:
                 await self.transact()
             except Problem as problem:
+                tell_trouble(problem.detail if has_failed else "")
+                has_failed = True
                 if problem.code == "unavailable":  # A ledger that starts waits for this call.
                     rest_s = _PAUSE_S
+            else:
+                tell_trouble("")
+                has_failed = False
             await asyncio.sleep(rest_s)
 
     async def run_unless_refused(self, loop: Callable[[], Coroutine[Any, Any, None]]) -> NoReturn:

@@ -88,7 +88,7 @@ class Disk(BlobSource):
         sizes, began_s = list(map(len, blobs.values())), time.monotonic()
         is_large = max(sizes) >= DIRECT_BYTES
         with self.refusing():
-            self.used_pack(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
+            self.pack_to_write(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
         if is_large:
             slowness = (time.monotonic() - began_s) / (_QUICK_S + sum(sizes) / _QUICK_BYTES_PER_S)
             self._slowness += (slowness - self._slowness) / _WRITES_REMEMBERED
@@ -101,6 +101,12 @@ class Disk(BlobSource):
         except OSError as error:
             self.complaints.add("The disk refused a write", error.strerror)
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
+
+    def pack_to_write(self, scan_id: str) -> Pack:
+        """Raises `OSError` if the disk is full, before a new scan's folder takes inodes from the reserve."""
+        if not self.last_free_bytes and self._above_reserve_bytes() <= 0:
+            raise _full()
+        return self.used_pack(scan_id)
 
     def taking_room(self, size_bytes: int) -> Callable[[], contextlib.AbstractContextManager[None]]:
         return functools.partial(self._taking_room, size_bytes)
@@ -328,9 +334,6 @@ class Disk(BlobSource):
     @contextlib.contextmanager
     def _taking_room(self, size_bytes: int) -> Iterator[None]:
         """Counts the writes that are under way here. It looks again afterwards, since other stores may be writing."""
-        full = OSError(
-            errno.ENOSPC, "It is full, but for the ledger's reserve. Delete or archive scans, or add a store"
-        )
         with self._space_lock:
             self._promised_bytes += size_bytes
             self._unwatched_bytes -= size_bytes
@@ -338,10 +341,10 @@ class Disk(BlobSource):
             promised_bytes, is_watched = self._promised_bytes, self._unwatched_bytes < 0
         try:
             if is_watched and self._above_reserve_bytes() < promised_bytes:
-                raise full
+                raise _full()
             yield
             if is_watched and self._above_reserve_bytes() < 0:
-                raise full
+                raise _full()
         finally:
             with self._space_lock:
                 self._promised_bytes -= size_bytes
@@ -354,6 +357,10 @@ def remove_folder(folder: Path) -> None:
     except FileNotFoundError:
         if exists(folder, follow_symlinks=False):  # Someone else is removing its files too, and may not finish.
             raise
+
+
+def _full() -> OSError:
+    return OSError(errno.ENOSPC, "It is full, but for the ledger's reserve. Delete or archive scans, or add a store")
 
 
 def _may_have_files(folder: Path) -> bool:

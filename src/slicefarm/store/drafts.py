@@ -20,8 +20,9 @@ class Draft:
 
     def __init__(self, disk: Disk, scan_id: str, room_bytes: int) -> None:
         """The room is for all that is appended, and the tail."""
-        self._disk, self._scan_id, self._pack = disk, scan_id, disk.used_pack(scan_id)
+        self._disk, self._scan_id = disk, scan_id
         with disk.refusing():
+            self._pack = disk.pack_to_write(scan_id)
             self._room = self._pack.reserve(_HEAD_BYTES + PAGE_BYTES, room_bytes)
         self._last_page, self.size = b"", 0
 

@@ -29,7 +29,11 @@ class Outbox:
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
         self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
-        self.complaints = Complaints(logging.getLogger(__name__))
+        self.complaints, self.ledger_trouble = Complaints(logging.getLogger(__name__)), ""
+
+    def note_ledger(self, trouble: str) -> None:
+        """Without the ledger, a store takes no frame and serves no reader."""
+        self.ledger_trouble = trouble
 
     def frames_saved(self, scan_id: str, records: Mapping[str, Record]) -> None:
         self.saved.extend((scan_id, slot, record) for slot, record in records.items())
@@ -84,7 +88,7 @@ async def keep_reporting(
             packed=[writer.packed.popleft() for _ in range(len(writer.packed))],
             rates=rates,
             takes_writes=not disk.pulse.trouble,
-            trouble=disk.pulse.trouble or disk.complaints.recent or outbox.complaints.recent,
+            trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             saved_at=dict(outbox.saved_at.popitem() for _ in range(len(outbox.saved_at))),
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],

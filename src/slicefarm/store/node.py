@@ -107,7 +107,7 @@ async def _serve(
                 helpers = Helpers(channels, intake, front, ledger, bands)
                 with accepting(node, helpers.distribute):
                     await run_together(
-                        ledger.keep_checking_mark(),
+                        ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
                             lambda: keep_reporting(
                                 node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey

@@ -11,6 +11,7 @@ from slicefarm.ledger.archive_owner import (
     Mark,
     Places,
     claim_archive,
+    follow_move,
     owner_of,
     refuse_second_identity,
     why_not_to_erase,
@@ -170,6 +171,13 @@ def test_the_note_of_release_0_7_is_proof_only_on_the_disk_of_the_very_ledger(ar
     assert may_erase_from(archive, seen_by_store(ledger, tmp_path), True) == (case == "same folder")
 
 
+def test_a_new_cluster_in_a_renamed_one_s_place_leaves_its_identity_file_alone(archive, ledger, tmp_path):
+    moved = ledger.rename(tmp_path / "renamed")
+    ledger.mkdir()
+    follow_move(archive, seen_by_store(ledger, ledger))
+    assert may_erase(archive, moved)
+
+
 def running(mark, **earlier):
     """All such clusters have the same places and seals."""
     return Places({"original"}, {"seal"}, earlier | {mark.token: 1000}, mark)
@@ -196,7 +204,7 @@ def test_a_ledger_whose_loss_is_accepted_goes_on_erasing(archive):
 async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):
     places, members = LedgerPlaces(etcd.config.ledgers), list(etcd.config.ledgers)
     (archive / "identity-0").write_bytes(b"")
-    claim(archive, *places.current().paths)
+    claim_archive(archive / "identity-0", archive, places.current())
     async with node_session(etcd.config) as session, asyncio.TaskGroup() as tasks, asyncio.timeout(TIMEOUT_S):
         following = tasks.create_task(places.keep_following(session, archive))
         for member in ALL:

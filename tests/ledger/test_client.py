@@ -157,3 +157,12 @@ async def test_a_loop_is_stopped_for_as_long_as_the_caller_s_mark_is_refused():
         refusals.clear()
         assert await running.get()
         both.cancel()
+
+
+async def test_a_member_whose_answers_are_of_an_earlier_release_is_passed_over():
+    async def member(name, _):
+        without_token = {"type": "Applied", "stamp": 1, "succeeded": True, "values": {}}
+        return without_token if name == "a" else Applied(1, "token", True, {})
+
+    async with caller_of(member, "abc") as ledger:
+        assert (await ledger.transact()).succeeded

@@ -4,11 +4,14 @@ import asyncio
 
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.protocol import Seat, Status
 from slicefarm.ledger.reserve import Reserve
 from slicefarm.ledger.spares import fit_members
 from slicefarm.local.ports import Ports
+from slicefarm.net.server import message_response
 from tests.ledger.rig import ALL, TIMEOUT_S, everything, running_rig, write_records
 
 
@@ -24,6 +27,20 @@ async def test_a_member_on_another_peer_port_says_so_and_the_others_serve(etcd, 
             await etcd.says(0, "configuration lists no ledger at")
             assert records | await write_records(ledger, "after", 3) == await everything(ledger)
     assert not any("Traceback" in etcd.log(member) for member in ALL)
+
+
+async def test_no_cluster_is_founded_with_a_member_of_an_earlier_release(tmp_path):
+    async def blank_disk(_):
+        return message_response({"disk": {}, "etcd_version": [3, 4, 17]})
+
+    with running_rig(tmp_path, 3, start=False) as rig:
+        (app := web.Application()).router.add_post("/status", blank_disk)
+        async with TestServer(app, port=rig.config.ledgers[0].port):
+            rig.start(1, 2)
+            await rig.says(1, "ledger-0 runs an earlier release. Upgrade it.")
+            assert not (await rig.status(1)).cluster
+        rig.start(0)
+        await rig.serving()
 
 
 async def test_one_of_five_that_still_lists_three_founds_nothing(tmp_path):

@@ -173,11 +173,11 @@ def judge(ledgers, stores, coordinator=None, on_one="", **more):
     return MarkJudge(config, Foreign(), **more)
 
 
-async def outcomes(marks, *callers, token="theirs", floor=1):
+async def outcomes(marks, *callers, token="theirs", floor=1, **more):
     found = []
     for caller in callers:
         try:
-            vetted = await marks.vetted(Request(caller=caller, floor=floor, token=token, round=0, txn=Txn()))
+            vetted = await marks.vetted(Request(caller=caller, floor=floor, token=token, round=0, txn=Txn(), **more))
             found.append("served" if vetted.floor == floor else "alarm")
         except Problem:
             found.append("refused")
@@ -186,6 +186,12 @@ async def outcomes(marks, *callers, token="theirs", floor=1):
 
 async def test_the_nodes_of_one_machine_on_a_wrong_disk_are_one_witness():
     assert await outcomes(judge("abc", "abc"), "coordinator", "store-a", "store-b") == ["refused", "refused", "alarm"]
+
+
+async def test_nodes_that_were_added_since_the_ledger_started_count_by_their_machines():
+    marks = judge("abc", "abc")
+    assert await outcomes(marks, "store-d1", "store-d2", machine="d") == ["refused"] * 2
+    assert await outcomes(marks, "store-e", machine="e") == ["alarm"]
 
 
 async def test_a_stranger_that_got_its_disk_back_is_no_witness():

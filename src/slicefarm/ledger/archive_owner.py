@@ -121,9 +121,9 @@ def refuse_second_identity(identity: Path, archive: Path, places: Places, is_in_
 
 
 def follow_move(archive: Path, places: Places) -> None:
-    """Notes the ledger's present places, if the archive is already its own."""
+    """Notes the ledger's present places, if the archive is already its own. Another may have had the same path."""
     for identity in archive.glob(_IDENTITIES):
-        if (owner := owner_of(identity)) and not owner.ledgers.isdisjoint(places.paths):
+        if (owner := owner_of(identity)) and owner.ledgers & places.paths and owner.seals & places.seals:
             _note(identity, archive, places)
 
 

@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 
 import aiohttp
 
+from slicefarm.ledger.marks import machine_of
 from slicefarm.ledger.pager import Pager
 from slicefarm.ledger.protocol import (
     FOREIGN_MARK,
@@ -61,8 +62,15 @@ class Outcome:
 class Ledger:
     """Calls may run concurrently and be cancelled. A 503 `Problem` means that the outcome is unknown."""
 
-    def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, watermark: Watermark) -> None:
-        self._urls, self._caller, self._watermark = urls, caller, watermark
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        urls: list[str],
+        caller: str,
+        watermark: Watermark,
+        machine: str | None = None,
+    ) -> None:
+        self._urls, self._caller, self._watermark, self._machine = urls, caller, watermark, machine
         self._connections = {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
@@ -174,6 +182,7 @@ class Ledger:
                     token=mark.token,
                     round=self._round,
                     replicated=len(self._urls) > 1,
+                    machine=self._machine,
                     txn=txn,
                 )
                 try:
@@ -236,6 +245,8 @@ class Ledger:
             self._note_standing(is_stranger=True)
         elif problem.status == 401:  # That member is as good as down. Passed on, this would blame a client's token.
             self._complaints.add("A ledger member refuses this node", problem)
+        elif problem.status == 422:  # The transaction has been checked, so that member speaks another protocol.
+            self._complaints.add("A ledger member is not understood. Does it run another release?", problem)
         elif problem.code != "unavailable":
             raise problem
 
@@ -252,6 +263,6 @@ async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = 
     async with (
         kept_watermark(Path(node.data_dir) / MARK_FILE, node.name) as watermark,
         node_session(config) as session,
-        contextlib.aclosing(Ledger(session, urls, node.name, watermark)) as ledger,
+        contextlib.aclosing(Ledger(session, urls, node.name, watermark, machine_of(config, node))) as ledger,
     ):
         yield ledger

@@ -10,14 +10,14 @@ One whose disks were put back from a copy waits for those that are down too.
 
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
 
 from slicefarm.ledger.lineage import BEYOND_ALL_STAMPS, Ancestor, Lineage
 from slicefarm.ledger.protocol import ACCEPTER, Request, foreign_mark
-from slicefarm.model.config import ClusterConfig
+from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.errors import unavailable
 from slicefarm.net.complaints import Complaints
 
@@ -37,12 +37,10 @@ class BackEnd(Protocol):
 class MarkJudge:
     def __init__(self, config: ClusterConfig, back_end: BackEnd, clock: Callable[[], float] = time.monotonic) -> None:
         self._back_end, self._clock, self._complaints = back_end, clock, Complaints(logging.getLogger(__name__))
-        self._hosts = {node.name: node.host for node in [*config.coordinators, *config.stores]}
-        self._machines = {store.host: store.failure_domain for store in config.stores}
-        """By host. That of a coordinator alone may be a second address of any machine."""
-        self._is_one_host = len({node.host for node in config.nodes}) == 1
+        self._machines = {node.name: machine_of(config, node) for node in [*config.coordinators, *config.stores]}
         self._has_one_disk = not config.uses_etcd
-        self._strangers_seen_at: dict[str, float] = {}
+        self._strangers: dict[str, tuple[float, str | None]] = {}
+        """When each last called, and its machine."""
         self._roll_call = _RollCall("", 0)
 
     async def vetted(self, request: Request) -> Request:
@@ -51,14 +49,13 @@ class MarkJudge:
         ancestor = lineage.ancestor(request.token) if request.token != lineage.token else None
         is_held = request.token == lineage.token or request.floor <= (ancestor.last_stamp if ancestor else 0)
         if is_held and not await self._is_from_a_trial(request, lineage, ancestor):
-            self._strangers_seen_at.pop(caller, None)
+            self._strangers.pop(caller, None)
             await self._await_the_others(request, lineage)
             return request
         last_stamp = await self._back_end.last_stamp([caller, ACCEPTER])
         if ancestor is None or last_stamp > ancestor.last_stamp:
-            self._strangers_seen_at[caller] = now = self._clock()
-            recent = [name for name, at in self._strangers_seen_at.items() if now - at < _REMEMBERED_S]
-            if not self._are_on_two_machines(recent):
+            self._strangers[caller] = (now := self._clock()), self._machines.get(caller, request.machine)
+            if len({machine for at, machine in self._strangers.values() if machine and now - at < _REMEMBERED_S}) < 2:
                 self._complaints.add(f"Refusing {caller}", refusal := foreign_mark(caller))
                 raise refusal
         return msgspec.structs.replace(request, floor=BEYOND_ALL_STAMPS)
@@ -74,10 +71,10 @@ class MarkJudge:
         if self._roll_call.token != (token := lineage.token):
             self._roll_call = _RollCall(token, self._clock())
         roll_call = self._roll_call
-        if roll_call.is_over or request.caller not in self._hosts:
+        if roll_call.is_over or request.caller not in self._machines:
             return
         roll_call.heard.add(request.caller)
-        missing = [name for name in self._hosts if name not in roll_call.heard]
+        missing = [name for name in self._machines if name not in roll_call.heard]
         has_waited = self._clock() - roll_call.began > self._patience_s(roll_call.heard, lineage)
         if request.token != token and missing:  # With this token, another member has ended it.
             unheard = f"Not yet heard: {', '.join(missing[:5])}."
@@ -101,18 +98,19 @@ class MarkJudge:
     async def _is_unproven(self, lineage: Lineage) -> bool:
         """Since its disks were put back, no node has been served and no loss accepted. That outlasts restarts."""
         stamps = [each.last_stamp for each in lineage.ancestors if each.is_put_back]
-        return bool(stamps) and await self._back_end.last_stamp([*self._hosts, ACCEPTER]) <= stamps[-1]
+        return bool(stamps) and await self._back_end.last_stamp([*self._machines, ACCEPTER]) <= stamps[-1]
 
     def _patience_s(self, heard: set[str], lineage: Lineage) -> float:
         """Nodes that are down are hardly waited for, unless one mark is all that speaks for SQLite's only disk."""
         is_alone = self._has_one_disk and len(heard) < 2 and lineage.ancestors
         return _ALL_START_WITHIN_S if is_alone else _ALL_CALL_WITHIN_S
 
-    def _are_on_two_machines(self, callers: Iterable[str]) -> bool:
-        return len({*map(self._machine_of, callers)} - {None}) > 1
 
-    def _machine_of(self, caller: str) -> str | None:
-        return caller if self._is_one_host or caller not in self._hosts else self._machines.get(self._hosts[caller])
+def machine_of(config: ClusterConfig, node: Node) -> str | None:
+    """None for a coordinator alone, whose host may be a second address of any machine."""
+    if len({each.host for each in config.nodes}) == 1:
+        return node.name
+    return {store.host: store.failure_domain for store in config.stores}.get(node.host)
 
 
 class _RollCall(msgspec.Struct):

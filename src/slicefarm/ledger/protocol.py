@@ -72,6 +72,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """Rises when the caller gives up on an attempt. Lower rounds are then refused, so that no attempt lands late."""
     replicated: bool = False
     """The caller knows several members. One that runs alone, on another configuration, is not their ledger."""
+    machine: str | None = None
+    """As the caller's configuration has it. The ledger's may be from before the caller was added."""
     txn: Txn
 
 
@@ -136,6 +138,8 @@ Version = tuple[int, int, int]
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
+    folder_format: int = 0
+    """Releases up to 0.7.0 do not say."""
     serving: bool = False
     commits: bool = False
     """It has just applied a write of its own, so its disk and its way to a majority work."""

@@ -32,6 +32,7 @@ from slicefarm.ledger.etcd.layout import LOSS, Contents
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
+from slicefarm.ledger.formats import FOLDER_FORMAT
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_mark
 from slicefarm.model.config import ClusterConfig, LedgerNode
@@ -76,6 +77,7 @@ class Launcher:
     async def status(self) -> Status:
         incarnation = self._incarnation
         return Status(
+            folder_format=FOLDER_FORMAT,
             serving=bool(incarnation and incarnation.founding),
             commits=bool(incarnation and incarnation.fitness.commits),
             disk_hangs=self._disk.hangs,
@@ -166,7 +168,7 @@ class Launcher:
         handicaps = rules.handicaps(statuses | {name: await self.status()})
         match rules.plan_founding([member.name for member in self._members], disks, handicaps):
             case rules.Wait(reason):
-                await self._wait(reason)
+                await self._wait(peers.why_outdated() or reason)
             case rules.Outvoted(outvoted) if name in outvoted:
                 await self._set_aside(report)
             case rules.Outvoted(outvoted):

@@ -67,9 +67,10 @@ class Peers:
         self._timeout_s = _LEAST_TIMEOUT_S
         self._complaints = Complaints(log)
         self.heard: dict[str, int | None] = {}
+        self._outdated: list[str] = []
 
     async def statuses(self) -> dict[str, Status]:
-        """Of those that answer, unless their disks hang."""
+        """Of those that answer, unless their disks hang. A cluster that an earlier release founds has no lineage."""
         answers = {}
 
         async def ask(name: str, url: str) -> None:
@@ -80,9 +81,15 @@ class Peers:
                     self._complaints.add(f"{name} refuses to give its status", problem)
 
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
-        answers = {name: status for name, status in answers.items() if not status.disk_hangs}
+        self._outdated = sorted(name for name, status in answers.items() if not status.folder_format)
+        if reason := self.why_outdated():
+            self._complaints.add("A member counts as down", reason)
+        answers = {name: status for name, status in answers.items() if status.folder_format and not status.disk_hangs}
         self.heard = {name: status.seat_id for name, status in answers.items()}
         return answers
+
+    def why_outdated(self) -> str | None:
+        return f"{self._outdated[0]} runs an earlier release. Upgrade it." if self._outdated else None
 
     async def salvaged(self, name: str) -> Contents:
         return await call(self._session, f"{self._urls[name]}/copy", None, Contents, _COPY_TIMEOUT_S)

@@ -11,6 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
+from slicefarm.sources.files.neighbours import Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files
 
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
@@ -29,12 +30,16 @@ class NamedFrames(Contents):
         sinograms: bool = False,
     ) -> None:
         super().__init__(name)
-        self._frames_in, self._taken, named = functools.cache(frames_in), taken, {*chosen, *taken}
         ordered = names.by_kind(names.in_natural_order(found))
+        labelled = {*taken, *ordered["flats"], *ordered["darks"]}
+        chosen = [one for one in chosen if one not in labelled] or chosen  # `scan1_*` matches its flats too.
+        self._frames_in, self._taken, named = functools.cache(frames_in), taken, {*chosen, *taken}
         self.names = {kind: [name for name in some if name not in named] for kind, some in ordered.items()}
         if sinograms and (called := [one for one in self.names[None] if _SINOGRAM.search(str(one))]):
             self.names["projections"] = called
+        unchosen = self.names["projections"] if chosen else []
         self.names["projections"] = projections = list(chosen) or self._main_series(self.names["projections"])
+        self._neighbours = Neighbours(projections, unchosen, self._is_stack)
         if len(projections) > MAX_ANGLES:
             raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
@@ -58,6 +63,16 @@ class NamedFrames(Contents):
                 f"The images in {self.name} are all named like flats, darks or results. Give the scan's own folder, "
                 "or name the projections with --projections 'PATTERN'. For sinograms, give --sinograms."
             )
+        if kind != "projections" and (found := self.names[kind]):
+            if self._neighbours.may_own_some(found):
+                raise invalid(
+                    f"{self.name} holds several scans, and its {kind}, from {found[0]} to {found[-1]}, may not all be "
+                    f"this one's. Name only those that are, with --{kind} 'PATTERN'."
+                )
+            if others := self._neighbours.projections:
+                self.notes.append(
+                    f"All {kind} are taken as this scan's, though there are also images like {others[0]}."
+                )
         if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
             self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
@@ -68,7 +83,8 @@ class NamedFrames(Contents):
             large = names.counters([PurePath(name.name) for name in files], below=2**53)
             rising = [some for some in large if _rises(some)]
             return ids_if_even(rising[0], [name.name for name in files]) if rising else None
-        ends = map(names.last_number, (*self.names["flats"], *self.names["darks"], *self._taken))
+        references = itertools.filterfalse(self._neighbours.claim, (*self.names["flats"], *self.names["darks"]))
+        ends = map(names.last_number, (*references, *self._taken))
         both = self._numbers, [number for number in ends if number is not None]
         numbers, others = ([number + self._period * (number < self._first) for number in some] for some in both)
         later = _counters(files)[1:]

@@ -25,11 +25,13 @@ from slicefarm.sources.files.hdf5_frames import frames_of
 from slicefarm.sources.files.named_frames import NamedFrames
 from slicefarm.sources.files.names import by_series, in_natural_order
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
+from slicefarm.sources.files.stillness import sign_of_turning
 from slicefarm.sources.files.tiff_pages import frames_in
 from slicefarm.sources.files.views import across_sinograms, viewed
 
 _SERIES = 8
 """With fewer datasets of one frame each, a file is not taken for a scan unless the user says so."""
+_ABSENT = {"flats": "the sample", "darks": "the beam"}
 
 
 @contextlib.contextmanager
@@ -149,10 +151,14 @@ class _Opening:
             skipped = getattr(other.recorded(), f"skip_{kind}", ())
             return _flipped_like(flips, other, [frame for index, frame in enumerate(frames) if index not in skipped])
         # Flats and darks are often recorded as a scan of their own, in which the stage stands still.
-        unlabelled = other.frames("projections")
-        angles = other.angles() if unlabelled else None
-        if not unlabelled or (angles is not None and angles.values.size and np.ptp(angles.values) > 1):
+        if not (unlabelled := other.frames("projections")):
             raise invalid(f"{path} has no {kind}. Name a dataset of them as {path}::/DATASET, or TIFFs by a pattern.")
+        if not isinstance(other, tiff.TiffFile) and (sign := sign_of_turning(other)):
+            raise invalid(
+                f"{path} has no {kind}, and its {len(unlabelled)} frames seem to be projections: {sign}. Give a file "
+                f"that has {kind}. Only if these frames were all taken without {_ABSENT[kind]}, name them "
+                + ("by a pattern." if is_dir(path) else f"as {path}::/DATASET.")
+            )
         return _flipped_like(flips, other, unlabelled)
 
     def _angles(self, locator: str) -> AngleList:
@@ -186,10 +192,17 @@ class _Opening:
         return path, None
 
     def _tiffs(self, locator: str) -> list[Path]:
-        found = (
-            tiff.matching(glob, root) for root in (Path(), self._folder) if root for glob in (locator, f"{locator}/*")
+        """A name that exists in the working directory means that, as in any command. A pattern may mean either."""
+        here, there = (
+            (tiff.matching(locator, root) or tiff.matching(f"{locator}/*", root)) if root else []
+            for root in (Path(), self._folder)
         )
-        return next(filter(None, found), [])
+        if here and there and not exists(Path(locator)) and {*map(Path.resolve, here)} != {*map(Path.resolve, there)}:
+            raise invalid(
+                f"{locator} matches files in the scan's folder, and others in the working directory. Give either "
+                f"'{self._path.absolute() / locator}' or '{Path.cwd() / locator}'."
+            )
+        return here or there
 
 
 def _known_flips(contents: Contents) -> Flips | None:

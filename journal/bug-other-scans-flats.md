@@ -1,0 +1,13 @@
+# A scan that was chosen from a folder got the other scans' flats and darks too
+
+Found by a model testing the file readers from outside. Its script was `chosen_scan_gets_other_scans_flats`.
+
+**How it showed.** A folder with two scans is refused, with the advice to give `--projections`. With that, both scans' flats and darks were averaged. The slices were off by 6.6%, with no warning.
+
+**Cause.** The pattern narrowed only the projections. Of the same kind: the other scan's list of angles was used if it was the only one, `--projections 's1_*'` took `s1_flat_*` for projections, and a `--flats` pattern that matched in the working directory hid the files in the scan's folder.
+
+**Fix.** `sources/files/neighbours.py` tells from the names whether flats, darks or angles may be another scan's. Then the folder is refused, with the flag to give. The message suggests no pattern, since the series' own would match both scans again. One shared set is still used, with a note. Picking the set with the most similar name was rejected as a guess: `flat_before` need not belong to a sample called `before`. A pattern that matches in both places is refused.
+
+**Cost.** Such folders need `--flats` and `--darks`. The new note is part of the settings, so a `submit` from a folder with a shared set that 0.7.0 began must take a new name. Two scans' flats that are numbered as one series are still averaged, with that note.
+
+**Tests.** The last four in `tests/sources/test_other_scans.py`.

@@ -1,0 +1,44 @@
+"""Whether a file's unlabelled frames were taken while the stage turned, so that they are no flats or darks."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.sources.files.contents import Contents, Frame
+
+_STILL_DEG = 1
+_FRAMES, _ROWS, _BLOCKS = 8, 5, 16
+_CHANGE, _OVER_NOISE = 0.05, 4
+"""A sample that turns changes some block by this share of the mean, and by this many times what one step does."""
+
+
+def sign_of_turning(contents: Contents) -> str | None:
+    """As a clause, for a refusal. The angles go before the settings, which may be left from an earlier scan."""
+    frames = list(filter(None, contents.frames("projections")))
+    angles = contents.angles()
+    values = np.empty(0) if angles is None else angles.values[np.isfinite(angles.values)]
+    if angles and values.size:
+        if np.ptp(np.degrees(values) if angles.units.lower().startswith("rad") else values) > _STILL_DEG:
+            return "its angles change"
+    elif (rotation := contents.rotation()) and abs(rotation.step_deg) * (len(frames) - 1) > _STILL_DEG:
+        return "its stage was set to turn"
+    return "they change as a sample does that turns" if _changes_steadily(frames) else None
+
+
+def _changes_steadily(frames: list[Frame]) -> bool:
+    """Noise and a beam that flickers differ as much from one frame to the next as from the first to the last."""
+    if len(frames) < 2 * _FRAMES or len({frame.stack.frame_shape for frame in frames}) > 1:
+        return False
+    firsts = np.linspace(0, len(frames) - 2, _FRAMES).astype(int)
+    with np.errstate(all="ignore"):
+        pairs = np.array([[_blocks(frames[k]), _blocks(frames[k + 1])] for k in firsts])
+        pairs /= pairs.mean(axis=3, keepdims=True)  # A row's brightness follows the beam's strength and height.
+        step = np.median(np.abs(pairs[:, 0] - pairs[:, 1]).max(axis=(1, 2)))
+        change = np.median(np.abs(pairs[:, 0] - np.median(pairs[:, 0], axis=0)).max(axis=(1, 2)))
+    return bool(change > max(_CHANGE, _OVER_NOISE * step))
+
+
+def _blocks(frame: Frame) -> NDArray[np.float64]:
+    """The means of a few stretches of a few rows."""
+    rows, columns = frame.stack.frame_shape
+    lines = np.nan_to_num(frame.read()[np.linspace(0, rows - 1, _ROWS + 2)[1:-1].astype(int)], posinf=0, neginf=0)
+    return np.array([part.mean(axis=1, dtype=float) for part in np.array_split(lines, min(_BLOCKS, columns), 1)]).T

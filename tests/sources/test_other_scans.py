@@ -1,0 +1,104 @@
+"""Another scan's frames never pass for this one's flats or darks."""
+
+import numpy as np
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from tests.sources.scan_files import ANGLES, DARKS, FLATS, PROJECTIONS, Read, dxchange, tiff_folder, tiffs
+
+_SET_TO_TURN = {"process/acquisition/rotation/rotation_start": 0.0, "process/acquisition/rotation/rotation_step": 15.0}
+
+
+@pytest.mark.parametrize("kind", ["flats", "darks"])
+@pytest.mark.parametrize(
+    ("theta", "more"),
+    [(None, _SET_TO_TURN), (np.full(12, np.nan), _SET_TO_TURN), ((np.arange(12) / 20, "rad"), {})],
+    ids=["no angles", "unwritten angles", "radians"],
+)
+def test_the_projections_of_a_file_that_says_that_it_turned_are_refused(tmp_path, kind, theta, more):
+    other = dxchange(tmp_path / "other.h5", more, theta=theta, data_white=None, data_dark=None)
+    with pytest.raises(Problem, match=f"has no {kind}, and its 12 frames seem to be projections"):
+        Read(dxchange(tmp_path / "scan.h5"), **{kind: str(other)})
+
+
+def test_angles_that_stand_still_count_for_more_than_old_settings(tmp_path):
+    other = dxchange(tmp_path / "other.h5", _SET_TO_TURN, data=FLATS, theta=[0, 0], data_white=None)
+    assert Read(dxchange(tmp_path / "scan.h5"), flats=str(other)).is_the_scan()
+
+
+def test_without_angles_the_frames_show_whether_a_sample_turns(tmp_path):
+    source = SyntheticScan(synthetic_settings(16, 64, 90, flats=40, darks=40))
+    frames = {
+        k: source.read_band(k, range(source.settings.count(k)), range(16)) for k in ("projections", "flats", "darks")
+    }
+    frames["flats"] = (frames["flats"] * np.linspace(1, 0.7, 40)[:, None, None]).astype("u2")  # The beam fades.
+    for name, some in zip("abc", frames.values(), strict=True):
+        tiffs(tmp_path / name, "img_{}.tif", some)
+    read = Read(tmp_path / "a", flats=str(tmp_path / "b"), darks=str(tmp_path / "c"), angle_range=(0, 178))
+    assert np.array_equal(read.flats, frames["flats"])
+    assert np.array_equal(read.darks, frames["darks"])
+    with pytest.raises(Problem, match="seem to be projections: they change"):
+        Read(tmp_path / "b", flats=str(tmp_path / "a"), angle_range=(0, 178))
+
+
+def _scan(folder, names, shift=0):
+    for name, frames in zip(names, (PROJECTIONS, FLATS, DARKS), strict=True):
+        if name:
+            tiffs(folder, f"{name}_{{}}.tif", frames + shift)
+
+
+@pytest.mark.parametrize(
+    ("own", "other"),
+    [
+        (("s1_proj", "s1_flat", "s1_dark"), ("s2_proj", "s2_flat", "s2_dark")),
+        (("s1/proj", "s1/flat", "s1/dark"), ("s2/proj", "s2/flat", "s2/dark")),
+        (("oak", "oak_flat", "oak_dark"), ("elm", "elm_flat", "elm_dark")),
+        (("proj_1", "flat_1", "dark_1"), ("proj_2", "flat_2", "dark_2")),
+        (("oak", "flat_a", "dark_a"), ("elm", "flat_b", "dark_b")),
+        (("s1_proj", "s1_flat", "s1_dark"), (None, "s2_flat", "s2_dark")),
+    ],
+)
+def test_a_scan_among_others_is_refused_until_its_flats_and_darks_are_named(tmp_path, own, other):
+    _scan(tmp_path, own)
+    _scan(tmp_path, other, 1)
+    flags = {"projections": f"{own[0]}_[0-9]*", "angle_range": (0, 165)}
+    for kind, name in zip(("flats", "darks"), own[1:], strict=True):
+        with pytest.raises(Problem, match=f"holds several scans.*--{kind} 'PATTERN'"):
+            Read(tmp_path, **flags)
+        flags[kind] = f"{name}_*"
+    assert Read(tmp_path, **flags).is_the_scan()
+
+
+def test_flats_or_angles_that_only_the_other_scan_has_are_refused(tmp_path):
+    _scan(tmp_path, ("s1_proj", None, "dark"))
+    _scan(tmp_path, ("s2_proj", "s2_flat", None))
+    np.savetxt(tmp_path / "s2_angles.txt", ANGLES)
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, projections="s1_*", angle_range=(0, 165))
+    with pytest.raises(Problem, match="may be another scan's"):
+        Read(tmp_path, projections="s1_*", flats="s2_flat*")
+    assert Read(tmp_path, projections="s2_*").is_the_scan()  # The pattern matches its flats too.
+
+
+@pytest.mark.parametrize(
+    ("flats", "other"),
+    [(("flat_before", "flat_after"), "s2_proj"), (("flat_1", "flat_2"), None), (("s0_flat", "s2_flat"), None)],
+)
+def test_flats_from_before_and_after_need_no_flag(tmp_path, flats, other):
+    _scan(tmp_path, ("s1_proj", flats[0], "dark"))
+    _scan(tmp_path, (other, flats[1], None))
+    read = Read(tmp_path, projections="s1_proj_?.tif", angle_range=(0, 135))
+    assert len(read.flats) == 4
+    assert ("All flats are taken as this scan's" in read.notes) == bool(other)
+
+
+def test_a_pattern_that_matches_here_and_in_the_scans_folder_is_refused(tmp_path, monkeypatch):
+    scan = tiff_folder(tmp_path / "b")
+    tiffs(tmp_path / "a", "flat_{}.tif", FLATS + 1)
+    monkeypatch.chdir(tmp_path / "a")
+    with pytest.raises(Problem, match="others in the working directory"):
+        Read(scan, flats="flat_*.tif")
+    assert Read(scan, flats=f"{scan}/flat_*.tif").is_the_scan()
+    monkeypatch.chdir(scan)
+    assert Read(scan, flats="flat_*.tif").is_the_scan()

@@ -17,7 +17,7 @@ Stores report that time, and `Starvation` takes the ratio as their cores. Both f
 A frame took 4 to 7 ms there, against the model's 0.25, since batches shrink to one frame. So that cost is learned too, and is forgotten once the stores have their cores.
 A probe of 0.25 s finds a quota before the first scan, and renews the reading every 20 s while the cluster is idle.
 
-The rule that 0.6.0 had dropped is back in a narrower form: frames may not wait over 2 s for the stores' CPU beside a scan that is still sending, unless all the work takes under 6 s, which must be accepted.
+The rule that 0.6.0 had dropped is back in a narrower form: frames may not wait over 2 s for the stores' CPU or disks beside a scan that is still sending, unless all the work takes under 6 s, which must be accepted.
 
 | The check, one run each | Worst tail | Broken |
 |---|---|---|

@@ -17,3 +17,8 @@ Test: `tests/system/test_faulty_worker.py`.
 | A second worker for a sample of the rows | It finds a worker that is often wrong, after its other slices are published |
 
 Only computing every slice on two machines before it is published shows that its bytes are right.
+
+**It is outside the promises.** They hold while nodes crash, pause or are cut off, and none of those makes a machine compute wrongly. Nor is there a cheaper fix: the leader sees only a digest, and a wrong slice can differ from the
+right one in any pixel, by any amount. Whoever is to tell them apart must know that pixel, which depends on every projection of its row. The open test has one worker, so there even computing twice would not help.
+
+**Cost.** The test of each minute takes 35 ms of one core, and a worker that fails it is lost to the cluster until it restarts.

@@ -7,4 +7,6 @@ With two of five stores paused, a re-run with `flats_from` got 409 `frames_missi
 The check asked whether any frame of the lender was lost or out of reach. It now asks only whether one of its flats or darks is lost.
 A re-run whose flats are out of reach is accepted and waits, as it does for its own frames.
 
+Cost: such a re-run waits for as long as the stores are away, and may miss its deadline.
+
 Tests: `test_flats_are_lent_by_a_scan_that_still_has_them` and `test_flats_that_are_lost_are_not_lent` in `tests/coordinator/test_restoring.py`.

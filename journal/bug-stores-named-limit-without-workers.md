@@ -6,4 +6,6 @@ A model that tested the cluster from outside found it.
 
 **Fix.** `compute` has the share 1 while a scan is active and no worker runs.
 
+**Cost.** None: it changes only what the status shows.
+
 **Test.** `test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers` in `tests/coordinator/test_measuring.py`.

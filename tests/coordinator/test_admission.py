@@ -5,6 +5,7 @@ import pytest
 from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
+from slicefarm.model.speed import Speed
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.shift import play_shift
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report
@@ -257,3 +258,34 @@ def test_a_scan_is_forecast_behind_all_the_work_of_an_earlier_one_whose_worker_i
     stage = BusyStage(2, gups=0.02)
     stage.stream("g/long", settings(18, 256, 900, fps=15))  # It would take nearly nine tenths of the other worker.
     assert refusal(stage, "h/short", settings(6, 256, 200, fps=200, deadline_s=15))["resource"] == "compute"
+
+
+def test_frames_do_not_queue_for_slow_disks_beside_a_scan_that_is_still_sending():
+    stage, burst = Stage(workers=8), settings(rows=256, columns=256, angles=1000, fps=3000)
+    stage.farm.fleet.meters.disks_probed(15e6)
+    live = stage.accept("g/live", settings(rows=256, columns=256, angles=300, fps=40))
+    assert refusal(stage, "g/burst", burst)["resource"] == "disk"
+    stage.save(live)
+    stage.wait(0.2)
+    assert stage.accept("g/burst", burst)
+
+
+@pytest.mark.parametrize(("workers", "rows", "angles"), [(3, 36, 505), (2, 20, 455), (2, 4, 2270), (8, 40, 1590)])
+@pytest.mark.parametrize("flats_last", [False, True])
+def test_the_slack_for_bad_luck_refuses_no_work_of_under_30_s_with_a_machine_lost(workers, rows, angles, flats_last):
+    each = settings(rows, 256, angles, fps=15, flats_last=flats_last)
+    assert 29 < each.updates(rows, angles) / (workers - 1) / 0.02e9 < 30
+    assert BusyStage(workers, gups=0.02).accept("g/a", each)
+
+
+def test_no_worker_gets_more_rows_than_it_could_add_in_time_after_a_frame_that_comes_last():
+    stage = BusyStage(3, gups=0.02)
+    for name, samples_per_s in zip(stage.workers, (2e7, 4e7, 8e7), strict=True):  # They differ at finishing slices.
+        stage.workers[name]["speed"] = Speed(samples_per_s, 0.02e9)
+    stage.wait(0.2)
+    scan = stage.accept("g/a", settings(36, 256, 300, fps=15, deadline_s=15, flats_last=False))
+    stage.save(scan, [slot for slot in scan.unsaved if slot != "projections/0"])
+    stage.run(5)
+    stage.save(scan)
+    stage.run(15)
+    assert scan.state == "complete"

@@ -1,5 +1,7 @@
 """Where a new scan goes in the queue."""
 
+import math
+
 import pytest
 
 from slicefarm.coordinator.core.admitting.forecast import Forecast
@@ -185,7 +187,7 @@ def test_a_sender_that_catches_up_gives_way_only_to_save_a_deadline(deadline_s, 
     stage.run(1)
     stage.save(lagging, slots[:450])
     stage.run(1)
-    assert (names(stage)[0] == "h/punctual") == gives_way
+    assert names(stage)[0] == "g/lagging" and bool(lagging.gives_way_to) == gives_way
     stage.run(30)
     assert stage.tails_s["h/punctual"] < deadline_s
 
@@ -214,3 +216,30 @@ def test_a_burst_of_reruns_that_pass_a_backlog_forecasts_it_only_once_and_makes_
             stage.rerun(f"g/more{number}", source, deadline_s=600)
     stage.wait(5)
     assert stage.farm.status(backlog[-1]).time_left_s < 1100
+
+
+def test_a_fast_sender_keeps_its_place_for_what_it_declared_and_only_its_surplus_waits():
+    stage = BusyStage(3, gups=0.02)
+    fast = stage.accept("g/fast", settings(36, 256, 1200, fps=10, flats_last=False))
+    later = stage.stream("h/later", settings(24, 256, 200, fps=200, deadline_s=30))
+    stage.run(0.2)
+    stage.save(fast, list(fast.unsaved)[:900])
+    for second in range(1, 31):
+        stage.save(fast, list(fast.unsaved)[:5])
+        stage.run(1)
+        added = [lease.projections for _, lease in stage.farm.fleet.leases_by_scan()[fast.id]]
+        assert names(stage)[0] == "g/fast" and min(added) >= 10 * (second - 1)
+    assert later.state == "complete"
+
+
+def test_a_fast_sender_that_is_still_sending_keeps_its_memory():
+    stage = BusyStage(3, gups=0.02, memory_gb=0.008)
+    fast = stage.accept("g/fast", settings(36, 256, 600, fps=20, flats_last=False))
+    stage.stream("h/later", settings(36, 256, 100, fps=10, deadline_s=600))
+    stage.run(0.2)
+    held = {name: stage.tasks(name) for name in stage.workers}
+    stage.save(fast, list(fast.unsaved)[:500])
+    fast.gives_way_to = {scan.id for scan in stage.farm.catalog.active()[1:]}
+    fast.reordered_s = math.inf
+    stage.run(8)
+    assert all(set(tasks) <= set(stage.tasks(name)) for name, tasks in held.items())

@@ -164,3 +164,5 @@ def test_a_rerun_with_one_damaged_frame_holds_up_no_other_scan(start_farm, tmp_p
     time.sleep(2)
     run_another(farm)
     assert farm.get(scan_path(again.json()["name"])).json()["final_slices"] == 0, "It must have met the damage."
+    eventually(lambda: farm.get(scan_path(again.json()["name"])).json()["state"] == "failed", patience_s=60)
+    assert "projections/1" in farm.get(scan_path(again.json()["name"])).json()["warnings"][0]

@@ -24,7 +24,9 @@ class Arrival:
         """They have come before their time, and have not only caught up."""
         self.began_s, self.outran_s = math.inf, -math.inf
         """When it was first observed, and when it last gained."""
-        self._first_projections, self._least_lead_s = 0, 0.0
+        self.due = 0.0
+        """The projections that it would have by now, and a little later, had it never been faster than it declared."""
+        self._first_projections, self._least_lead_s, self._lowest_lead_s = 0, 0.0, 0.0
 
     def observe(self, now_s: float, unsaved: int, projections: int) -> None:
         """`projections` are those that are saved. Flats and darks bring no work forward."""
@@ -35,6 +37,8 @@ class Arrival:
             self.gained_s, self.outran_s, self._least_lead_s = self.gained_s + gain_s, now_s, lead_s
             self.is_ahead |= lead_s > enough_s
         self._least_lead_s = min(self._least_lead_s, lead_s)
+        self._lowest_lead_s = min(self._lowest_lead_s, lead_s)
+        self.due = projections + self._fps * (self._lowest_lead_s - lead_s + _SILENCE_S)
         if not changes or unsaved != changes[-1][1]:
             changes.append((now_s, unsaved))
         while len(changes) > 2 and changes[-1][0] - changes[1][0] >= _WINDOW_S:

@@ -22,7 +22,7 @@ _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 _WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
 _LAYERED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
-_AT_RISK = 0.5
+AT_RISK = 0.5
 """Of the deadline. A share should take no more, since a late frame or a lost worker leaves all of it for the end."""
 _WORTH_A_SHARE_S = 0.04
 """Each further share must take so much off the planned tail."""
@@ -114,7 +114,7 @@ def fewest_shares(
         return summed_s + turns * height * max(_SPARE_RETURNING * alone.returning_s, returned * together.returning_s)
 
     at_risk_s = usual.speed.adding_s(settings, rows, settings.angles) if scan.unsaved and not is_cold else 0
-    safe = math.ceil(at_risk_s / (_AT_RISK * settings.deadline_s))
+    safe = math.ceil(at_risk_s / (AT_RISK * settings.deadline_s))
     fewest = max(math.ceil(rows / most_rows), min(safe, rows, len(ahead_s)))
     most = max(fewest, min(rows, len(ahead_s)))
     counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}

@@ -542,6 +542,8 @@ class Farm:
             self._release(scan)
         elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
             self._fail(scan, scan.failures.verdict)
+        elif scan.blocked and (loss := self.losses.loss_to(scan)):
+            self._fail(scan, loss)
         scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
         scan.previews.time_passed(now_s)
         self._adopt_new_engine(scan)

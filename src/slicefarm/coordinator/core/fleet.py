@@ -65,6 +65,11 @@ class Lease:
     def is_summed(self, scan: Scan) -> bool:
         return self.projections >= scan.settings.angles
 
+    def awaits_frames(self, scan: Scan) -> bool:
+        """It has added all that it has fetched, and that was no failure."""
+        staged = self.fetched - self.projections - scan.settings.position("projections", 0)
+        return staged <= 0 and not self.is_summed(scan) and not self.progress.failing_s
+
     def is_behind(self, scan: Scan) -> bool:
         """Saved frames are waiting for it."""
         return self.projections < scan.ready_angles - scan.waits * scan.settings.fps * _GATHERING_S

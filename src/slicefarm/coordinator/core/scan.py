@@ -1,7 +1,7 @@
 """A scan as the leader schedules it: its records, and what is known only in memory and goes with a takeover."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager
 
 from slicefarm.coordinator.core.arrival import Arrival
@@ -10,7 +10,7 @@ from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.scan_records import ScanRecords
-from slicefarm.model.messages import Task
+from slicefarm.model.messages import Progress, Task
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
@@ -39,6 +39,8 @@ class Scan(ScanRecords):
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
         self.reordered_s = -math.inf
+        self.gives_way_to: set[str] = set()
+        """The ids of later scans that go before its surplus, since it outruns its rate."""
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
         self.put_off: dict[int, tuple[str, ...]] = {}
@@ -67,7 +69,16 @@ class Scan(ScanRecords):
     @property
     def needs_a_place(self) -> bool:
         """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
-        return (self.has_resumed or self.arrival.outran_s > self.reordered_s) and not self.header.is_patient
+        has_outrun = self.arrival.outran_s > self.reordered_s or bool(self.gives_way_to and not self.unsaved)
+        return (self.has_resumed or has_outrun) and not self.header.is_patient
+
+    def order_of(self, tasks: Iterable[Progress], scans: Mapping[str, "Scan"]) -> float:
+        """Its own, unless all these tasks have got beyond what it declared. `scans` are by id."""
+        done = (task.fetched if self.is_cold else task.projections for task in tasks)
+        if not self.gives_way_to or min(done, default=0) <= self.arrival.due:
+            return self.header.order
+        passing = (scans[scan_id].header.order + 0.5 for scan_id in self.gives_way_to if scan_id in scans)
+        return max([self.header.order, *passing])
 
     @property
     def can_be_sketched(self) -> bool:

@@ -89,19 +89,27 @@ class Admission:
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
     def reordered(self, queue: list[Scan]) -> list[Scan]:
-        """With a new place for one scan that has resumed or outruns its rate."""
+        """With a new place for one scan that has resumed or has outrun its rate.
+
+        One that is still sending keeps its place. Only its surplus waits for those that would pass it.
+        """
         now_s = self._fleet.now_s
         due = [scan for scan in queue if scan.needs_a_place]
         if not due or now_s - self._reordered_s < _REORDER_S + _KEPT_S_A_SCAN * len(queue):
             return queue
         scan = min(due, key=lambda scan: scan.reordered_s)
         has_resumed, scan.has_resumed, scan.reordered_s = scan.has_resumed, False, now_s
+        scan.gives_way_to = set()
         if len(queue) == 1 or not self._workers(scan):
             return queue
         self._reordered_s, self._outlooks_at_s = now_s, -math.inf
         outlooks = self._all_outlooks(scan, queue)
         reordering = Reordering(scan, queue, outlooks, now_s)
-        return reordering.after_resuming() if has_resumed else reordering.after_outrunning()
+        if has_resumed or not scan.unsaved:
+            return reordering.after_resuming() if has_resumed else reordering.after_outrunning()
+        moved = reordering.after_outrunning()
+        scan.gives_way_to = {other.id for other in moved[queue.index(scan) : moved.index(scan)]}
+        return queue
 
     def _workers(self, scan: Scan) -> list[WorkerReport]:
         return [w.report for w in self._fleet.workers_counted_on() if w.report.engine == scan.header.engine]
@@ -130,6 +138,7 @@ class Admission:
             outlooks = self._all_outlooks(scan, queue)
             place = self._quick_place(scan, queue, outlooks, unix_s)
             place = place or self._find_place(scan, queue, outlooks, unix_s)
+            self._check_archive([*place.ahead, scan], outlooks[0])
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)
             self._inserted |= {scan} if scan.origin and place.behind else set()
@@ -185,6 +194,16 @@ class Admission:
             detail += " That resource will be measured again as soon as the cluster is idle."
             return _refusal(resource, detail, short, wait_s=_PROBE_WAIT_S)
         return _refusal(resource, detail, short, idle=False)
+
+    def _check_archive(self, scans: list[Scan], outlook: Outlook) -> None:
+        """For the last one. The forecasts leave the archive out, since no other kind of scan waits for it."""
+        if not (scan := scans[-1]).reads_archive or self._fleet.meters.archive.rate == math.inf:
+            return
+        needed_s = [outlook.archive_s(other) for other in scans if other.reads_archive]
+        if sum(needed_s) > (allowed_s := outlook.usable * scan.settings.deadline_s):
+            detail = f"The archive has lately been too slow for this re-run's {scan.settings.deadline_s:g} s deadline."
+            short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
+            raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
 
     def _check_space(self, scans: list[Scan]) -> float:
         """Returns the bytes that would be left."""

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows
 from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
@@ -37,9 +38,10 @@ _SAMPLED_SPEEDS = 8
 _SEARCH_S = 2.0
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
+_SAVING_TAKES: tuple[Supply, ...] = "stores", "disk"
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
-"""A store's CPU is shared by all that is in service, in no order. So beside a scan that is still sending, frames
-may wait for it only so long, unless all the stores' work takes no more than the second time."""
+"""A store's CPU and disk are shared by all that is in service, in no order. So beside a scan that is still sending,
+frames may wait only so long, unless all the work for either takes no more than the second time."""
 
 
 class Outlook:
@@ -93,13 +95,15 @@ class Outlook:
         """The last one's tail and its frames' wait, each with its limit. With a machine lost, frames may wait."""
         forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
-        if self.bad_data and forecast.saving_waits_s.get("stores", 0) > _BESIDE_OTHERS_S and self._crowds_stores(scans):
+        waiting_s = min(1e9, sum(forecast.saving_waits_s.values()))
+        if self.bad_data and waiting_s > _BESIDE_OTHERS_S and self._crowds_stores(scans):
             saving_s = _BESIDE_OTHERS_S
-        return (forecast.tail_s, self.usable * deadline_s), (min(1e9, sum(forecast.saving_waits_s.values())), saving_s)
+        return (forecast.tail_s, self.usable * deadline_s), (waiting_s, saving_s)
 
     def _crowds_stores(self, scans: list[Scan]) -> bool:
-        is_beside_others = any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1])
-        return is_beside_others and sum(self.demand(scan).work_of("stores") for scan in scans) > _SURELY_SAVED_S
+        if not any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1]):
+            return False
+        return any(sum(self.demand(scan).work_of(each) for scan in scans) > _SURELY_SAVED_S for each in _SAVING_TAKES)
 
     def evicted_s(self, new: Scan, queue: list[Scan], passed: Collection[Scan]) -> NDArray[np.float64]:
         """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""
@@ -113,6 +117,13 @@ class Outlook:
             meanwhile_s = max(0, meanwhile_s - demand.computing_s * (1 - demand.computed))
             redone_s = redone_s + replace(demand, computed=1 - by_then, returned=1).work_s if by_then else redone_s
         return redone_s
+
+    def archive_s(self, scan: Scan) -> float:
+        """What is left of its reading, if that is from the archive."""
+        settings = scan.settings
+        tasks, read, _ = self._tasks(scan, (demand := self.demand(scan)).computing_s)
+        whole_bytes = reading_bytes(tasks * settings.frames, read * settings.frame_bytes / tasks)
+        return (1 - demand.computed) * whole_bytes / self._meters.archive.rate
 
     def _added(self, scan: Scan) -> list[float]:
         """For each worker, the share of the scan's adding that is in its sums."""

@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.leases.relief import Relief, overtaken
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
+from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.model.config import ClusterConfig
@@ -43,6 +44,24 @@ class Leasing:
             self.lateness.time_passed(elapsed_s)
         with self._notes.surviving("looking for blocked scans"):
             self._look_for_blockages()
+        with self._notes.surviving("timing the archive"):
+            self._time_the_archive(elapsed_s)
+
+    def _time_the_archive(self, elapsed_s: float) -> None:
+        """It is the limit while most of its readers have no frames to add, and neither link nor stores are busy."""
+        fleet, read, waiting = self._fleet, dict[tuple[str, Task], float](), list[bool]()
+        for scan_id, held in fleet.leases_by_scan().items():
+            scan = self._catalog.leasable[scan_id]
+            for worker, lease in held if scan.reads_archive and not scan.blocked else ():
+                band_bytes = scan.settings.band_rows(len(lease.rows)) * scan.settings.row_bytes
+                read[worker.report.boot, lease.task] = reading_bytes(lease.fetched, band_bytes)
+        for worker in (worker for worker in fleet.workers.values() if read):
+            own = [lease for task, lease in worker.leases.items() if (worker.report.boot, task) in read]
+            scans = [self._catalog.leasable[lease.task.scan_id] for lease in own]
+            waiting += [all(map(Lease.awaits_frames, own, scans))] * bool(own)
+        link_has_room = fleet.meters.link_flows()[0] < fleet.meters.fetching.rate / 2
+        is_limit = 2 * sum(waiting) > len(waiting) and link_has_room and not fleet.meters.stores_are_busy
+        fleet.meters.archive.observe(elapsed_s, read, is_limit)
 
     def _look_for_blockages(self) -> None:
         held = self._fleet.leases_by_scan()
@@ -126,7 +145,7 @@ class Leasing:
                     self.revoke(scan, sparing=lambda lease: lease.projections)
         scans = [scan for scan in scans if not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
-        queue = sorted(scans + stand_ins, key=lambda scan: (scan.blocked, not scan.is_suspect))
+        queue = sorted(scans + stand_ins, key=self._place)
         grants = first_come(queue, self._fleet, self._containing)
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("judging leases"):
@@ -153,6 +172,11 @@ class Leasing:
         for scan in scans:
             with self._containing(scan):
                 self.grant_search(scan)
+
+    def _place(self, scan: Scan) -> tuple[bool, bool, float]:
+        leases = self._leases(scan) if scan.gives_way_to else []
+        sound = (lease.progress for worker, lease in leases if not (worker.late or lease.stuck or lease.overdue))
+        return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.leasable)
 
     def grant_search(self, scan: Scan) -> None:
         if scan.header.phase == "active" and (worker := next_searcher(scan, self._fleet)):

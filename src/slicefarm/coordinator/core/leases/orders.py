@@ -16,11 +16,12 @@ def orders_for(
 ) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
-    def urgency(task: Task) -> tuple[bool, int, bool, int]:
+    def urgency(task: Task) -> tuple[bool, float, bool, int]:
         """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
         scan = open_scans[task.scan_id]
         unawaited = scan.awaited.keys().isdisjoint(task.rows)
-        return scan.blocked, scan.header.order, unawaited, -worker.leases[task].projections
+        order = scan.order_of([worker.leases[task].progress], open_scans)
+        return scan.blocked, order, unawaited, -worker.leases[task].projections
 
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
     worker.has_news = False

@@ -8,6 +8,7 @@ frames arrive, and a backlog is pulled task by task and shared out afresh on eve
 Leases only steer work. Nothing here can change a result.
 """
 
+import heapq
 import itertools
 import math
 import statistics
@@ -19,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.costs import (
+    AT_RISK,
     LOOKAHEAD_S,
     Costs,
     able_to_take,
@@ -73,7 +75,8 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
             takers = [loads[w] for w in _takers(scan, fleet, waiting[scan], held[scan.id]) if w not in set_apart]
-            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()), scans[place + 1 :])
+            later = [other for other in scans[place + 1 :] if not _only_gives_way(other, scan)]
+            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()), later)
         deal.add_to_loads()
         if scan.is_suspect:
             set_apart.update((w for w, _ in held[scan.id]), (g.worker for g in grants if g.task.scan_id == scan.id))
@@ -101,6 +104,11 @@ def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Work
     able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
     return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)
+
+
+def _only_gives_way(scan: Scan, to: Scan) -> bool:
+    """Its surplus waits, but it keeps its place, and so its memory."""
+    return bool(scan.gives_way_to) and scan.header.order < to.header.order
 
 
 def _on_link(loads: Iterable[Load]) -> int:
@@ -220,6 +228,8 @@ class _Deal:
         held_s = returning_s * np.array([self._own_rows[load] for load in team])
         free_at_s = held_s + [max(ahead_s[load], not_before_s) + self._own_s[load] for load in team]
         room = np.array([max(1, self._free_bytes(load) // task_bytes(self._scan, unit)) for load in team])
+        if self._scan.unsaved and not self._scan.is_cold:
+            room = self._safe_units(team, ahead_s, units, unit, room)
 
         def done_by(end_s: float) -> NDArray[np.float64]:
             summed = (end_s - free_at_s) / (summing_s + unit * returning_s)
@@ -233,6 +243,25 @@ class _Deal:
             early_s, late_s = (early_s, middle_s) if done_by(middle_s).sum() >= units else (middle_s, late_s)
         sure, tied = done_by(early_s), done_by(late_s) - done_by(early_s)
         return [int(each) for each in sure + tied * (tied.cumsum() - tied < units - sure.sum())]
+
+    def _safe_units(
+        self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int, room: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """The most for each. A frame that comes last leaves all adding for the end, and admission counts on even shares."""
+        settings = self._settings
+        unit_s = np.array([x.worker.report.speed.adding_s(settings, unit, settings.angles) for x in team])
+        own_s = unit_s * [self._own_rows[load] / unit for load in team]
+        safe = np.floor((AT_RISK * settings.deadline_s - own_s) / unit_s).clip(0, room)
+        if (safe >= np.minimum(room, units)).all():
+            return room
+        even = np.zeros(len(team))
+        ends_s = [(ahead_s[load] + own_s[n] + unit_s[n], n) for n, load in enumerate(team)]
+        heapq.heapify(ends_s)
+        for _ in range(min(units, int(room.sum()))):
+            end_s, n = ends_s[0]
+            even[n] += 1
+            heapq.heapreplace(ends_s, (end_s + unit_s[n] if even[n] < room[n] else math.inf, n))
+        return np.maximum(safe, even)
 
     def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
         """For each one's slices. While the link is clearly the limit they are alike, so that noise moves no rows."""

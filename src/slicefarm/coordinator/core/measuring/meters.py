@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge
 from slicefarm.coordinator.core.measuring.packing import Packing
@@ -50,6 +51,7 @@ class Meters:
         self.link_is_shared = config.link_shared
         self.disk = Gauge(_ASSUMED_DISK_BYTES_PER_S)
         """Bytes a second on the average store of the tier, while all of them write."""
+        self.archive = ArchiveSpeed()
         self.store_cores = Gauge(1, settling_s=_STORES_WINDOW_S)
         """The share of their cores that the stores get to use."""
         self.store_speed = Gauge(1)

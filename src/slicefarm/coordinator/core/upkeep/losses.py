@@ -108,6 +108,19 @@ class Losses:
         if any(slot.startswith(("flats/", "darks/")) for slot in self.to_do_without(lender, incomplete=True)):
             raise Problem(409, "frames_missing", f"Some flats or darks of {lender!r} are lost.")
 
+    def loss_to(self, rerun: Scan) -> str | None:
+        """Why it can never finish, if frames that it needs are lost. It waits for those that are only out of reach."""
+        if not rerun.origin or not any(source.name in self._lost_slots for source in rerun.sources):
+            return None
+        references = rerun.settings.position("projections", 0)
+        for position, slot in enumerate(rerun.origin.frame_slots(rerun.settings)):
+            owner = rerun.lender if rerun.lender and position < references else rerun.source
+            if owner and slot in self._lost_slots.get(owner.name, ()):
+                return (
+                    f"It needs {slot} of {owner.name!r}, which is lost. Put it back, or ask for an incomplete re-run."
+                )
+        return None
+
     def check_readable(self, name: str, slot: str) -> None:
         """It is still a 503, since the data may come back. Stores could only say that they lack it."""
         if slot in self._lost_slots.get(name, ()) and (lost := self.lost.get(name)):

@@ -1,0 +1,34 @@
+"""How fast the archive gives frames, going by the re-runs that wait for it."""
+
+import math
+from collections.abc import Mapping
+
+from slicefarm.model.messages import Task
+
+_BAND_BYTES = 1 << 18
+"""What opening a file and seeking count as."""
+_EVIDENCE_S = 5.0
+_RECOVERING_S = 300.0
+"""A refused re-run measures nothing, so a reading doubles in this time unless it recurs."""
+
+
+def reading_bytes(bands: float, band_bytes: float) -> float:
+    return bands * (band_bytes + _BAND_BYTES)
+
+
+class ArchiveSpeed:
+    def __init__(self) -> None:
+        self.rate = math.inf
+        """In `reading_bytes` a second."""
+        self._read: Mapping[tuple[str, Task], float] = {}
+        self._spent_s = self._bytes = 0.0
+
+    def observe(self, elapsed_s: float, read: Mapping[tuple[str, Task], float], is_limit: bool) -> None:
+        """`read` is how much each worker's task has had from the archive. Only time in which they wait counts."""
+        self._bytes += sum(max(0, total - self._read.get(key, total)) for key, total in read.items())
+        self._spent_s += elapsed_s * is_limit
+        self._read, self.rate = read, self.rate * 2 ** (elapsed_s / _RECOVERING_S)
+        if not read:
+            self._spent_s = self._bytes = 0
+        elif self._spent_s > _EVIDENCE_S and self._bytes:
+            self.rate, self._spent_s, self._bytes = self._bytes / self._spent_s, 0, 0

@@ -1,0 +1,67 @@
+"""Re-runs whose frames are in an archive that is slow, away or damaged."""
+
+import pytest
+
+from slicefarm.model.errors import Problem
+from tests.coordinator.stage import Stage, settings
+from tests.coordinator.test_progress import play
+
+
+def rerunning(**asked):
+    stage = Stage()
+    stage.finish(source := stage.accept("g/a", settings()))
+    stage.farm.catalog.compact(source)
+    stage.farm.scan_archived(source)
+    rerun = stage.rerun("g/first", source, **asked)
+    stage.settle()
+    return stage, source, rerun
+
+
+def read_slowly(stage):
+    for second in range(70):
+        stage.progress = dict.fromkeys(stage.workers, second // 2)
+        stage.wait(1)
+    stage.progress = {}
+
+
+def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
+    stage, source, slow = rerunning()
+    read_slowly(stage)
+    assert slow.reads_archive and stage.farm.overdue_scans() == ["g/first"]
+    stage.farm.scan_cancelled(slow)
+    with pytest.raises(Problem, match="archive") as raised:
+        stage.rerun("g/same", source)
+    assert raised.value.status == 429 and not stage.farm.catalog.entry("g/same")
+    assert raised.value.extra["needed"] == pytest.approx(200, rel=0.3)
+    assert stage.rerun("g/patient", source, deadline_s=400) and stage.accept("g/live", settings())
+
+
+def test_an_archive_that_was_slow_is_tried_again_in_time():
+    stage, source, slow = rerunning()
+    read_slowly(stage)
+    stage.farm.scan_cancelled(slow)
+    stage.wait(800)
+    assert stage.rerun("g/same", source)
+
+
+def test_the_archive_is_not_blamed_for_workers_that_have_frames_to_add():
+    stage, source, slow = rerunning()
+    play(stage, 40, lambda _, __, now_s: {"projections": int(now_s / 2), "fetched": int(now_s / 2) + 20})
+    stage.farm.scan_cancelled(slow)
+    assert stage.rerun("g/same", source)
+
+
+@pytest.mark.parametrize(
+    ("lost", "unreachable", "state"),
+    [
+        (["projections/7"], [], "failed"),
+        ([], ["projections/7"], "reconstructing"),
+        (["slices/7"], [], "reconstructing"),
+    ],
+)
+def test_a_rerun_fails_if_a_frame_that_it_needs_is_lost_but_waits_for_one_that_is_away(lost, unreachable, state):
+    stage, source, rerun = rerunning()
+    stage.farm.losses.found(source, lost, unreachable)
+    play(stage, 60, lambda _, __, now_s: {"failing_s": now_s})
+    assert rerun.state == state
+    assert state != "failed" or "projections/7" in rerun.status().warnings[0]

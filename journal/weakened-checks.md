@@ -47,7 +47,7 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 
 ## Promises that 0.8.0 narrows
 
-- O9: only a scan that keeps to its declared rate is sure of its place. One that outruns it must give way, or it would break F12 and make others late.
+- O9 was narrowed to scans that keep to their declared rate, and has been [restored](bug-fast-sender-loses-its-place.md).
 - D5 and D16: after an upgrade or a restore, deleted scans stay in the archive until the operator confirms, since a copy of the cluster may need them.
 
 ## Found on the way

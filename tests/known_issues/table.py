@@ -49,7 +49,7 @@ OPEN_BUGS = {
         Plain("test_science.py::test_the_tilt_of_a_wide_porous_sample_is_a_finding"),
     ],
     "Accepted scans can be late": [
-        Plain("test_coordinator.py::test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it"),
+        Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"

@@ -1,26 +1,18 @@
 """Open bugs of the coordinator's pure core."""
 
-import contextlib
-
 from slicefarm.model.errors import Problem
-from tests.coordinator.stage import Stage, settings
+from tests.coordinator.test_archive_reruns import read_slowly, rerunning
 from tests.known_issues.expecting import open_bug, the_bug
 
 
 @open_bug
-def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
-    stage = Stage()
-    stage.finish(source := stage.accept("g/a", settings()))
-    stage.farm.catalog.compact(source)
-    stage.farm.scan_archived(source)
-    slow = stage.rerun("g/slow", source)
-    stage.settle()
-    for second in range(70):
-        stage.progress = dict.fromkeys(stage.workers, second // 2)
-        stage.wait(1)
-    assert slow.reads_archive and stage.farm.overdue_scans() == ["g/slow"]
-    stage.farm.scan_cancelled(slow)
-    with contextlib.suppress(Problem):
-        stage.rerun("g/same", source)
+def test_the_first_rerun_from_a_slow_archive_is_not_late():
+    try:
+        stage, _, rerun = rerunning()
+    except Problem as problem:
+        assert problem.status == 429
+        return
+    read_slowly(stage)
+    assert rerun.reads_archive
     with the_bug():
-        assert not stage.farm.catalog.entry("g/same")
+        assert not stage.farm.overdue_scans()

@@ -247,7 +247,7 @@ class _Deal:
     def _safe_units(
         self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int, room: NDArray[np.float64]
     ) -> NDArray[np.float64]:
-        """The most for each. A frame that comes last leaves all adding for the end, and admission counts on even shares."""
+        """The most for each. Admission counts on even shares of the adding, in case a frame comes last."""
         settings = self._settings
         unit_s = np.array([x.worker.report.speed.adding_s(settings, unit, settings.angles) for x in team])
         own_s = unit_s * [self._own_rows[load] / unit for load in team]

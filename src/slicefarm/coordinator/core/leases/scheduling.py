@@ -261,7 +261,8 @@ class _Deal:
             end_s, n = ends_s[0]
             even[n] += 1
             heapq.heapreplace(ends_s, (end_s + unit_s[n] if even[n] < room[n] else math.inf, n))
-        return np.maximum(safe, even)
+        most: NDArray[np.float64] = np.maximum(safe, even)
+        return most
 
     def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
         """For each one's slices. While the link is clearly the limit they are alike, so that noise moves no rows."""

@@ -46,6 +46,8 @@ class Geometry(msgspec.Struct, frozen=True, kw_only=True):
 
 class LiveScan(msgspec.Struct, kw_only=True):
     name: str
+    number: int = 0
+    """Its place in the order of taking, from 1."""
     shape: Shape
     geometry: Geometry
     notes: list[str]
@@ -73,6 +75,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
     settings: ScanSettings | None = None
     """Once the cluster has accepted it."""
     lenders: dict[FrameKind, str] = {}
+    lent_parts: dict[FrameKind, list[int]] = {}
+    """The frames that it gets from a lender which lacks some."""
 
     @property
     def lacks_its_warning(self) -> bool:
@@ -144,6 +148,8 @@ class Assembly(msgspec.Struct):
     aside: list[Aside] = []
     gone: set[int] = set()
     """Frames that a crash took while they waited for their scan."""
+    taken: int = 0
+    """How many scans have begun."""
 
     # What the shell has yet to act on.
     dropped: list[int | None] = []
@@ -176,7 +182,8 @@ class Assembly(msgspec.Struct):
         counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": len(plan.angles_deg)}
         placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
         scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
-        scan.chosen = owner.chosen
+        self.taken += 1
+        scan.number, scan.chosen = self.taken, owner.chosen
         self.scans.append(scan)
         for kind, references in lead.items():
             frames = sorted(references.frames.items())

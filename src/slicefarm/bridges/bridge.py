@@ -14,7 +14,8 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from slicefarm.bridges.assembly import NOT_HELD, Assembly, Frame, Remark
-from slicefarm.bridges.choices import PREVIOUS, Choices, require_whole
+from slicefarm.bridges.choices import Choices, require_whole
+from slicefarm.bridges.lenders import PREVIOUS
 from slicefarm.bridges.pixels import Packed
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool, open_spool

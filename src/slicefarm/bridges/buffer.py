@@ -81,6 +81,24 @@ class FrameBuffer:
             return pixels
         return await asyncio.to_thread(self._read, serial)
 
+    async def copy(self, serials: list[int]) -> list[int]:
+        """New serial numbers for those whose files are sound. After an `OSError` no copy is left."""
+        copies = list[int]()
+        try:
+            for serial in serials:
+                if pixels := await self.get(serial):
+                    if (copy := await self.add(pixels)) is None:
+                        self.came, self.fates["lost"] = self.came - 1, self.fates["lost"] - 1
+                        raise OSError("there is no room for a copy")
+                    copies.append(copy)
+        except BaseException:
+            self.came -= len(copies)
+            for copy in copies:
+                self._forget(copy)
+                self._erase(copy)
+            raise
+        return copies
+
     def is_in_the_way(self, serial: int) -> bool:
         """It takes up memory that is running out, and the disk does not take it."""
         return serial in self._in_memory and self._disk_fails and self._held_bytes > self._limit_bytes / 2

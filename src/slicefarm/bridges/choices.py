@@ -10,6 +10,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.bridges.assembly import LiveScan
+from slicefarm.bridges.borrowing import Previous, lacking_frames
+from slicefarm.bridges.lenders import PREVIOUS
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.model.errors import invalid
@@ -17,9 +19,6 @@ from slicefarm.model.processing import merged
 from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_NOTES, MAX_SIDE, FrameKind
 
 log = logging.getLogger(__name__)
-
-PREVIOUS = "previous"
-"""In place of a scan's name: the latest that this bridge delivered."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -74,16 +73,16 @@ class Choices:
             changes["darks_from"] = later.darks_from
         return dataclasses.replace(self, recipe=merged(recipe, later.recipe), **changes)
 
-    def reuse(self, scan: LiveScan, previous: dict[str, str]) -> Reuse:
+    def reuse(self, previous: Previous) -> Reuse:
         """A named scan's flats and darks replace the detector's. The previous scan's stand in for absent ones."""
 
         def lender(kind: FrameKind, chosen: str | None) -> str | None:
-            return chosen if chosen != PREVIOUS else None if scan.counts[kind] else previous.get(f"{scan.group}/{kind}")
+            return chosen if chosen != PREVIOUS else previous.names.get(kind)
 
         return Reuse(flats_from=lender("flats", self.flats_from), darks_from=lender("darks", self.darks_from))
 
-    async def settings(self, client: AsyncClient, scan: LiveScan, previous: dict[str, str]) -> ScanSettings:
-        reuse, geometry, notes = self.reuse(scan, previous), scan.geometry, [*filter(None, [scan.doubt]), *scan.notes]
+    async def settings(self, client: AsyncClient, scan: LiveScan, previous: Previous) -> ScanSettings:
+        reuse, geometry, notes = self.reuse(previous), scan.geometry, [*filter(None, [scan.doubt]), *scan.notes]
         flat_value, darks = self.flat_value or geometry.flat_value, scan.counts["darks"]
         if not (scan.counts["flats"] or reuse.flats_from or flat_value):
             raise invalid("It has no flats. Give --flats-from or --flat-value.")
@@ -110,9 +109,12 @@ class Choices:
         )
         own = await reuse.settings(client, own.changed({**self.recipe, "center": None}))
         for kind, lender in reuse.lenders.items():
-            await require_whole(client, lender, kind)
+            if part := previous.parts.get(kind):
+                own = own.changed({kind: len(part), f"skip_{kind}": ()})
+            else:
+                await require_whole(client, lender, kind)
         try:
-            center_from = previous.get(f"{scan.group}/center") if self.center_from == PREVIOUS else self.center_from
+            center_from = previous.names.get("center") if self.center_from == PREVIOUS else self.center_from
             return await Reuse(center_from=center_from).settings(client, replace(own, center=self.recipe.get("center")))
         except Problem as problem:
             if problem.status == 503:
@@ -129,16 +131,8 @@ def searching(name: str, settings: ScanSettings, why: Problem) -> ScanSettings:
 
 async def require_whole(client: AsyncClient, lender: str, kind: FrameKind) -> None:
     """A scan's settings cannot be changed, so it must not be declared with frames that cannot be copied."""
-    if (status := await client.status(lender)).saved_frames == status.frames and not status.lost:
-        return
-    settings = (await client.recipe(lender)).settings
-    for index in range(settings.count(kind)):
-        try:
-            await client.frame(lender, kind, index, settings)
-        except Problem as problem:
-            if problem.status in (429, 503):
-                raise
-            raise invalid(f"{lender} cannot lend its {kind}. {problem} Give another --{kind}-from.") from problem
+    if problem := next(iter((await lacking_frames(client, lender, kind)).values()), None):
+        raise invalid(f"{lender} cannot lend its {kind}. {problem} Give another --{kind}-from.") from problem
 
 
 def dark_level(scan: LiveScan) -> float:

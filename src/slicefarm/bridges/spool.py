@@ -12,6 +12,7 @@ import tifffile
 
 from slicefarm.bridges.assembly import Aside, Assembly, Frame
 from slicefarm.bridges.buffer import FrameBuffer, require_room
+from slicefarm.bridges.lenders import Lenders
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, sync_directory, write_file
@@ -21,8 +22,6 @@ from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
 
-_SPARE_LENDERS = 100
-
 
 class State(msgspec.Struct):
     assembly: Assembly = msgspec.field(default_factory=Assembly)
@@ -31,22 +30,11 @@ class State(msgspec.Struct):
     undecided: list[int] = []
     """The serial numbers of the frames that this refers to."""
     next_serial: int = 1
+    lenders: Lenders = msgspec.field(default_factory=Lenders)
     previous: dict[str, str] = {}
-    """By keys such as `GROUP/flats`: the latest scan that can lend its `center`, `flats` or `darks`."""
-    before_previous: dict[str, list[str]] = {}
-    """By the same keys, oldest first: those that take its place if it is deleted."""
+    """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
     is_final: bool = True
     """False if the bridge went on after this was written, so that the cluster may have more than it says."""
-
-    def add_lender(self, key: str, name: str) -> None:
-        if key in self.previous:
-            self.before_previous[key] = [*self.before_previous.get(key, ()), self.previous[key]][-_SPARE_LENDERS:]
-        self.previous[key] = name
-
-    def forget_lender(self, key: str) -> None:
-        del self.previous[key]
-        if earlier := self.before_previous.get(key):
-            self.previous[key] = earlier.pop()
 
 
 class Spool:
@@ -54,8 +42,8 @@ class Spool:
         self.folder, self.state = folder, state
         for scan in state.assembly.scans:
             scan.is_unsure |= not state.is_final
-        # Up to 0.7.0, the keys had no group.
-        state.previous = {f"{name.split('/')[0]}/{key.split('/')[-1]}": name for key, name in state.previous.items()}
+        state.lenders.upgrade(state.previous, state.assembly)
+        state.previous = {}
         self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None

@@ -16,13 +16,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, Aside, LiveScan, Remark
-from slicefarm.bridges.choices import Choices, dark_level, require_whole, searching
+from slicefarm.bridges.borrowing import Previous, find_previous
+from slicefarm.bridges.choices import Choices, dark_level, searching
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.tasks import together
-from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
+from slicefarm.model.scan import MAX_DEADLINE_S, FrameKind
 from slicefarm.net.loops import Bell
 
 T = TypeVar("T")
@@ -95,13 +96,14 @@ class Uploader:
         return next((scan for scan in self._scans if id(scan) not in passed and not scan.uncounted), None)
 
     async def _deliver(self, scan: LiveScan) -> None:
+        is_unwanted = False
         try:
             settings = await self._open(scan)
             await self._send(scan, settings)
             if scan.is_unsure:
                 await self._strike_saved_from_lost(scan, settings)
         except Problem as problem:
-            is_unwanted = scan.settings and problem.code in ("cancelled", "deleted") and await self._is_over(scan)
+            is_unwanted = bool(scan.settings) and problem.code in ("cancelled", "deleted") and await self._is_over(scan)
             log.error("%s: %s%s", scan.name, problem, "" if is_unwanted else " Its frames are kept in the spool.")
             if not is_unwanted:
                 self._refused.add(id(scan))
@@ -112,11 +114,10 @@ class Uploader:
             self._report.abandoned(scan, problem.detail)
         else:
             self._report.delivered(scan)
-            for what in _lends(scan, settings):
-                self._spool.state.add_lender(f"{scan.group}/{what}", scan.name)
         self._hopeless.discard(id(scan))
         self._unreadable_since_s.pop(id(scan), None)
         self._scans[:] = [other for other in self._scans if other is not scan]
+        self._spool.state.lenders.add(scan, is_unwanted, self._scans)
 
     async def _open(self, scan: LiveScan) -> ScanSettings:
         if scan.settings:
@@ -176,17 +177,17 @@ class Uploader:
         await self._ask_for_room(scan.name, settings)
 
     async def _open_with(self, scan: LiveScan, choices: Choices) -> ScanSettings:
-        self._wait_for_lenders(scan, choices)
-        previous = self._spool.state.previous
+        previous = await self._find_previous(scan, choices)
         while True:
             try:
-                settings = await self._retrying(lambda: choices.settings(self._client, scan, previous))
+                settings = await self._retrying(functools.partial(choices.settings, self._client, scan, previous))
                 break
-            except Problem:
-                if not await self._forget_spent_lender(scan, choices):
+            except Problem:  # A lender may have been deleted meanwhile.
+                tried, previous = previous, await self._find_previous(scan, choices)
+                if previous == tried:
                     raise
         scan.name, settings = await self._declare(scan.name, settings)
-        scan.settings, scan.lenders = settings, choices.reuse(scan, previous).lenders
+        scan.settings, scan.lenders, scan.lent_parts = settings, choices.reuse(previous).lenders, previous.parts
         # Before any frame, so that a restart finds the scan that they went to. But a stalled disk must not stop them.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_SAVE_WAIT_S):
@@ -194,28 +195,15 @@ class Uploader:
         log.info("%s: Began, with %d projections of %s.", scan.name, settings.angles, scan.shape)
         return settings
 
-    async def _forget_spent_lender(self, scan: LiveScan, choices: Choices) -> bool:
-        """Says whether a previous scan no longer has the frames to lend, so that the one before it takes its place."""
-        state = self._spool.state
-        for kind, lender in choices.reuse(scan, state.previous).lenders.items():
-            try:
-                if kind in choices.from_previous:
-                    await self._retrying(functools.partial(require_whole, self._client, lender, kind))
-            except Problem as problem:
-                if problem.status in (401, 403):
-                    raise
-                log.warning("%s: Passing over %s for its %s. %s", scan.name, lender, kind, problem)
-                state.forget_lender(f"{scan.group}/{kind}")
-                return True
-        return False
+    async def _find_previous(self, scan: LiveScan, choices: Choices) -> Previous:
+        try:
+            return await self._retrying(lambda: find_previous(self._client, self._spool, scan, choices.from_previous))
+        except OSError as error:
+            raise self._unreadable(scan, f"The previous scan's frames cannot be copied: {error}.") from error
 
-    def _wait_for_lenders(self, scan: LiveScan, choices: Choices) -> None:
-        """Going ahead of the previous scan would give this one the flats or darks of an older one."""
-        kinds = [kind for kind in choices.from_previous if not scan.counts[kind]]
-        for earlier in itertools.takewhile(lambda other: other is not scan, self._scans):
-            is_due = id(earlier) in self._put_off - self._hopeless and earlier.group == scan.group
-            if is_due and any(earlier.counts[kind] for kind in kinds):
-                raise _NotNowError(f"{scan.name} borrows from {earlier.name}.", _LONGEST_WAIT_S, is_worth_waiting=True)
+    def _unreadable(self, scan: LiveScan, why: str) -> _NotNowError:
+        waited_s = time.monotonic() - self._unreadable_since_s.setdefault(id(scan), time.monotonic())
+        return _NotNowError(why, _READ_AGAIN_S, is_worth_waiting=waited_s < _READ_PATIENCE_S)
 
     async def _declare(self, wanted_name: str, settings: ScanSettings) -> tuple[str, ScanSettings]:
         """A scan's notes name its source, so its settings never equal another's, and it never joins one."""
@@ -264,17 +252,23 @@ class Uploader:
                     sender = senders.create_task(self._send_frame(scan, kind, index, errors))
                     sender.add_done_callback(lambda _: room.release())
         if errors:
-            waited_s = time.monotonic() - self._unreadable_since_s.setdefault(id(scan), time.monotonic())
-            why = f"{len(errors)} frames in the spool cannot be read: {errors[0]}."
-            raise _NotNowError(why, _READ_AGAIN_S, is_worth_waiting=waited_s < _READ_PATIENCE_S)
+            raise self._unreadable(scan, f"{len(errors)} frames in the spool cannot be read: {errors[0]}.")
         for cause, slots in scan.lost.items():
             slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders or cause == _NOT_LENT]
 
     async def _copy(self, scan: LiveScan, kind: FrameKind, settings: ScanSettings) -> None:
         """The lender may be gone by now. That must not keep the scan's own frames from the cluster."""
         reuse = Reuse(**{f"{kind}_from": scan.lenders[kind]})
+
+        async def copy() -> None:
+            if kind not in scan.lent_parts:
+                await reuse.send_frames(self._client, scan.name, settings)
+            for index, theirs in enumerate(scan.lent_parts.get(kind, ())):
+                pixels = await self._client.frame(scan.lenders[kind], kind, theirs, settings)
+                await self._client.put_frame(scan.name, kind, index, pixels)
+
         try:
-            await self._retrying(lambda: reuse.send_frames(self._client, scan.name, settings))
+            await self._retrying(copy)
         except Problem as problem:
             log.warning("%s: Cannot copy the %s of %s. %s", scan.name, kind, scan.lenders[kind], problem)
             slots = scan.lost.setdefault(_NOT_LENT, [])
@@ -375,15 +369,6 @@ class Uploader:
             self._next_warning_s = time.monotonic() + _WARN_EVERY_S
             held = sum(len(scan.unsaved()) for scan in self._scans)
             log.warning("Holding %d frames, and still trying. %s", held, why)
-
-
-def _lends(scan: LiveScan, settings: ScanSettings) -> list[str]:
-    """What later scans can reuse. No centre is searched for in a scan that has lost frames."""
-    lost = {kind for slots in scan.lost.values() for kind, _ in slots}
-    whole = list[str](
-        kind for kind in FRAME_KINDS[:2] if (scan.counts[kind] or kind in scan.lenders) and kind not in lost
-    )
-    return whole if lost and settings.center is None else [*whole, "center"]
 
 
 async def _unpack(packed: Packed) -> NDArray[Any]:

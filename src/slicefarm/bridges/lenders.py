@@ -1,0 +1,83 @@
+"""Which scan is another's `previous`. That goes by when they were taken, not by when they were delivered. Pure."""
+
+import math
+import re
+
+import msgspec
+
+from slicefarm.bridges.assembly import NEVER_CAME, Assembly, LiveScan
+from slicefarm.bridges.pixels import Shape
+from slicefarm.model.scan import FRAME_KINDS, FrameKind
+
+PREVIOUS = "previous"
+"""In place of a scan's name: the last that this bridge took before the one in hand."""
+_SPARE_LENDERS = 100
+
+
+class Lender(msgspec.Struct):
+    """A scan on the cluster."""
+
+    number: int
+    name: str
+    shape: Shape | None = None
+
+
+class Lenders(msgspec.Struct):
+    delivered: dict[str, list[Lender]] = {}
+    """By keys such as `GROUP/flats`, in the order of taking: those that can lend their `center`, `flats` or `darks`."""
+
+    def before(self, scan: LiveScan, what: str, spooled: list[LiveScan]) -> list[Lender | LiveScan]:
+        """Latest first. One whose frames are still in the spool is given as it is there."""
+        waiting = (_while_spooled(other, what) for other in spooled if other.group == scan.group)
+        every = [*self.delivered.get(f"{scan.group}/{what}", ()), *filter(None, waiting)]
+        return sorted((each for each in every if each.number < scan.number), key=lambda each: -each.number)
+
+    def add(self, scan: LiveScan, is_abandoned: bool, spooled: list[LiveScan]) -> None:
+        """Each scan in the spool keeps its own spare lenders, however many later scans go ahead of it."""
+        for what in _lends(scan, is_abandoned):
+            key, new = f"{scan.group}/{what}", Lender(scan.number, scan.name, scan.shape)
+            every = sorted([*self.delivered.get(key, ()), new], key=lambda each: each.number)
+            wanted = set[int]()
+            for limit in (math.inf, *(other.number for other in spooled)):
+                wanted.update([each.number for each in every if each.number < limit][-_SPARE_LENDERS:])
+            self.delivered[key] = [each for each in every if each.number in wanted]
+
+    def forget(self, name: str, key: str) -> None:
+        self.delivered[key] = [each for each in self.delivered.get(key, ()) if each.name != name]
+
+    def upgrade(self, previous: dict[str, str], assembly: Assembly) -> None:
+        """Up to 0.7.0, scans had no numbers. The times in their names give the order."""
+        kept = [scan for scan in assembly.scans if not scan.number]
+        for name in sorted(dict.fromkeys([*previous.values(), *(scan.name for scan in kept)]), key=_time_in):
+            assembly.taken += 1
+            for what in (key.split("/")[-1] for key, lender in previous.items() if lender == name):
+                self.delivered[f"{name.split('/')[0]}/{what}"] = [Lender(assembly.taken, name)]
+            for scan in (scan for scan in kept if scan.name == name):
+                scan.number = assembly.taken
+
+
+def _while_spooled(scan: LiveScan, what: str) -> Lender | LiveScan | None:
+    if scan.settings:
+        return Lender(scan.number, scan.name, scan.shape) if what in _lends(scan, is_abandoned=True) else None
+    if what == "center":
+        return scan
+    if (named := (scan.chosen or {}).get(f"{what}_from")) not in (None, PREVIOUS):
+        return Lender(scan.number, named)
+    return scan if any(kind == what and _took(scan, kind) for kind in FRAME_KINDS) else None
+
+
+def _lends(scan: LiveScan, is_abandoned: bool) -> list[str]:
+    """No centre is searched for in a scan that lacks frames. A copy lends only if it is whole."""
+    assert scan.settings
+    lost = set(FRAME_KINDS) if is_abandoned else {kind for slots in scan.lost.values() for kind, _ in slots}
+    kinds = [kind for kind in FRAME_KINDS[:2] if (kind not in lost if kind in scan.lenders else _took(scan, kind))]
+    return [*kinds] if lost and scan.settings.center is None else [*kinds, "center"]
+
+
+def _took(scan: LiveScan, kind: FrameKind) -> bool:
+    never_came = scan.lost.get(NEVER_CAME, ())
+    return any((kind, index) not in never_came for index in scan.placed[kind])
+
+
+def _time_in(name: str) -> list[str]:
+    return re.findall(r"\d{8}-\d{6}", name)[-1:]

@@ -1,0 +1,123 @@
+"""`previous` is the scan that was taken before, whatever the order of delivery and whatever became of it."""
+
+import asyncio
+
+import pytest
+
+from slicefarm.bridges.assembly import Assembly, Geometry
+from slicefarm.bridges.lenders import Lenders
+from slicefarm.bridges.pixels import Shape
+from slicefarm.client import ScanSettings
+from tests.bridges.rig import CENTER, new_scan
+from tests.bridges.test_dectris_bridge import messages, projections, send, series
+from tests.bridges.test_delivery import refuse, run
+from tests.system.farm import scan_path
+from tests.waiting import eventually
+
+PREVIOUS = {"flats_from": "previous", "darks_from": "previous"}
+
+
+def bare_scan(**shape):
+    return new_scan(flats=0, darks=0, flat_value=1.0, **shape)
+
+
+def check(farm, scan, lender):
+    scan.frames |= {kind: lender.frames[kind] for kind in ("flats", "darks")}
+    scan.settings |= {kind: len(lender.frames[kind]) for kind in ("flats", "darks")} | {"flat_value": None}
+    farm.check(scan)
+
+
+async def run_without_room_for(kept, farm, bridges, scans):
+    with pytest.MonkeyPatch.context() as patch:
+        refuse(patch, lambda name: name == kept.name)
+        assert await run(farm, bridges, scans, **PREVIOUS) == 4
+
+
+async def test_a_scan_that_is_delivered_late_does_not_become_previous_again(farm, bridges):
+    await run_without_room_for(old := new_scan(), farm, bridges, [old, new := new_scan()])
+    assert await run(farm, bridges) == 0
+    scan = bare_scan()
+    assert await run(farm, bridges, [scan], **PREVIOUS) == 0
+    await asyncio.to_thread(check, farm, scan, new)
+
+
+async def test_a_scan_that_waited_does_not_get_the_flats_of_a_later_one(farm, bridges):
+    await run_without_room_for(scan := bare_scan(), farm, bridges, [old := new_scan(), scan, new_scan()])
+    assert await run(farm, bridges) == 0
+    await asyncio.to_thread(check, farm, scan, old)
+
+
+async def test_a_scan_that_stays_in_the_spool_lends_from_there(farm, bridges):
+    await run_without_room_for(kept := new_scan(), farm, bridges, [new_scan(), kept, scan := bare_scan()])
+    await asyncio.to_thread(check, farm, scan, kept)
+    assert await run(farm, bridges) == 0
+    farm.check(kept)
+
+
+async def test_a_kept_first_scan_gets_the_flats_that_deliver_names(farm, bridges):
+    right, scan = new_scan(), bare_scan()
+    assert await run(farm, bridges, [right], "other") == 0
+    assert await run(farm, bridges, [scan, new_scan()], **PREVIOUS) == 4
+    assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
+    await asyncio.to_thread(check, farm, scan, right)
+
+
+async def test_darks_of_another_size_are_passed_over_and_flats_are_not(farm, bridges):
+    scans = [
+        first := new_scan(),
+        wide := new_scan(darks=0, columns=32),
+        new_scan(columns=32),
+        last := new_scan(darks=0),
+    ]
+    assert await run(farm, bridges, scans, **PREVIOUS) == 0
+    farm.check(wide)
+    last.frames["darks"], last.settings["darks"] = first.frames["darks"], 2
+    farm.check(last)
+    assert await run(farm, bridges, [bare_scan(columns=32)], **PREVIOUS) == 4
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True], ids=["without closing flats", "cancelled"])
+def test_a_scan_that_was_cut_short_lends_the_flats_that_it_has(farm, bridges, dectris, is_cancelled):
+    flags = "--order", "darks,flats,projections,flats", "--flats", 2, "--flats-from", "previous", "--center", CENTER
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags, "--silence-s", 1)
+    old, cut, retake = new_scan(), new_scan(), new_scan(darks=0)
+    send(dectris, messages(old) + series(4, old.frames["flats"], "flat"))
+    stream = series(11, cut.frames["flats"], "flat") + projections(cut, 12)
+    send(dectris, stream[:-4])
+    bridge.name(old, cut)
+    eventually(lambda: farm.status(cut)["saved_frames"] == 11)
+    if is_cancelled:
+        assert farm.ask("POST", f"{scan_path(cut.name)}/cancel").status_code < 300
+    send(dectris, stream[-4:])
+    bridge.says("were dropped" if is_cancelled else "frames are lost")
+    bridge.stops(3)
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags[4:], "--scans", 1)
+    send(dectris, projections(retake, 21))
+    bridge.exits(0)
+    bridge.name(retake)
+    retake.frames["flats"] = cut.frames["flats"]
+    farm.check(retake)
+
+
+def begin(assembly, label):
+    assembly.begin(label, "a test", Shape(2, 4, "uint16"), Geometry(angles_deg=(0.0,)), {})
+    return assembly.scans[-1]
+
+
+def test_a_kept_scan_keeps_its_lender_however_many_go_ahead():
+    assembly, lenders = Assembly(stem="g/s"), Lenders()
+    first, kept, *later = (begin(assembly, str(label)) for label in range(300))
+    for scan in (first, *later):
+        scan.settings = ScanSettings(rows=2, columns=4, angles_deg=(0.0,), flats=1, center=2.0)
+        lenders.add(scan, False, [kept])
+    assert [lender.name for lender in lenders.before(kept, "center", [])] == [first.name]
+    assert len(lenders.delivered["g/center"]) == 101
+
+
+def test_the_scans_of_an_old_spool_are_ordered_by_the_times_in_their_names():
+    assembly, lenders = Assembly(stem="g/s"), Lenders()
+    early, late = begin(assembly, "20270105-090000-7"), begin(assembly, "20270105-110000-1")
+    early.number = late.number = assembly.taken = 0
+    lenders.upgrade({"flats": "g/t-20270105-100000-9"}, assembly)
+    assert not lenders.before(early, "flats", [])
+    assert [lender.name for lender in lenders.before(late, "flats", [])] == ["g/t-20270105-100000-9"]

@@ -8,11 +8,11 @@ from hypothesis import settings as hypothesis
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.reruns import plan_rerun
+from slicefarm.coordinator.core.reruns import keeps_center, plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import Recipe, Rerun, Sweep
+from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Recipe, Rerun, Sweep
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
 from tests.coordinator.stage import HOLDERS, Stage
@@ -68,6 +68,33 @@ def test_a_chain_of_reruns_is_each_request_in_turn(requests):
 def test_a_given_centre_outlasts_a_sweep_of_centres():
     asked = Rerun(center=45).then(Rerun(sweep=Sweep(row=1, centers=(30, 31)))).then(Rerun(row_range=(0, 2)))
     assert plan_rerun(saved("g/a", TURN), asked)[0].center == 45
+
+
+def test_a_found_centre_and_its_doubt_pass_down_a_chain_of_reruns():
+    source, asked, doubt = saved("g/a", replace(TURN, center=None)), Rerun(tilt_deg=1), f"Faint. {CHECK_THE_CENTER}"
+    settings, origin = plan_rerun(source, asked)
+    earlier = Scan("g/b", source.header, settings, {}, origin)
+    assert not keeps_center(earlier, Rerun())
+    earlier = Scan("g/b", source.header, replace(settings, center=41), {}, origin)
+    earlier.search = CenterSearch(center=41, spread=0, doubt=doubt)
+    for later in Rerun(filter="hann"), Rerun(pick_projections=(1, 2, 3)):
+        assert keeps_center(earlier, later)
+        settings, origin = plan_rerun(source, asked := asked.then(later), centered=earlier)
+        assert (settings.center, settings.notes) == (41, (doubt,))
+        earlier = Scan("g/c", source.header, settings, {}, origin)
+    for later in Rerun(tilt_deg=2), Rerun(flats_from="g/3"), Rerun(angles_deg=TURN.angles_deg):
+        assert not keeps_center(earlier, later)
+
+
+@pytest.mark.parametrize(("lost", "skipped"), [([41], (40, 41)), (range(60, 90), (10, 40, 42)), ([70], ())])
+def test_an_incomplete_rerun_records_the_blanks_that_its_workers_skip(lost, skipped):
+    source = saved("g/a", TURN, blank=[*projections([10, 40, 42]), "flats/1"], missing=[*projections(lost), "darks/0"])
+    settings, origin = plan_rerun(source, Rerun(incomplete=True))
+    zeros = blank_digest(TURN.rows, TURN.row_bytes)
+    blanks = [k for k, slot in enumerate(origin.frame_slots(settings)) if source.records[slot].digest == zeros]
+    assert (settings.skip_projections, settings.skip_flats) == (skipped, (1,))
+    assert skipping_blanks(settings, blanks) == settings
+    assert any("40, 42." in note for note in settings.notes) == bool(skipped)
 
 
 @pytest.mark.parametrize("from_a_file", [False, True])

@@ -131,6 +131,19 @@ def test_the_cluster_finds_the_centre_that_one_machine_finds(farm):
     farm.check(dataclasses.replace(scan, settings=scan.settings | {"center": found.center}))
 
 
+def test_a_rerun_of_a_rerun_keeps_the_centre_that_that_one_found(farm):
+    farm.open(scan := sample(center=43.25))
+    farm.send(scan, [slot for slot in scan.slots if slot != ("projections", 100)])
+    farm.ask("POST", f"{scan_path(scan.name)}/cancel")
+    with Client.from_file(farm.file) as client:
+        client.rerun(scan.name, (first := f"{scan.name}-1").partition("/")[2], Rerun(incomplete=True))
+        client.wait(first)
+        client.rerun(first, (second := f"{scan.name}-2").partition("/")[2], Rerun(pick_projections=tuple(range(70))))
+        client.wait(second)
+        found, kept = client.recipe(first), client.recipe(second)
+    assert (kept.settings.center, kept.search) == (found.search.center, None)
+
+
 def test_a_half_acquisition_with_no_overlap_is_refused_by_name_whether_the_centre_is_given_or_searched_for(farm):
     scan = sample(center=0, turn_deg=360)
     assert problem_code(farm.declare(as_if_sent(scan, center=0)), 422) == "offset_axis"

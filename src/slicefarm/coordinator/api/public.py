@@ -15,6 +15,7 @@ from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
 from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications, ScanStatus
@@ -71,10 +72,11 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     asked = await read_json(request, Rerun)
     asked.require_one_sweep()
     source, new = await scan_of(term, request), False
+    centered = source if source.origin and keeps_center(source, asked) else None
     asked, source_id = (origin.asked.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
     if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
         source = await term.scan(origin.scan) if origin else source
-        new = await _accept_rerun(term, request, name, source, asked)
+        new = await _accept_rerun(term, request, name, source, asked, centered)
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):
         raise _name_taken(name)
@@ -82,7 +84,9 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     return json_response(status, 201 if new else 200)
 
 
-async def _accept_rerun(term: Term, request: web.Request, name: str, source: Scan, asked: Rerun) -> bool:
+async def _accept_rerun(
+    term: Term, request: web.Request, name: str, source: Scan, asked: Rerun, centered: Scan | None
+) -> bool:
     """False if another request has taken the name meanwhile."""
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
     for each in (sources := [source, lender] if lender else [source]):
@@ -91,7 +95,7 @@ async def _accept_rerun(term: Term, request: web.Request, name: str, source: Sca
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.
     if new:
-        term.farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender)
+        term.farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender, centered)
     return new
 
 

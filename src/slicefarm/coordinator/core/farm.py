@@ -165,12 +165,20 @@ class Farm:
         return self.admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
     def rerun_requested(
-        self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0, lender: Scan | None = None
+        self,
+        name: str,
+        source: Scan,
+        asked: Rerun,
+        new_id: str,
+        unix_s: float = 0,
+        lender: Scan | None = None,
+        centered: Scan | None = None,
     ) -> None:
         """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
         if lender:
             self.losses.require_references(lender.name)
-        settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete), lender)
+        lost = self.losses.to_do_without(source.name, asked.incomplete)
+        settings, origin = plan_rerun(source, asked, lost, lender, centered)
         header = Header(
             new_id,
             "active",

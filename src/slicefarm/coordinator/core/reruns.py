@@ -8,20 +8,23 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import QUANTITIES, given
-from slicefarm.model.recipe import INCOMPLETE, Origin, Rerun, without_center_doubts
+from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
 def plan_rerun(
-    source: Scan, asked: Rerun, lost: Collection[str] = (), lender: Scan | None = None
+    source: Scan, asked: Rerun, lost: Collection[str] = (), lender: Scan | None = None, centered: Scan | None = None
 ) -> tuple[ScanSettings, Origin]:
-    """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left."""
+    """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left.
+
+    `centered` is the earlier re-run that this one starts from, if it `keeps_center` of that.
+    """
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.declared, source.blanks)
     # A centre that was found with other angles or flats, or another tilt, is searched for again.
-    if not (lender or asked.angles_deg or "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)):
-        settings = replace(settings, center=source.settings.center)
+    if centered or not _moves_center(asked, lender is not None):
+        settings = replace(settings, center=(centered or source).settings.center)
     changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
     if asked.angles_deg is not None:
@@ -33,9 +36,13 @@ def plan_rerun(
         missing = {kind: some for kind, some in missing.items() if kind == "projections"}
     if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
         changes[sweep.name] = sweep.values[0]
-    settings = skipping_blanks(settings.changed(changes), blanks)
+    settings = skipping_blanks(requested := settings.changed(changes), blanks)
     if missing:
         _require_lost_for_good(source, asked)
+        if more := _blanks_brought_together(settings, missing, blanks):
+            skipped = {settings.position("projections", k) for k in (*settings.skip_projections, *more)}
+            flats = {position for position in blanks if position < settings.position("projections", 0)}
+            settings = skipping_blanks(requested, flats | (skipped & blanks), lone_too=True)
         settings = _without(settings, missing)
     if asked.deadline_s is not None:
         settings = replace(settings, deadline_s=asked.deadline_s)
@@ -45,8 +52,9 @@ def plan_rerun(
         settings = replace(settings, rows=len(settings.slices_of(*asked.row_range)) * settings.bin)
     if asked.center is not None or (sweep and sweep.centers):
         settings = replace(settings, notes=without_center_doubts(settings.notes))
-    elif source.search and source.search.doubt and settings.center is not None:
-        settings = _noting(settings, source.search.doubt)
+    elif settings.center is not None:
+        for doubt in _center_doubts(centered or source):
+            settings = settings if doubt in settings.notes else _noting(settings, doubt)
     origin = Origin(
         scan=source.name,
         scan_id=source.id,
@@ -56,6 +64,31 @@ def plan_rerun(
         lender_id=lender.id if lender else "",
     )
     return settings, origin
+
+
+def keeps_center(earlier: Scan, later: Rerun) -> bool:
+    """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
+    sweep = earlier.origin.asked.sweep if earlier.origin else None
+    has_one = earlier.settings.center is not None and not (sweep and (sweep.centers or sweep.moves_center))
+    return has_one and not _moves_center(later, later.flats_from not in (None, earlier.header.flats_from))
+
+
+def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:
+    tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
+    return bool(has_other_flats or asked.angles_deg or tilts)
+
+
+def _center_doubts(scan: Scan) -> list[str]:
+    own = [scan.search.doubt] if scan.search and scan.search.doubt else []
+    return own + [note for note in scan.declared.notes if note.endswith(CHECK_THE_CENTER)]
+
+
+def _blanks_brought_together(settings: ScanSettings, missing: dict[FrameKind, list[int]], blanks: set[int]) -> set[int]:
+    """The lone blank projections that the workers will skip, since they see the scan without the `missing` frames."""
+    fewer, first = _without(settings, missing), settings.position("projections", 0)
+    left = sorted(set(range(settings.angles)).difference(missing.get("projections", ())))
+    moved = [fewer.position("projections", new) for new, old in enumerate(left) if first + old in blanks]
+    return {left[new] for new in skipping_blanks(fewer, moved).skip_projections} - set(settings.skip_projections)
 
 
 def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[ScanSettings, set[int]]:

@@ -10,6 +10,7 @@
 | Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` says is unmounted, nor an empty one on the root file system while the stores are on another |
 
 In the first three cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
+In a shared folder any cluster could take it for its own, as a model that read the code saw. There it must now name the identity.
 
 **The first fix trusted the note of 0.7.0.** It has places but no seals, so a clone on which the upgrade was tried gave it its own, and erased. A model testing the fix from outside
 showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited too.

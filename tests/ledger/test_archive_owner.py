@@ -133,6 +133,15 @@ def test_the_operators_word_counts_once(archive, ledger):
     assert not may_erase(archive, ledger)
 
 
+def test_in_a_shared_folder_the_operators_word_must_name_its_cluster(archive, ledger):
+    for name in ("identity-1", "sole-owner", "sole-owner-1"):
+        (archive / name).touch()
+    assert not may_erase(archive, ledger, is_of_earlier_release=True)
+    (archive / "sole-owner-0").touch()
+    assert may_erase(archive, ledger, is_of_earlier_release=True)
+    assert sorted(file.name for file in archive.glob("sole-*")) == ["sole-owner", "sole-owner-1"]
+
+
 def test_a_clone_that_is_upgraded_first_cannot_go_by_what_release_0_7_noted(archive, ledger):
     noted = {"archive": [str(archive)], "ledgers": sorted(owner_of(archive / "identity-0").ledgers)}
     (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))

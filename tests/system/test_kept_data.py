@@ -8,6 +8,7 @@ import sqlite3
 from pathlib import Path
 
 import pytest
+import requests
 
 from slicefarm.ledger.archive_owner import owner_of
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
@@ -185,3 +186,22 @@ def test_clients_are_told_that_the_ledger_has_gone_backwards(start_farm):
     shutil.rmtree(farm.nodes["ledger-0"]["data_dir"])
     farm.restart("ledger-0")
     eventually(lambda: "The ledger has lost writes" in farm.http.get(farm.endpoints[0] + "/v1/scans").text)
+
+
+def test_clients_are_told_whom_a_ledger_that_was_put_back_waits_for(start_farm):
+    farm = start_farm(workers=1, stores=2)
+    for name in ("store-1", "ledger-0", "coordinator-0"):
+        farm.kill(name)
+    folder = Path(farm.nodes["ledger-0"]["data_dir"])
+    shutil.copytree(folder.rename(folder.with_name("backup")), folder)
+    farm.restart("ledger-0")
+    farm.restart("coordinator-0")
+
+    def answer():
+        with contextlib.suppress(requests.ConnectionError):
+            return farm.http.get(farm.endpoints[0] + "/v1/scans").text
+        return ""
+
+    eventually(lambda: "Start every store" in answer())
+    farm.restart("store-1")
+    farm.run(random_scan())

@@ -16,6 +16,7 @@ from slicefarm.access.guard import GUARD, HOLDER
 from slicefarm.access.tokens import Holder
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
+from slicefarm.ledger.protocol import ROLLED_BACK
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.rpc import RpcConnection, serve_rpc
@@ -50,8 +51,9 @@ class Forwarder:
         self._connections = {node.name: RpcConnection(session, node.url + STANDBY_PATH) for node in config.coordinators}
 
     async def forward(self, request: web.Request) -> web.Response:
-        if not (leader := self._standby.leader) or ROLE in request or self._standby.alarm:  # None is passed on twice.
-            raise unavailable(f"No coordinator leads just now. {self._standby.alarm}".strip())
+        leader, trouble = self._standby.leader, self._standby.trouble
+        if not leader or ROLE in request or (trouble and trouble.code == ROLLED_BACK):  # None is passed on twice.
+            raise unavailable(f"No coordinator leads just now. {trouble.detail if trouble else ''}".strip())
         if leader not in self._connections:
             raise unavailable(f"{leader} leads, but is not yet in this coordinator's configuration.")
         path, query = (

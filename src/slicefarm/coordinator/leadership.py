@@ -133,8 +133,8 @@ class Standby:
         """The other coordinator that was last seen leading."""
         self.heard_at = -math.inf
         """When the ledger last answered."""
-        self.alarm = ""
-        """Why it serves nobody, if it has gone backwards."""
+        self.trouble: Problem | None = None
+        """Why it did not serve the last read."""
         self.leader_changed, self._complaints = Bell(), Complaints(log)
 
     async def win(self, hold_back_s: float = 0) -> Fence:
@@ -174,9 +174,9 @@ class Standby:
         try:
             found = await self._ledger.transact(read=[LEADER_KEY])
         except Problem as problem:
-            self.alarm = problem.detail if problem.code == "ledger_rolled_back" else ""
+            self.trouble = problem
             raise
-        self.alarm = ""
+        self.trouble = None
         return found.values.get(LEADER_KEY)
 
     def _follow(self, leader: str | None) -> None:

@@ -23,7 +23,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
 
 _IDENTITIES = "identity-*"
-SOLE_OWNER_FILE = "sole-owner"
+_SOLE_OWNER_FILE = "sole-owner"
 """An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
 
 
@@ -75,9 +75,8 @@ def claim_archive(identity: Path, archive: Path, places: Places, is_in_own_folde
     """
     if rival := _rival(identity, places, is_in_own_folder):
         raise belongs_to(rival, archive / identity.name)
-    word = identity.with_name(SOLE_OWNER_FILE)
-    is_confirmed = bool(places.seals) and exists(word)
-    if _note(identity, archive, places, is_proven=is_in_own_folder or is_confirmed) and is_confirmed:
+    word = _operators_word(identity) if places.seals else None
+    if _note(identity, archive, places, is_proven=is_in_own_folder or bool(word)) and word:
         with contextlib.suppress(OSError):  # Another store has removed it, or the archive is read-only.
             word.unlink()  # It must not speak for a later clone.
 
@@ -93,7 +92,7 @@ def create_identity(identity: Path, archive: Path, places: Places) -> None:
 
 def why_not_to_erase(identity: Path, archive: Path, places: Places, is_of_earlier_release: bool) -> str | None:
     """For the cluster that has just claimed the archive."""
-    if exists(identity.with_name(SOLE_OWNER_FILE)):  # A full archive cannot note it.
+    if _operators_word(identity):  # A full archive cannot note it.
         return None
     owner = owner_of(identity)
     if is_of_earlier_release and (not owner or owner.is_inherited):
@@ -106,7 +105,23 @@ def why_not_to_erase(identity: Path, archive: Path, places: Places, is_of_earlie
         doubt = "The archive has been used by a clone of this cluster, or by the original of which this is one."
     else:
         return None
-    return f"{doubt} If no other cluster needs these scans, create the empty file {archive / SOLE_OWNER_FILE}."
+    return (
+        f"{doubt} If no other cluster needs these scans, create the empty file {archive / _SOLE_OWNER_FILE}, or "
+        f"{own_word(identity).name} if that folder has several identity files."
+    )
+
+
+def own_word(identity: Path) -> Path:
+    """The operator's file that speaks for this identity alone."""
+    return identity.with_name(identity.name.replace("identity", _SOLE_OWNER_FILE))
+
+
+def _operators_word(identity: Path) -> Path | None:
+    """Where unrelated clusters share the folder, the plain name would not say which of them is meant."""
+    plain = identity.with_name(_SOLE_OWNER_FILE)
+    if exists(plain) and len(list(identity.parent.glob(_IDENTITIES))) == 1:
+        return plain
+    return word if exists(word := own_word(identity)) else None
 
 
 def refuse_second_identity(identity: Path, archive: Path, places: Places, is_in_own_folder: bool = False) -> None:

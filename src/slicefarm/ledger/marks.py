@@ -87,13 +87,22 @@ class MarkJudge:
             if await self._is_unproven(lineage):
                 refusal = unavailable(
                     "The ledger's files were copied or changed from outside, as by a restore or `chown -R`, and only "
-                    "the nodes' marks can show that it lacks no write. Start every store and coordinator. If one is "
-                    "gone for good, start it on an empty data_dir, or take it out of the configuration and restart "
-                    f"the ledger. {unheard}"
+                    f"the nodes' marks can show that it lacks no write. {self._remedy(missing)} {unheard}"
                 )
                 self._complaints.add("Serving no node", refusal)
                 raise refusal
         roll_call.is_over = True
+
+    def _remedy(self, missing: list[str]) -> str:
+        if strangers := [name for name in missing if name in self._strangers]:
+            return (
+                f"That of {strangers[0]} is from a history which it lacks. Unless that node is on a wrong disk, put "
+                "the newest ledger disks back."
+            )
+        return (
+            "Start every store and coordinator. If one is gone for good, start it on an empty data_dir, or take it out "
+            "of the configuration and restart the ledger."
+        )
 
     async def _is_unproven(self, lineage: Lineage) -> bool:
         """Since its disks were put back, no node has been served and no loss accepted. That outlasts restarts."""

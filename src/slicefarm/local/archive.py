@@ -9,10 +9,10 @@ import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, archive_identity
 from slicefarm.ledger.archive_owner import (
-    SOLE_OWNER_FILE,
     belongs_to,
     claim_archive,
     create_identity,
+    own_word,
     owner_of,
     refuse_second_identity,
 )
@@ -104,7 +104,7 @@ def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
         check = claim_archive if exists(identity) else refuse_second_identity
         check(identity, archive, LedgerPlaces(config.ledgers).current(), is_own)
         if is_own and not exists(identity) and any(archive.iterdir()):  # A store makes it, once it finds the scans.
-            (archive / SOLE_OWNER_FILE).touch()
+            own_word(identity).touch()
     except OSError as error:
         raise invalid(f"Cannot tell whose archive {archive} is: {error.strerror}.") from error
 

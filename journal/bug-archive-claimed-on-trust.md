@@ -7,7 +7,7 @@
 | A copy that was upgraded before its original erased the original's archived scans | Up to 0.6.0 an archive named no ledger, so the first to come owned it | Such an archive is noted as inherited. It is read and added to, but no scan of an earlier release is erased from it |
 | A clone with the same host names and paths did the same | It has the same places | Each member also has seals: its folder's inode with each built-in network card. Erasing needs one in common with the note |
 | A block-for-block clone with the same addresses, or in a like container, did the same | It has the same seals too | The stores note a recent mark of the ledger in the identity file. Two clusters that go on from one state fork, so the ledger of the one that comes second lacks that mark |
-| Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` says is unmounted, nor an empty one on the root file system while the stores are on another |
+| Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` says is unmounted, nor an empty one on the root file system while the stores are on another, or under `/mnt` or `/media` |
 
 In the first three cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
 In a shared folder any cluster could take it for its own, as a model that read the code saw. There it must now name the identity.
@@ -31,13 +31,15 @@ showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited 
 - Emptying the identity file as the operator's word: 0.6.0 left it empty too.
 - Refusing every empty folder that is no mount point. `mkdir archive` is the manual's own way to begin one.
 - Taking a machine that has not booted since 0.7.0 last ran for the original. A clone starts its old services when it boots.
+- Keeping the stores' copies until such a folder is confirmed. It is the same step by another name, since a plain folder would never free the stores.
 - Hard links from the stores to an archive on their own file system. They would survive a later mount, but keep the room of an archive that was moved away.
 
 **What cannot be fixed.** On one machine, a mount point that is listed nowhere and lies on the stores' own file system is, to every system call, the manual's plain folder.
+One must free the stores within 60 s and the other never, so no proof can tell them apart without a step that the manual of 0.7.0 lacks.
 Scans that go there stay on the same disk, and reappear when it is unmounted. The warning now says to look there. A block-for-block clone with the same network
 addresses that starts before its original has renewed the mark is, byte for byte, the original after a restart. The original is then the one that is warned.
 
 **Costs.** After the folders or machines of all ledger members and stores were replaced at once, or went back to a snapshot without the archive, deletions from the archive wait for one `touch`. So do those of old scans
-after most upgrades, or after the identity file was emptied. Each store reads the ledger once more every 10 s, and rewrites the identity file at most that often. An archive on the root file system of a machine with a data disk needs its identity file made by hand, if its folder is there and empty.
+after most upgrades, or after the identity file was emptied. Each store reads the ledger once more every 10 s, and rewrites the identity file at most that often. An archive on the root file system of a machine with a data disk, or under `/mnt`, needs its identity file made by hand, if its folder is there and empty.
 
 **Tests.** `tests/ledger/test_{archive_owner,mounts}.py`, `tests/store/test_archive.py` and `tests/system/test_kept_data.py`.

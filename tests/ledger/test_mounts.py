@@ -40,6 +40,14 @@ def test_no_scan_moves_from_a_data_disk_to_an_empty_folder_of_the_root_file_syst
     assert not why_unmounted(tmp_path / "archive", OTHER_FILE_SYSTEM)
 
 
+def test_an_empty_folder_under_mnt_is_no_archive_even_beside_the_stores(tmp_path, monkeypatch):
+    monkeypatch.setattr(mounts, "_ROOT", tmp_path)
+    (folder := tmp_path / "mnt/facility").mkdir(parents=True)
+    for archive in (folder, folder / "archive"):
+        assert "bare mount point" in why_unmounted(archive, tmp_path)
+    assert not why_unmounted(tmp_path / "mnt/new", tmp_path)
+
+
 def test_a_bind_mount_within_one_file_system_is_mounted(mount_point, tmp_path, monkeypatch):
     list_in_fstab(mount_point)
     monkeypatch.setattr(mounts, "_ROOT", tmp_path)

@@ -9,6 +9,7 @@ import psutil
 from slicefarm.model.paths import exists
 
 _FSTAB, _ROOT = Path("/etc/fstab"), Path("/")
+_HOMES_OF_MOUNTS = ("mnt", "media")
 
 
 def why_unmounted(archive: Path, data_dir: Path) -> str | None:
@@ -18,9 +19,12 @@ def why_unmounted(archive: Path, data_dir: Path) -> str | None:
         if folder in _listed_mount_points() - mounted - {_ROOT}:
             return f"{_FSTAB} lists {folder}, and nothing is mounted there."
     folder, disk = _nearest(real), _nearest(data_dir.resolve())
-    is_on_root = folder.stat().st_dev == _ROOT.stat().st_dev != disk.stat().st_dev
-    if is_on_root and folder not in mounted and not any(folder.iterdir()):
+    if folder.stat().st_dev != _ROOT.stat().st_dev or folder in mounted or any(folder.iterdir()):
+        return None
+    if disk.stat().st_dev != _ROOT.stat().st_dev:
         return f"{folder} looks like a bare mount point: it is empty, and on the root file system, unlike the stores."
+    if any(_ROOT / home in folder.parents for home in _HOMES_OF_MOUNTS):
+        return f"{folder} looks like a bare mount point: it is empty, and lies where file systems are mounted."
     return None
 
 

@@ -1,37 +1,77 @@
 # Stores that were short of CPU collapsed into resends
 
-Found by `python -m checker overload --scarce stores`, in which three stores share 0.15 of a core. **It is mended only in part.**
+Found by `python -m checker overload --scarce stores`, in which three stores share 150 ms of CPU a second. [Admission's half](bug-admission-misjudges-starved-stores.md) has its own entry.
 
-**How it showed.** Nine scans of 303 small frames were accepted together. In the next 380 s, 6 new frames were acknowledged, and 12,900 requests got no answer within their 2 s.
+**How it showed.** Nine scans of 303 small frames were accepted together. After 40 s, under three new frames a second were acknowledged, and three requests in four got no answer within their 2 s.
 
-**Cause.** The gate began frames that had waited for most of those 2 s, so they were saved after their senders had left. Each came again, and one slot that had a record
-made its commit split in halves, down to single frames. Commits were outside the window, so they piled up and took 1 to 4 s.
+## Where the CPU went
 
-**Fix.** A group that hangs up in the queue has shown its patience. For 10 s, its frames that have used half of it are refused when their turn comes, and the others keep their turn
-through the commit. Other groups, and senders that wait, see no change. A commit that fails reads all its slots once, and writes the rest.
+Each task's steps and each thread's jobs were timed in the running stores. All figures here are single runs, on a machine with a load of 20 to 100 on 32 cores.
 
-| New frames acknowledged a second, nine scans, no readers | |
+| | CPU |
 |---|---|
-| Before | 0 to 2 |
-| Refusing stale frames, and the cheaper commit | 3 to 4 |
-| The same with a least window of 64 kB in place of 256 | 5 to 14 |
-| With turns kept through the commit (**chosen**) | 21 |
-| Both | 21 |
+| Three idle stores | 30 to 60 ms a second |
+| Taking in a frame | 0.3 to 0.6 ms |
+| A batch, whatever its size: two writes, a call to a peer, and the wake-ups between them | About 4 ms |
+| A frame in all, with CPU to spare | 1.4 ms |
+| A frame in all, starved | 6 to 9 ms |
+| A write of a frame that came again | 1.8 ms, against 0.6 |
+| Scrubbing, and the audits that surplus copies bring | A seventh of it all |
 
-Each is a run or two of a minute, on a machine with a load of 80 to 150. The smaller window was left out, since it touches every store that meets a stall.
-The chosen row was timed with every turn kept, whatever the patience. In the checker's run, the nine scans were then saved in about 70 s.
+**The cause was the size of batches.** A store gathered frames for 2 to 40 ms by the clock. Starved, it took in one frame in that time, so each paid for a whole batch. The slower it was,
+the more a frame cost. Saving then outlasted the senders' 2 s, and what came again cost more still. Three things fed that:
 
-**Left.** The run still does not end. Its rush adds 20 reads a second, which no gate holds back, and a dozen more scans. Under one new frame a second is then acknowledged.
-Putting readers behind frames would let one group's frames shut out all reading, so it needs shares.
+- The room that a frame left went to whoever waited, since its own sender's next frame was not there yet. So the window held one frame each of many scans, and order did nothing.
+- At its smallest, the window took the store's slowness for a long path, and grew.
+- Scrubbing looked at the store's share of a core to see if it was busy. A starved store never reaches that share. Readers had no limit at all.
 
-`python -m benchmarks.shift --seed 22 --scarce store-cpu --load 2` also still collapses. Side by side on a busy machine, 0.7.0 published no slice and this code 82,
-with over 99% of the frames' bytes sent in vain. So the one good run of 0.6.0 did not show a cure. About 12,000 connections were open to stores with under one core in all,
-and a profile showed mostly accepting and answering. Its senders try again 50 ms after each 503. Bounding the rate of refusals was not tried.
+## Fix
 
-**Tests.** `test_no_frame_is_begun_that_its_sender_is_about_to_give_up`, and `test_resent_frames_cost_a_batch_two_more_calls_however_many_they_are`.
+A process is *strained* while its event loop keeps running over 7 ms late (`store/strain.py`). Starved, it was 17 to 22 ms late. Beside four busy processes for each core, it was under 1.5 ms. While it is strained:
+
+- It gathers for six times its lateness, and its window does not learn the path.
+- A frame's room is kept from later scans for 1 s, as an anticipatory disk scheduler does.
+- While scans need it, readers get 3% of its CPU time, and scrubbing rests 5 s after each step. A reader's new connection is left unread while that share is used up.
+
+Idle connections are looked at once a minute, and not four times a second. Counting them gets a thousandth of the time.
+
+| New frames a second, with admission switched off where it would refuse | One scan | Nine | Twenty |
+|---|---|---|---|
+| Before | 16 to 23 | Under 3 | |
+| Readers, scrubbing and connections alone | 30 | 19, and falling | |
+| With longer gathering | 38 | 38 | 19, and a third saved twice |
+| With room kept for 0.5 s | | | 8 |
+| With room kept for 1 s | 40 | 38 | 24 to 29, and 4 to 6% saved twice |
+| With the window's rule (**chosen**) | 39 | 39, and none twice | 25 |
+
+The window's rule shows only at 0.12 of a core, where it took the frames saved twice from 182 to 80. The first of nine scans is now complete after 16 s, and not 36.
+
+| A scan of 8 s, beside | It took |
+|---|---|
+| Nothing | 8.4 s |
+| 20 reads a second, with a tenth of the CPU for readers and strain from 12 ms | 12.5 to 18 s, where it took 9 to 10 s alone |
+| 500 readers who never pause | 8.3 s |
+| 300 readers who hang up after 2 s and call again | 18 s, and 9 to 9.5 s once their connections were left unread |
+| 9,000 idle connections | 16 s while they were counted with a fiftieth of the time, and then 8.7 s |
+
+**What failed.** An earlier fix refused the frames of a group that had hung up, once they had used half its patience. That broke the promise of 20 s, and did not end the collapse.
+Such frames are now put off until they hang up or outlast that patience, and get no early 503. Its other parts stay: turns last through the commit for such a group, and a failed commit reads its slots once.
+Putting frames off from a quarter of the patience did worse than from a half. A longer switch interval, fewer heartbeats and no overtaking of commits gained nothing.
+
+**Cost.** On a strained store a small frame waits 40 to 240 ms longer, and later scans get less while an earlier one sends. Readers may wait there for 20 s and then get 503, or 22.5 s on a new connection.
+Scrubbing all but stops. A frame whose sender is more patient than another of its group can be put off for 2.5 s. The bound on connections over all processes can lag by 10 s.
+Stores with CPU to spare were not timed.
+
+**Left.** A reader's new TLS connection cannot be told from a sender's, so each handshake is paid for. Every request that is given up still costs about 0.5 ms, so enough senders can use up any store. Admission has to prevent that.
+
+**Tests.** `tests/store/test_strain.py`, those with `strained` in their names in `tests/store`, `test_no_frame_is_begun_that_its_sender_is_about_to_give_up`,
+`test_a_small_frame_is_neither_refused_nor_long_put_off_because_another_sender_hung_up`, `test_resent_frames_cost_a_batch_two_more_calls_however_many_they_are`, and the last two in `tests/net/test_front.py`.
 
 ## Eight scans that each get an eighth
 
-This stays open, and nothing was built for it. In its test 64 connections have 4 MB under way, so a frame takes 42 ms and nothing waits at the gate. The first scan's
-8 connections can get more only if the others are held back until its frames take less than that. [store-overload](store-overload.md) tried 120 ms, and lost throughput
-to delays that had nothing to do with load. Its rule for a scan that is behind did nothing at so little under way. The sender can have more by using more connections.
+This stays open. In its test 64 connections have 4 MB under way, so a frame takes 42 ms and nothing waits at the gate. The first scan's
+8 connections can get more only if the others are held back until its frames take less than that. [store-overload](store-overload.md) tried 120 ms, and lost throughput.
+
+A second, smaller window for later scans was then built: twice what the path holds when empty, and at least 25 ms of work. It passed the test. On real stores with CPU to spare, nine scans fell
+from 615 to 667 frames a second to 383 to 408, in four runs each, since batches shrank. The first scan ended no sooner in three of them, and later scans' senders timed out. So it was left out.
+Admission now refuses a scan that would queue for the disks beside one that is still sending. A sender can also have more by using more connections.

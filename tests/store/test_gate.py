@@ -10,7 +10,8 @@ import pytest
 from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
-from slicefarm.store.gate import REQUEST_BYTES, Gate, Turn
+from slicefarm.store.gate import REQUEST_BYTES, Gate, Turn, Window
+from slicefarm.store.strain import Strain
 from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Pace, Urgency
 
@@ -24,7 +25,8 @@ class Bottleneck:
     def __init__(self, bytes_per_s, latency_s=0.01):
         self.now_s, self.free_at_s, self.bytes_per_s, self.latency_s = 100.0, 0.0, bytes_per_s, latency_s
         self.urgency, self.refused, self.under_way = Urgency(), 0, deque()
-        self.gate = Gate(self.urgency, Tally(), lambda: self.now_s)
+        self.strain = Strain()
+        self.gate = Gate(self.urgency, Tally(), self.strain, lambda: self.now_s)
         self.urgency.hear(["early", "late"])
 
     async def send(self, scan_id, size_bytes, is_ahead, waits_s):
@@ -102,8 +104,8 @@ class Queue:
         self.store, self.tasks = Bottleneck(1), {}
         self.gate = self.store.gate
 
-    async def add(self, priority=LIVE, scan_id="early", group="g", **options):
-        turn = Turn(priority, scan_id, 1 << 30, group, timeout_s=1 if group else math.inf, **options)
+    async def add(self, priority=LIVE, scan_id="early", group="g", size_bytes=1 << 30, **options):
+        turn = Turn(priority, scan_id, size_bytes, group, timeout_s=1 if group else math.inf, **options)
         self.tasks[turn] = asyncio.create_task(self.gate.enter(turn))
         await asyncio.sleep(0)
         return turn
@@ -227,6 +229,34 @@ async def test_a_small_frame_is_neither_refused_nor_long_put_off_because_another
     queue.gate.leave(serving[0])
     assert (await queue.after(0))[2] != "x"
     assert (await queue.after(2))[2] == "+"
+
+
+@pytest.mark.parametrize(("late_s", "comes_back", "expected"), [(0, 0, "++"), (1, 0, "..++"), (1, 1, "....")])
+async def test_a_strained_store_keeps_a_frames_room_from_later_scans_for_a_second(late_s, comes_back, expected):
+    queue, size_bytes = Queue(), (1 << 20) - REQUEST_BYTES
+    for _ in range(50):
+        queue.store.strain.note(late_s)
+    early = [await queue.add(size_bytes=size_bytes, has_arrived=True) for _ in range(4)]
+    for _ in range(2):
+        (await queue.add(scan_id="late", size_bytes=size_bytes, has_arrived=True)).timeout_s = 20
+    for turn in early[:2]:
+        queue.gate.leave(turn)
+    got = (await queue.after(0.9))[4:6]
+    for _ in range(2 * comes_back):
+        await queue.add(size_bytes=size_bytes, has_arrived=True)
+    got += (await queue.after(0.2))[4:6] * late_s
+    assert got == expected and set((await queue.after(0))[6:]) <= {"+"}
+
+
+def test_a_strained_store_does_not_take_its_own_slowness_for_a_long_path():
+    def limit_bytes(is_strained):
+        window = Window()
+        for now_s in range(20):
+            window.begin(now_s)
+            window.end(2 << 20, now_s, now_s + 1, is_strained)
+        return window.limit_bytes
+
+    assert limit_bytes(is_strained=True) < 1 << 20 < limit_bytes(is_strained=False)
 
 
 async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():

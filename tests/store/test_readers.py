@@ -74,12 +74,12 @@ async def test_a_strained_store_holds_back_both_new_readers_and_the_rest_of_a_la
         strain.note(1)
     with ThreadPoolExecutor(2) as pool:
         (app := web.Application()).add_routes(
-            ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), spare=spare).routes()
+            ReaderService(CONFIG, disk, Previews(), pool, require_kept := AsyncMock(), spare=spare).routes()
         )
         async with TestClient(TestServer(app)) as client, asyncio.TaskGroup() as tasks:
             running, begun = tasks.create_task(spare.run()), await client.get(path)
             held = [tasks.create_task(begun.read()), asyncio.ensure_future(client.get(path))]
-            assert not (await asyncio.wait(held, timeout=0.5))[0]
+            assert not (await asyncio.wait(held, timeout=0.5))[0] and require_kept.await_count == 1
             for _ in range(50):
                 strain.note(0)
             for content in await held[0], await (await held[1]).read():

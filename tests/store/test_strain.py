@@ -1,10 +1,13 @@
 """What readers get of a store that is short of CPU, on made-up clocks."""
 
 import asyncio
+import contextlib
+import socket
+from types import SimpleNamespace
 
 import pytest
 
-from slicefarm.store.strain import SpareTime, Strain
+from slicefarm.store.strain import Door, SpareTime, Strain
 from slicefarm.store.tally import Tally
 
 
@@ -45,10 +48,10 @@ async def test_readers_do_not_wait_unless_scans_need_the_cpu(late_s, frames_a_st
     assert await Store(late_s).play(1, 20, frames_a_step) == "+" * 200
 
 
-async def test_beside_a_scan_readers_get_a_twentieth_of_a_strained_store_and_a_late_refusal():
+async def test_beside_a_scan_readers_get_three_percent_of_a_strained_store_and_a_late_refusal():
     store = Store(late_s=0.03)
     outcomes = await store.play(10, readers_a_step=5)
-    assert 9 <= outcomes.count("+") <= 12 and "x" not in outcomes
+    assert 5 <= outcomes.count("+") <= 7 and "x" not in outcomes
     assert outcomes.startswith("....+")  # The newest.
     assert "." not in await store.play(20.2)
 
@@ -57,3 +60,21 @@ async def test_readers_that_waited_are_all_served_once_the_scan_is_over():
     store = Store(late_s=0.03)
     await store.play(1, readers_a_step=5)
     assert await store.play(10, frames_a_step=0) == "+" * 50
+
+
+@pytest.mark.parametrize("is_used_up", [False, True])
+async def test_nothing_is_spent_on_a_reader_who_gives_up_while_their_share_is_used_up(monkeypatch, is_used_up):
+    monkeypatch.setattr("slicefarm.store.strain._AT_THE_DOOR_S", 0)
+    taken, requests = asyncio.Queue(), [b"GET /links/left", b"GET /links/stayed", b"PUT /v1/scans/"]
+    door = Door(SimpleNamespace(is_used_up=is_used_up, is_short=True), taken.put_nowait)
+    with contextlib.ExitStack() as stack:
+        stack.callback(asyncio.create_task(door.run()).cancel)
+        for request in requests:
+            ours, theirs = map(stack.enter_context, socket.socketpair())
+            theirs.send(request)
+            door.take(ours)
+            if request.endswith(b"left"):
+                theirs.close()
+        expected = requests[:0:-1] if is_used_up else requests
+        async with asyncio.timeout(20):
+            assert [(await taken.get()).recv(100) for _ in expected] == expected

@@ -112,8 +112,7 @@ class _Queue:
 
     def _open(self, caller: Caller) -> bool:
         """Unless the caller has hung up."""
-        (watch := select.poll()).register(caller.socket, select.POLLRDHUP)
-        if watch.poll(0):
+        if has_hung_up(caller.socket):
             caller.socket.close()
             return False
         self._crowd.add(caller)
@@ -129,9 +128,19 @@ class _Queue:
             )
 
 
+def has_hung_up(caller: socket.socket) -> bool:
+    (watch := select.poll()).register(caller, select.POLLRDHUP)
+    return bool(watch.poll(0))
+
+
+def first_bytes(caller: socket.socket) -> bytes:
+    """Those that have come. They stay unread."""
+    try:
+        return caller.recv(_FIRST_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return b""
+
+
 def _is_a_node(caller: socket.socket) -> bool:
     """Its word is taken, since this decides only who waits."""
-    try:
-        return NODE_MARK.encode() in caller.recv(_FIRST_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-    except OSError:
-        return False
+    return NODE_MARK.encode() in first_bytes(caller)

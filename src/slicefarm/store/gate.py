@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import unavailable
+from slicefarm.store.strain import Strain
 from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Urgency
 
@@ -37,6 +38,8 @@ _LEAST_PATIENCE_S, _IMPATIENT_FOR_S = 1.0, 10.0
 """Once a group has hung up on a frame that waited so long, that wait is taken for its patience."""
 _MOST_NEEDED_S, _OUTLASTED_S = 2.0, 0.5
 """A frame is not begun from half its group's patience, or so long before its end, until it has outlasted it."""
+_KEPT_S = 1.0
+"""On a strained store, the room that a frame leaves is kept from later scans for so long, for its sender's next."""
 _LOOK_EVERY_S = 0.1
 
 
@@ -59,8 +62,8 @@ class Window:
         if self._count > self._peak_count:
             self._peak_count = self._count
 
-    def end(self, size_bytes: int, began_s: float, now_s: float) -> None:
-        """With no bytes, it teaches nothing."""
+    def end(self, size_bytes: int, began_s: float, now_s: float, is_strained: bool) -> None:
+        """With no bytes, it teaches nothing. On a strained store, even the smallest window has a queue."""
         self._count, self._ended_s = self._count - 1, now_s
         self._done_bytes += size_bytes
         self._byte_seconds += size_bytes * (now_s - began_s)
@@ -68,7 +71,8 @@ class Window:
             return
         took_s = self._byte_seconds / self._done_bytes
         bytes_per_s = self._done_bytes / max(now_s - self._round_s, took_s)  # Answers come in bursts.
-        if self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES:  # One such round may have met a stall.
+        is_smallest = self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES
+        if is_smallest and not is_strained:  # One such round may have met a stall.
             self._unqueued_s, self._smallest_took_s = min(now_s - began_s, self._smallest_took_s), now_s - began_s
         elif took_s < self._unqueued_s:
             self._unqueued_s += (took_s - self._unqueued_s) / 4
@@ -102,7 +106,9 @@ class Gate:
     A body that is slow to come stops counting, and so do its group's next ones. They queue again once they are here.
     """
 
-    def __init__(self, urgency: Urgency, tally: Tally, clock: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self, urgency: Urgency, tally: Tally, strain: Strain, clock: Callable[[], float] = time.monotonic
+    ) -> None:
         self._urgency, self._tally, self._clock, self._window = urgency, tally, clock, Window()
         self._queues: dict[tuple[Priority, str], deque[Turn]] = {}
         """In order of priority and rank. None is empty."""
@@ -113,6 +119,8 @@ class Gate:
         self._quit_s: dict[str | None, float] = {}
         self._hang_ups: dict[str, tuple[float, float]] = {}
         """By group, after how long a wait it last hung up, and when."""
+        self._strain, self._kept = strain, dict[str, deque[tuple[float, int]]]()
+        """By scan, until when so many bytes are kept."""
         self._passed_over: list[Turn] = []
         """Their senders are about to give up, it seems."""
         self._moved_s, self._needs_review = clock(), asyncio.Event()
@@ -121,6 +129,8 @@ class Gate:
         """Raises a 503 if the turn does not come in time."""
         turn.size_bytes += REQUEST_BYTES
         self._needs_review.set()
+        if kept := self._kept.get(turn.scan_id):
+            kept.popleft()
         if not self._queues and self._has_room(turn.priority):
             self._admit(turn)
         else:
@@ -143,6 +153,8 @@ class Gate:
             self._stop_arriving(turn)
         if turn.is_counted:
             self._uncount(turn)
+            if self._queues and turn.priority is Priority.LIVE and self._strain.late_s:
+                self._kept.setdefault(turn.scan_id, deque()).append((self._clock() + _KEPT_S, turn.size_bytes))
         if self._queues:
             self._admit_waiters()
 
@@ -156,7 +168,7 @@ class Gate:
         while await self._needs_review.wait():
             await asyncio.sleep(_LOOK_EVERY_S)
             self.review()
-            if not (self._queues or self._passed_over or self._arriving or self._slow or self._quit_s):
+            if not (self._queues or self._passed_over or self._kept or self._arriving or self._slow or self._quit_s):
                 self._needs_review.clear()
 
     def review(self) -> None:
@@ -169,6 +181,8 @@ class Gate:
                 self._uncount(turn)
                 self._call_slow(turn)
         self._quit_s = {group: at_s for group, at_s in self._quit_s.items() if now_s - at_s < _QUITTER_S}
+        unexpired = {scan_id: deque(each for each in kept if each[0] > now_s) for scan_id, kept in self._kept.items()}
+        self._kept = {scan_id: kept for scan_id, kept in unexpired.items() if kept}
         passed_over, self._passed_over = self._passed_over, []
         for turn in reversed(passed_over):
             if self._is_about_to_leave(turn) and now_s - turn.since_s <= turn.timeout_s:
@@ -237,7 +251,12 @@ class Gate:
                 if Priority.LIVE < key[0] < Priority.EARLY and rank(key[1]) < rank(scan_id):
                     taken_bytes = sum(self._bytes[1 : key[0] + 1])
                     return key if taken_bytes < (1 - _LIVE_SHARE) * self._window.limit_bytes else None
-        return first if self._has_room(priority) else None
+        return first if self._has_room(priority, 1 - self._kept_from(scan_id) / self._window.limit_bytes) else None
+
+    def _kept_from(self, scan_id: str) -> int:
+        """Or each freed place would go to yet another scan, and every frame would need a batch of its own."""
+        rank = self._urgency.rank
+        return sum(size for other, kept in self._kept.items() if rank(other) < rank(scan_id) for _, size in kept)
 
     def _has_room(self, priority: Priority, share: float = 1) -> bool:
         """Nothing waits for the bytes of a lower priority. The delay that it adds to them makes the window shrink."""
@@ -258,7 +277,7 @@ class Gate:
 
     def _uncount(self, turn: Turn) -> None:
         self._moved_s = self._clock()
-        self._window.end(turn.size_bytes * turn.has_arrived, turn.since_s, self._moved_s)
+        self._window.end(turn.size_bytes * turn.has_arrived, turn.since_s, self._moved_s, bool(self._strain.late_s))
         self._bytes[turn.priority] -= turn.size_bytes
         self._counts[turn.priority] -= 1
         turn.is_counted = False

@@ -71,7 +71,7 @@ class Intake:
     ) -> None:
         self._stores, self.writer, self.commit, self.meter = stores, writer, commit, meter
         self.urgency, self.tally, self.orders, self.strain = Urgency(), Tally(), StoreOrders([]), Strain()
-        self._gate, self._saver = Gate(self.urgency, self.tally), Saver(writer, commit, self.strain)
+        self._gate, self._saver = Gate(self.urgency, self.tally, self.strain), Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
         self._ingest = Ingest(

@@ -39,7 +39,7 @@ from slicefarm.store.probes import ProbeService
 from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.recent import RecentFrames
-from slicefarm.store.strain import SpareTime
+from slicefarm.store.strain import Door, SpareTime
 from slicefarm.store.threads import Threads
 
 _WRITER_THREADS = 16
@@ -105,7 +105,8 @@ async def _serve(
             ]
             async with contextlib.aclosing(intake.front(routes)) as front:
                 helpers = Helpers(channels, intake, front, ledger, bands)
-                with accepting(node, helpers.distribute):
+                door = Door(spare, helpers.distribute)
+                with accepting(node, door.take, once_heard=True):
                     await run_together(
                         ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
@@ -125,6 +126,7 @@ async def _serve(
                         layers.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk, lambda: spare.is_short),
                         spare.run(),
+                        door.run(),
                         stores.keep_connected(node.zone),
                     )
 

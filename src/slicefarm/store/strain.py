@@ -5,20 +5,23 @@ Its share of a core cannot tell, since a quota or a crowded machine may allow it
 
 import asyncio
 import math
+import socket
 import time
 from collections import deque
 from collections.abc import Callable
 from typing import NoReturn
 
 from slicefarm.model.errors import unavailable
+from slicefarm.net.accepting import first_bytes, has_hung_up, most_open_files
 from slicefarm.store.tally import Tally
 
 _STRAINED_S, _MOST_LATE_S, _LOOKS = 0.007, 0.04, 8
 """Neither a single stall nor the wait for another thread is taken for strain."""
 _SCANS_LINGER_S = 3.0
-_READERS_SHARE = 0.05
-_TICK_S, _LONGEST_WAIT_S = 0.05, 20.0
+_READERS_SHARE = 0.03
+_TICK_S, _SLOW_TICK_S, _LONGEST_WAIT_S = 0.05, 0.25, 20.0
 """A refusal costs a good part of a read, and brings the next request sooner. So it comes late."""
+_AT_THE_DOOR_S, _FILES_AT_THE_DOOR, _READ = 2.5, 1 / 16, b"GET /links/"
 
 
 class Strain:
@@ -38,7 +41,7 @@ class Strain:
 
 
 class SpareTime:
-    """While scans need a strained process, readers get a twentieth of its CPU time. Otherwise they do not wait."""
+    """While scans need a strained process, readers get 3% of its CPU time. Otherwise they do not wait."""
 
     def __init__(
         self,
@@ -58,6 +61,10 @@ class SpareTime:
             self._work, self._worked_s = work, self._clock()
         return bool(self._strain.late_s) and self._clock() - self._worked_s < _SCANS_LINGER_S
 
+    @property
+    def is_used_up(self) -> bool:
+        return self.is_short and self._cpu_clock() < self._paid_at_cpu_s
+
     async def begin(self) -> None:
         """A new reader waits here. The newest goes first, since it is the least likely to give up. Raises a 503."""
         if self._waiting or self.is_short:
@@ -68,8 +75,8 @@ class SpareTime:
 
     async def go_on(self) -> None:
         """Before each step of a reader that has begun."""
-        while self._is_overdrawn():
-            await asyncio.sleep(_TICK_S)
+        while self.is_used_up:
+            await asyncio.sleep(_SLOW_TICK_S)
 
     def spend(self, cpu_s: float) -> None:
         if self.is_short:
@@ -80,14 +87,14 @@ class SpareTime:
             await self._someone_waits.wait()
             self.review()
             began_s = self._clock()
-            await asyncio.sleep(_TICK_S)
+            await asyncio.sleep(_SLOW_TICK_S if self.is_used_up else _TICK_S)
             is_calm = self._clock() - began_s - _TICK_S < _STRAINED_S and not self.is_short
             # A crowd that is let in together would take seconds of a store that has just caught up.
             self._at_once = max(1, min(2 * self._at_once, len(self._waiting))) if is_calm else 1
 
     def review(self) -> None:
         """Lets the next readers begin, and refuses those that have waited too long."""
-        waiting, count = self._waiting, 0 if self._is_overdrawn() else self._at_once
+        waiting, count = self._waiting, 0 if self.is_used_up else self._at_once
         while waiting and count:
             if not (turn := waiting.pop()[1]).done():
                 turn.set_result(True)
@@ -98,8 +105,40 @@ class SpareTime:
         if not waiting:
             self._someone_waits.clear()
 
-    def _is_overdrawn(self) -> bool:
-        return self.is_short and self._cpu_clock() < self._paid_at_cpu_s
-
     def _scans_work(self) -> tuple[int, ...]:
         return self._tally.frames, self._tally.bands, self._tally.slice_bytes
+
+
+class Door:
+    """Even parsing their requests would hold up scans, if readers keep giving up and calling again.
+
+    So while their share is used up, a reader's new connection is left unread for a while, and dropped if it has left.
+    """
+
+    def __init__(self, spare: SpareTime, take: Callable[[socket.socket], None]) -> None:
+        self._spare, self._take, self._room = spare, take, int(_FILES_AT_THE_DOOR * most_open_files())
+        self._waiting: deque[tuple[float, socket.socket]] = deque()
+        self._someone_waits = asyncio.Event()
+
+    def take(self, connection: socket.socket) -> None:
+        if self._spare.is_used_up and len(self._waiting) < self._room and first_bytes(connection).startswith(_READ):
+            self._waiting.append((time.monotonic() + _AT_THE_DOOR_S, connection))
+            self._someone_waits.set()
+        else:
+            self._take(connection)
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                await self._someone_waits.wait()
+                await asyncio.sleep(_SLOW_TICK_S)
+                while self._waiting and (self._waiting[0][0] < time.monotonic() or not self._spare.is_short):
+                    if has_hung_up(connection := self._waiting.popleft()[1]):
+                        connection.close()
+                    else:
+                        self._take(connection)
+                if not self._waiting:
+                    self._someone_waits.clear()
+        finally:
+            for _, connection in self._waiting:
+                connection.close()

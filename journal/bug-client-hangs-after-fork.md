@@ -9,4 +9,6 @@ Found by a model testing the clients from outside. Script: `clients/client_hangs
 **Fix.** Both calls are refused at once, with what to do. Closing in a child does nothing, since the connections are the parent's.
 Starting a new loop in the child was left aside: the child shares the parent's sockets and its poll set, so collecting the old loop could disturb the parent.
 
+**Cost.** Two comparisons for each call. A child process must open its own client.
+
 **Test.** `test_a_client_refuses_calls_that_could_never_be_answered`, in `tests/client/test_frames.py`.

@@ -10,4 +10,6 @@ Found by a model testing the clients from outside. Script: `clients/export_delet
 removes the draft, file by file, and then only empty folders. So a file that appears while the export runs also stays.
 Checking the folder's top level alone would have missed a file saved beside the TIFFs in `draft/`, which is the likeliest place.
 
+**Cost.** A resumed export lists its draft's files, and waits for the user to move any that is not its own. The time was not measured.
+
 **Tests.** `test_a_users_file_in_an_unfinished_export_is_in_the_way` and `test_a_users_file_that_appears_during_an_export_stays`, in `tests/export/test_resuming.py`.

@@ -8,4 +8,6 @@ Found by a model testing the clients from outside. Script: `clients/export_misse
 
 **Fix.** For a stalled scan they first ask for a missing frame, which makes the leader look, as a resumed `submit` does.
 
+**Cost.** A few more requests at the start of an export of a stalled scan.
+
 **Test.** `test_an_export_has_frames_that_the_status_does_not_count_yet`, in `tests/export/test_vouching.py`.

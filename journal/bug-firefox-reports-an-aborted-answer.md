@@ -6,4 +6,6 @@ Found by a test of the operator's page with a takeover, which failed once in a f
 
 **Fix.** The page reads the chunks itself.
 
+**Cost.** None is known. Nothing was timed.
+
 **Test.** `tests/web/test_cut_answers.py`.

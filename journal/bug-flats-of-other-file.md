@@ -8,4 +8,6 @@ Found by a model testing the file readers from outside. Its scripts were `flats_
 
 **Fix.** If both files say how they are flipped, the flats are turned by the difference. An export's skipped flats and darks stay out.
 
+**Cost.** Such flats give other slices than in 0.7.0. If only one of the files records its flips, the flats are still used as they are stored.
+
 **Test.** `test_flats_of_another_file_are_turned_and_skipped_as_that_file_says`, in `tests/sources/test_places.py`.

@@ -8,4 +8,6 @@ Found by a model testing the clients from outside. Script: `clients/incomplete_i
 
 **Fix.** `incomplete_first` orders the warnings of statuses, recipes and exports, and adds the mark if `lost_frames` has none.
 
+**Cost.** Warnings come in another order, and a scan with `lost_frames` may have one more.
+
 **Test.** `test_the_first_warning_says_that_frames_were_lost`, in `tests/coordinator/test_derived_settings.py`.

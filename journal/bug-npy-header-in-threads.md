@@ -7,4 +7,6 @@ Stores call it in threads for `size=`, and the client for slices that are not ro
 
 **Fix.** The header is our own and fixed, so `npy_shape` reads its two numbers directly.
 
+**Cost.** `npy_shape` reads only the header that this project writes.
+
 **Test.** The last of `tests/blobs/test_slices.py`. It injects the error, since the race needs thousands of tries.

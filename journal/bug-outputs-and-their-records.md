@@ -10,4 +10,6 @@ made `export` vouch for a volume from `reconstruct`, and `reconstruct` overwrite
 **Fix.** Both are written in a scratch folder first. An empty file then stands for the old slices while the recipe moves, and Ctrl-C finishes the moves.
 Whichever command puts a new volume in place removes the other's record. A volume that another program copies over an export still goes unnoticed, as the manual says.
 
+**Cost.** A few more renames and syncs for each result. After a crash in the hand-over, an empty file may stand in place of the old slices.
+
 **Tests.** `tests/export/test_vouching.py`.

@@ -10,4 +10,6 @@ if the original had more closing flats than the lender had flats.
 
 **Fix.** `ScanSettings.lending` is the one list, for `Reuse`, re-runs and exports. The check of the angles takes a flat that the lender uses.
 
+**Cost.** A scan that borrows from one with skipped flats gives other slices than in 0.7.0. The skipped frames are still copied.
+
 **Tests.** The two last tests of `tests/export/test_frames.py`.

@@ -9,4 +9,6 @@ reader, while the cluster had left it out as a bad frame, with other weights.
 Telling only the file's reader would have passed the script, but a cluster that is sent the file finds blanks by their digests, and
 would have disagreed with `reconstruct`. So it is a field of the settings.
 
+**Cost.** The settings and exported files have a new field, `keep_blanks`, which 0.7.0 does not know.
+
 **Test.** `test_frames_that_are_zeros_in_a_reruns_rows_alone_are_no_blanks_on_any_route` in `tests/export/test_frames.py`.

@@ -18,4 +18,6 @@ New angles that make an inherited turn ambiguous are now refused, until the turn
 
 **Left as it is.** A pause of under half a turn cannot be told from lost frames, so a turn then ends after 360 degrees, as documented.
 
+**Cost.** A new scan that declares such a `turn` is refused, and so are new angles that make an inherited one ambiguous. Two rules for counting turns stay in the code.
+
 **Tests.** `test_a_turn_after_a_pause_is_its_time_step` and `test_a_stored_turn_keeps_its_projections` in `tests/engine/test_selection.py`.

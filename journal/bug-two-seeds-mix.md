@@ -13,4 +13,6 @@ with no darks, if only one has `--flats-last` (`two_seeds_mix_with_flats_last`).
 
 Two `submit`s that resume together never complete a mixture: both are refused, and the files still exist. `docs/files.md` says so.
 
+**Cost.** Each sender sends one more frame, and waits for its acknowledgement before the next.
+
 **Test.** The last of `tests/detector/test_one_name.py`.

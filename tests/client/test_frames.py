@@ -143,6 +143,23 @@ def test_a_call_is_over_when_ctrl_c_reaches_its_caller(request):
         assert over
 
 
+def test_a_call_that_comes_while_the_client_closes_is_refused(monkeypatch):
+    def call():
+        with pytest.raises(Problem, match="closed"):
+            client.run(lambda _: asyncio.sleep(3600))
+        refused.set()
+
+    async def close_slowly(self):
+        threading.Thread(target=call, daemon=True).start()
+        await asyncio.to_thread(refused.wait, 20)
+        await close(self)
+
+    refused, close, client = threading.Event(), AsyncClient.close, Client(["http://127.0.0.1:1"], "t")
+    monkeypatch.setattr(AsyncClient, "close", close_slowly)
+    client.close()
+    assert refused.is_set()
+
+
 @pytest.mark.timeout(60)
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_client_refuses_calls_that_could_never_be_answered():

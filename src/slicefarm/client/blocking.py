@@ -1,10 +1,12 @@
 """The client for scripts and notebooks."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import threading
 from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import CancelledError, Future
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -12,7 +14,7 @@ import uvloop
 
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, AsyncClient
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -43,6 +45,8 @@ class Client:
             return AsyncClient(endpoints, token, patience_s, authority)
 
         self._loop, self._process = uvloop.new_event_loop(), os.getpid()
+        self._closing, self._is_closed = threading.RLock(), False
+        """Whatever is given to the loop before it is closed, under this lock, runs or is cancelled."""
         self._thread = threading.Thread(target=self._loop.run_forever, name="slicefarm-client", daemon=True)
         self._thread.start()
         try:
@@ -63,9 +67,14 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Calls that other threads still have under way are cancelled."""
-        if not self._loop.is_closed() and self._process == os.getpid():
-            self._run(self._disconnect())
+        """Calls that other threads still have under way are cancelled, and later ones are refused."""
+        if self._process != os.getpid():
+            return
+        self._require_another_thread()
+        with self._closing:
+            was_closed, self._is_closed = self._is_closed, True
+        if not was_closed:
+            asyncio.run_coroutine_threadsafe(self._disconnect(), self._loop).result()
             self._stop_loop()
 
     open = blocking(AsyncClient.open)
@@ -100,12 +109,6 @@ class Client:
         return self._run(work(self._client))
 
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        if self._process != os.getpid():
-            work.close()
-            raise invalid("This Client was opened in another process. Open one in each process.")
-        if threading.current_thread() is self._thread:
-            work.close()
-            raise invalid("A Client cannot be called from its own callback. Open a second one for that.")
         tasks: list[asyncio.Task[Any] | None] = []
 
         async def call() -> T:
@@ -115,13 +118,31 @@ class Client:
         async def until_over() -> None:
             await asyncio.gather(*filter(None, tasks), return_exceptions=True)
 
-        future = asyncio.run_coroutine_threadsafe(call(), self._loop)
+        try:
+            if self._process != os.getpid():
+                raise invalid("This Client was opened in another process. Open one in each process.")
+            self._require_another_thread()
+            if not (future := self._start(call)):
+                raise invalid("This Client is closed. Open a new one.")
+        except Problem:
+            work.close()
+            raise
         try:
             return future.result()
         except BaseException:
-            if not future.done() and future.cancel():  # After Ctrl-C, the request must not go on with its buffers.
-                asyncio.run_coroutine_threadsafe(until_over(), self._loop).result()
+            # After Ctrl-C, the request must not go on with its buffers.
+            if not future.done() and future.cancel() and (over := self._start(until_over)):
+                with contextlib.suppress(CancelledError):
+                    over.result()
             raise
+
+    def _start(self, work: Callable[[], Coroutine[Any, Any, T]]) -> Future[T] | None:
+        with self._closing:
+            return None if self._is_closed else asyncio.run_coroutine_threadsafe(work(), self._loop)
+
+    def _require_another_thread(self) -> None:
+        if threading.current_thread() is self._thread:
+            raise invalid("A Client cannot be called from its own callback. Open a second one for that.")
 
     async def _disconnect(self) -> None:
         calls = asyncio.all_tasks() - {asyncio.current_task()}

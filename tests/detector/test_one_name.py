@@ -16,6 +16,8 @@ from slicefarm.detector.schedule import Share, frames_of, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.submission import send_file
 from slicefarm.model.scan import MAX_DEADLINE_S
+from slicefarm.sources.dxchange import write_dxchange
+from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.system.commands import refusal, succeeds
@@ -95,6 +97,35 @@ async def test_a_refused_file_adds_no_borrowed_flats(client, scan):
     with pytest.raises(Problem, match="Other pixels"):
         await send_file(client, scan, File(PROJECTIONS), reuse=reuse)
     assert list(await held(client, scan)) == PROJECTIONS[:1]
+
+
+async def test_a_scan_outlives_its_lender_once_it_has_the_lent_frames(client, scan, cluster_file, tmp_path):
+    await send_file(client, lender := f"{scan}-lender", File())
+    write_dxchange(File(), file := tmp_path / "scan.h5")
+    flags = [part for name in ("center", "flats", "darks") for part in (f"--{name}-from", lender)]
+    with open_scan(file, Choices(reused=frozenset({"flats", "darks"}))) as source:
+        reuse = Reuse(center_from=lender, flats_from=lender, darks_from=lender)
+        settings = await submission.declared_settings(client, source, reuse)
+    await interrupted(client, scan, FRAMES[:20], settings)
+    await interrupted(client, early := f"{scan}-early", FRAMES[:3], settings)
+    await client.delete(lender)
+    submit = "submit", file, "--cluster", cluster_file, "--scan"
+    assert "other settings" in refusal(*submit, scan, *flags[:4])
+    assert "deleted before" in refusal(*submit, early, *flags)
+    assert f"{lender}' was deleted" in refusal(*submit, f"{scan}-new", *flags)
+    succeeds(*submit, scan, *flags)
+    assert await held(client, scan) == File().pixels()
+    await client.delete(early)
+
+
+async def test_a_lender_that_lacks_a_flat_is_refused_before_the_name_is_taken(client, scan, cluster_file, tmp_path):
+    await interrupted(client, lender := f"{scan}-lender", REFERENCES[:-1], replace(SETTINGS, skip_flats=(2,)))
+    await client.cancel(lender)
+    write_dxchange(File(), file := tmp_path / "scan.h5")
+    assert "lacks some of" in refusal("submit", file, "--cluster", cluster_file, "--scan", scan, "--flats-from", lender)
+    with pytest.raises(Problem) as caught:
+        await client.status(scan)
+    assert caught.value.code == "unknown_scan"
 
 
 async def test_a_scan_with_only_shared_frames_goes_to_either_file(client, scan):

@@ -139,16 +139,17 @@ def submit(
     """
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import Reuse
-    from slicefarm.detector.submission import declared_settings, send_file, vet_frames
+    from slicefarm.detector.submission import declared_settings, reuse_for, send_file, vet_frames
     from slicefarm.sources.files import Choices, open_scan
 
     if "center" in recipe and center_from:
         raise invalid("Give only one of --center and --center-from.")
-    reuse = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
+    asked = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
 
     @connected
     async def send(client: "AsyncClient") -> None:
         warn(source.settings.notes)
+        reuse = await reuse_for(client, scan, asked)
         await vet_frames(client, source, source.packed, reuse, trust_angles)
         if dry_run:
             if (tail_s := await client.dry_run(scan, await declared_settings(client, source, reuse))) is None:
@@ -163,7 +164,7 @@ def submit(
         tell(await client.recipe(scan), source.settings.notes)
         typer.echo(f"All {source.settings.slices} slices of {scan} are final.")
 
-    with open_scan(file, Choices(**recipe, **flags, reused=frozenset(reuse.lenders))) as source:
+    with open_scan(file, Choices(**recipe, **flags, reused=frozenset(asked.lenders))) as source:
         send(cluster=cluster, patience_s=patience_s)
 
 

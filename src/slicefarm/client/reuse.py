@@ -32,18 +32,22 @@ class Reuse:
         named: dict[FrameKind, str | None] = {"darks": self.darks_from, "flats": self.flats_from}
         return {kind: scan for kind, scan in named.items() if scan}
 
+    def holder(self, lender: str) -> str:
+        """The scan that is asked for what `lender` lends."""
+        return lender
+
     async def settings(self, client: AsyncClient, own: ScanSettings) -> ScanSettings:
         """What to open the new scan with. Whatever is reused replaces what `own` says of it."""
         changes: dict[str, Any] = {}
         notes = []
         if self.center_from:
-            earlier = await client.recipe(self.center_from)
+            earlier = await client.recipe(self.holder(self.center_from))
             changes["center"] = _center(self.center_from, earlier, own)
             notes.append(f"The centre is that of {self.center_from}.")
             notes += earlier.center_doubts
             own = replace(own, notes=without_center_doubts(own.notes))
         for kind, lender in self.lenders.items():
-            changes |= _lender_settings(lender, await client.recipe(lender), own, kind).lending(kind)
+            changes |= _lender_settings(lender, await client.recipe(self.holder(lender)), own, kind).lending(kind)
             notes.append(f"The {kind} are those of {lender}.")
         return replace(own, notes=(*notes, *own.notes)[:MAX_NOTES], **changes)
 
@@ -60,7 +64,8 @@ class Reuse:
         async def copy() -> None:
             for kind, lender, index in frames:
                 if only is None or (kind, index) in only:
-                    await client.put_frame(scan, kind, index, await client.frame(lender, kind, index, settings))
+                    pixels = await client.frame(self.holder(lender), kind, index, settings)
+                    await client.put_frame(scan, kind, index, pixels)
 
         await all_of(copy() for _ in range(_AT_ONCE))
 

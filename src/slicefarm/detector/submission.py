@@ -14,9 +14,11 @@ import functools
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import asdict, dataclass
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
@@ -31,6 +33,45 @@ from slicefarm.sources.source import Pixels, Source, read_frame
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _NOTHING = Reuse()
+_VETTED = 5
+"""Up to so many lent flats and darks are checked with the file's frames. One alone might be a bad one."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Resumed(Reuse):
+    """`scan` stands in for its `deleted` lenders. Its notes name them, so it cannot be opened with others."""
+
+    scan: str
+    deleted: frozenset[str]
+
+    def holder(self, lender: str) -> str:
+        return self.scan if lender in self.deleted else lender
+
+
+async def reuse_for(client: AsyncClient, scan: str, reuse: Reuse) -> Reuse:
+    """Sees that every lent frame is to be had: from its lender, or from `scan` if that has outlived the lender."""
+    deleted: dict[str, Problem] = {}
+    for lender in filter(None, dict.fromkeys(asdict(reuse).values())):
+        try:
+            await client.status(lender)
+        except Problem as problem:
+            if problem.code != "deleted":
+                raise
+            deleted[lender] = problem
+    if deleted:
+        try:
+            await client.status(scan)
+        except Problem as problem:
+            raise next(iter(deleted.values())) if problem.code == "unknown_scan" else problem from None
+        reuse = _Resumed(**asdict(reuse), scan=scan, deleted=frozenset(deleted))
+    for kind, lender in reuse.lenders.items():
+        recipe = await client.recipe(holder := reuse.holder(lender))
+        for index in () if recipe.origin else range(recipe.settings.count(kind)):
+            if not await client.is_saved(holder, kind, index):
+                why = f"{lender} was deleted before {scan} had all" if lender in deleted else f"{lender} lacks some of"
+                advice = "Submit the file under a new name" if lender in deleted else "Wait for them, or go on"
+                raise Problem(409, "frames_missing", f"{why} its {kind}. {advice} with other {kind}.")
+    return reuse
 
 
 async def send_file(
@@ -59,14 +100,20 @@ async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:
-    """Refuses frames that contradict their kinds or angles, before they take a name. One lent flat or dark will do."""
+    """Refuses frames that contradict their kinds or angles, before they take a name."""
     settings = await reuse.settings(client, source.settings)
-    firsts = {kind: settings.used(kind)[:1] for kind in reuse.lenders}
-    lent = {kind: await client.frame(reuse.lenders[kind], kind, k, settings) for kind in firsts for k in firsts[kind]}
-    settings = settings.without({kind: set(range(settings.count(kind))).difference(firsts[kind]) for kind in firsts})
+    used = {kind: settings.used(kind) for kind in reuse.lenders}
+    some = {kind: numbers[:: len(numbers) // _VETTED + 1] for kind, numbers in used.items()}
+    lent = {
+        kind: np.array([await client.frame(reuse.holder(lender), kind, k, settings) for k in some[kind]])
+        for kind, lender in reuse.lenders.items()
+    }
+    settings = settings.without({kind: set(range(settings.count(kind))).difference(some[kind]) for kind in some})
 
     def read_band(kind: FrameKind, frames: range, rows: range) -> Pixels:
-        return lent[kind][None, rows.start : rows.stop] if kind in lent else source.read_band(kind, frames, rows)
+        return (
+            lent[kind][list(frames), rows.start : rows.stop] if kind in lent else source.read_band(kind, frames, rows)
+        )
 
     checks = await asyncio.to_thread(check_scan, settings, read_band, None, packed)
     refuse_mixed_up_frames(checks, settings)

@@ -206,6 +206,16 @@ def test_only_coordinators_get_the_secret_and_no_private_key_is_shared(written):
     assert len(public_keys) == 7
 
 
+@pytest.mark.parametrize("start", ["", "-----BEGIN CERTIFICATE-----\n"])
+def test_a_certificate_replaces_no_key(written, tmp_path, start):
+    command = "certificates", "--config", written / "tier-a/coordinator.toml", "--out", (out := tmp_path / "own.pem")
+    succeeds(*command)
+    succeeds(*command)
+    out.write_text(key := f"{start}-----BEGIN PRIVATE KEY-----")
+    assert "left as it is" in refusal(*command)
+    assert out.read_text() == key
+
+
 def test_a_file_serves_only_its_own_role_and_host(written):
     worker, store = written / "worker.toml", written / "tier-a/store.toml"
     assert "for a worker, and not" in refusal("coordinator", "--config", worker, "--name", "coordinator-a")

@@ -107,6 +107,20 @@ def test_the_overview_is_the_volume_so_far_and_then_the_final_one(farm, client, 
     assert problem_code(farm.ask("GET", f"{scan_path(scan.name)}/overview?size=257"), 422) == "invalid"
 
 
+def test_a_preview_replaces_only_a_preview_and_no_record_vouches_for_it(farm, scan, tmp_path):
+    farm.run(scan)
+    arguments = scan.name, (out := tmp_path / "v.npy"), "--cluster", farm.file
+    assert slicefarm("export", *arguments).returncode == 0
+    volume, refused = out.read_bytes(), slicefarm("preview", *arguments)
+    assert (refused.returncode, out.read_bytes()) == (1, volume)
+    assert "not an earlier preview" in refused.stderr
+    out.unlink()
+    for row in 0, 1:
+        assert slicefarm("preview", *arguments, "--row", str(row)).returncode == 0
+        assert np.array_equal(np.load(out), scan.reference[row])
+    assert not (tmp_path / "v.npy.json").exists()
+
+
 def test_links_to_an_overviews_rows_end_with_the_token(farm, scan):
     farm.run(scan)
     path = f"/v1/tokens/{scan.name.partition('/')[0]}/{uuid.uuid4().hex[:16]}"

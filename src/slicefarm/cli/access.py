@@ -13,7 +13,7 @@ from slicefarm.cli.reports import aligned, local_time, printable
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import invalid
-from slicefarm.model.paths import exists, is_dir
+from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.net.keys import for_role
 
 if TYPE_CHECKING:
@@ -83,6 +83,7 @@ def certificates(
     """Write the certificate with which browsers and curl verify the cluster. Nodes make their own as they start."""
     from slicefarm.net.certificates import authority_pem
     from slicefarm.net.tls import facility_authority
+    from slicefarm.sources.output import require_replaceable
 
     cluster = load_config(config)
     hosts = sorted({host for node in cluster.nodes if node.uses_tls for host in (node.host, *cluster.aliases(node))})
@@ -90,6 +91,9 @@ def certificates(
         raise invalid(f"No node of {config} uses TLS: all are on loopback, or it says tls = false.")
     if exists(out) and out.samefile(config):
         raise invalid("--out names the configuration itself. Choose another name.")
+    require_replaceable(out, b"-----BEGIN CERTIFICATE-----", "a certificate")
+    if is_file(out) and b"PRIVATE KEY" in out.read_bytes():
+        raise invalid(f"{out} holds a key, and was left as it is. Choose another name.")
     _save(out, authority_pem(Credentials(cluster.secret), only_for=hosts) + facility_authority(cluster).encode())
     out.chmod(0o644)
     typer.echo(f"Wrote {out}, which holds no secret and vouches for {', '.join(hosts)}.")

@@ -22,7 +22,7 @@ from slicefarm.detector.stream import stream
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.errors import Problem
 from slicefarm.net.event_loop import run_loop
-from slicefarm.sources.output import whole_file
+from slicefarm.sources.output import require_replaceable, whole_file
 from slicefarm.sources.source import Source, read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 
@@ -40,6 +40,7 @@ class _Outcome:
 
 
 def run_demo(picture: Path) -> None:
+    require_replaceable(picture, b"\x89PNG", "a PNG picture")
     source = SyntheticScan(synthetic_settings(rows=160, columns=384, angles=600))
     settings = source.settings
     typer.echo(f"Starting a ledger, a coordinator, {_PLAN.stores} stores and {_PLAN.workers} workers.")

@@ -66,15 +66,12 @@ async def preview(
     ] = OVERVIEW_SIZE,
 ) -> None:
     """Write a small copy of the whole volume as it is so far, or one slice."""
-    import numpy as np
-
-    from slicefarm.sources.output import whole_file
+    from slicefarm.sources.preview_file import write_preview
 
     if out.suffix.lower() != ".npy":
         raise invalid(f"OUT must end in .npy, unlike {out}.")
     seen = await (client.overview(scan, size) if row is None else client.preview(scan, row))
-    with whole_file(out) as stream:
-        np.save(stream, seen.image)
+    write_preview(seen.image, out)
     warn(seen.assumed)
     state = f"PARTIAL, with {seen.projections:,} projections" if seen.partial else "final"
     typer.echo(f"Wrote {' x '.join(map(str, seen.image.shape))} values to {out}. They are {state}.")

@@ -33,6 +33,17 @@ def whole_file(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
         sync_result(path.parent)
 
 
+def require_replaceable(path: Path, start: bytes, what: str) -> None:
+    """A command replaces only an empty file, or one that starts as its own do."""
+    with refusing_unwritable(path):
+        if is_file(path):
+            with path.open("rb") as stream:
+                if stream.read(len(start)) not in (b"", start):
+                    raise invalid(
+                        f"{path} is not {what}, and was left as it is. Give another name, or remove the file."
+                    )
+
+
 def write_private(path: Path, content: bytes) -> None:
     """For its owner only."""
     with whole_file(path, 0o600) as stream:

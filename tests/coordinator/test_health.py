@@ -1,5 +1,6 @@
 """The verdict on the cluster, and what a new leader recalls for it."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -7,10 +8,12 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from slicefarm.coordinator.api import public
+from slicefarm.coordinator.api.internal import hear_store
+from slicefarm.coordinator.callbacks import keep_calling_back
 from slicefarm.coordinator.core.health.logbook import KEPT_S
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
 from slicefarm.model.config import LedgerNode
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import StoreReport
 from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
 from tests.coordinator.stage import Stage, config, settings, worker_report
@@ -231,3 +234,28 @@ def test_the_drain_of_a_running_store_that_the_leader_does_not_know_yet_is_not_r
     with pytest.raises(Problem) as raised:
         stage.farm.draining_requested("new", True)
     assert raised.value.status == 503
+
+
+async def test_a_store_that_reports_but_cannot_be_called_is_in_trouble_and_no_spare(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.callbacks._AGAIN_S", 0)
+    (stage := Watched()).wait(3)
+    stores = Mock(summarise=AsyncMock(side_effect=unavailable("Connection refused.")))
+    calling = asyncio.create_task(keep_calling_back(stage.farm, stores, "s0"))
+    for codes, can_lose in ((["store_trouble"], 0), ([], 1)):
+        for _ in range(3):
+            await asyncio.sleep(0)
+        health = judge(stage.farm, "coordinator")
+        assert ([alarm.code for alarm in health.alarms], health.roles[2].can_lose) == (codes, can_lose)
+        stores.summarise.side_effect = None
+    calling.cancel()
+
+
+async def test_a_store_of_0_7_0_counts_as_down():
+    (stage := Watched()).wait(3)
+    stage.farm.fleet.stores["s0"].heard_s -= 10
+    term, report = Mock(farm=stage.farm), StoreReport(name="s0", boot="2", free_bytes=1)
+    with pytest.raises(Problem, match="s0 runs an earlier release"):
+        await hear_store(term, report)
+    assert not stage.farm.fleet.is_up("s0")
+    await hear_store(term, replace(report, release="slicefarm 0.8.0"))
+    assert stage.farm.fleet.is_up("s0")

@@ -22,6 +22,7 @@ from slicefarm.coordinator.copier import Copier
 from slicefarm.coordinator.core.catalog import compacted_values
 from slicefarm.coordinator.core.upkeep.archiving import described
 from slicefarm.coordinator.core.upkeep.repair import Copy
+from slicefarm.coordinator.history import History
 from slicefarm.coordinator.salvage import Salvage
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Record, blob_name
@@ -577,3 +578,32 @@ async def test_a_torn_write_of_a_running_scan_holds_up_no_drain():
     await stage.audit()
     assert stage.holders("flats") == ["s0", "s1", "s2"] and not stage.farm.losses.lost
     assert not await stage.auditor._reconciler._scans_to_move("s0")
+
+
+async def test_new_trouble_at_a_store_is_a_pending_repair_until_its_copies_have_been_compared():
+    stage = await ended()
+    reconciler, audits = stage.auditor._reconciler, stage.farm.audits
+    for fields, is_due in (({}, False), ({"trouble": "EIO"}, True), ({}, False), ({"takes_writes": False}, True)):
+        stage.stores, audits.reconciliation_due = stage.stores | fields, False
+        stage.stores_report()
+        await reconciler._until_due(0.05)
+        assert bool(stage.farm.repairs_pending) == is_due
+
+
+async def test_an_archive_that_has_gone_is_noticed_between_passes_with_no_reader(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.scrubber._TRY_ARCHIVE_S", 0.001)
+    stage = await ended(archive_dir="/archive")
+    stage.farm.scan_archived(stage.scan)
+    stage.farm.catalog.moved_out(stage.scan, Record("d", ()))
+    stage.settle()
+    stage.term.history = History(stage.farm.catalog, MemoryLedger(stage.ledger))
+    stage.disks.check_archive = AsyncMock(side_effect=unavailable("It is not mounted."))
+    trying = asyncio.create_task(stage.auditor._scrubber._keep_trying_archive())
+    await asyncio.sleep(0.05)
+    assert not stage.farm.losses.unreachable
+    stage.disks.archive = None
+    async with asyncio.timeout(10):
+        while not stage.farm.losses.unreachable:
+            await asyncio.sleep(0.01)
+    trying.cancel()
+    assert stage.farm.losses.unreachable["g/a"].note == "It is not mounted."

@@ -19,6 +19,7 @@ from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import TermHandler, wait_s
 from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.callbacks import keep_calling_back
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
@@ -121,6 +122,7 @@ class _Coordinator:
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
                 auditor.keep_auditing(),
+                *(keep_calling_back(farm, stores, store) for store in farm.fleet.stores),
                 Prober(term, stores).keep_probing(),
             )
         finally:

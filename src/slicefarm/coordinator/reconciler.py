@@ -44,13 +44,15 @@ class Reconciler:
         self.ended_in_archive: set[str] = set()
         """Likewise those that were running, by a ledger which must be from a backup."""
         self._excused = term.farm.fleet.excused_stores()
+        self._troubled: set[tuple[str, bool]] = set()
+        """The stores that report trouble, and whether each takes writes."""
         self._reliances: dict[str, tuple[tuple[int, float], Reliance]] = {}
 
     async def run(self) -> None:
         await run_together(self._keep_reconciling(), self._keep_draining(), self._keep_searching_archive())
 
     async def _keep_reconciling(self) -> None:
-        """A reconciliation is thorough after a takeover, or when a store has come, gone or used up its grace."""
+        """A reconciliation is thorough after a takeover, or when a store has come, gone, met trouble or used up its grace."""
         audits = self._farm.audits
         while True:
             began, thorough, self._all_told = time.monotonic(), audits.reconciliation_due, True
@@ -64,8 +66,8 @@ class Reconciler:
                 audits.reconciliation_due |= thorough
                 self._all_told = False
             audits.reconciling = False
-            # Waiting for a store that does not answer is no work to rest from.
-            longest_s = _LONGEST_REST_S if self._all_told else _LEFTOVERS_EVERY_S
+            # Waiting for a store that does not answer is no work to rest from, and a bad disk may get worse.
+            longest_s = _LONGEST_REST_S if self._all_told and not self._troubled else _LEFTOVERS_EVERY_S
             await self._until_due(min(longest_s, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
 
     async def _until_due(self, at_most_s: float) -> None:
@@ -75,6 +77,10 @@ class Reconciler:
             before, self._excused = self._excused, fleet.excused_stores()
             audits.reconciliation_due |= not all(map(fleet.is_up, before - self._excused))
             audits.reconciliation_due |= audits.awaits_a_store and not self._excused
+            if not audits.reconciling:  # Or trouble that comes and goes would let none get to its end.
+                reports = (store.report for store in fleet.stores.values() if not store.lost)
+                known, self._troubled = self._troubled, {(r.name, r.takes_writes) for r in reports if r and r.trouble}
+                audits.reconciliation_due |= not self._troubled <= known
 
     async def _reconcile(self, thorough: bool) -> None:
         """Running scans go first, and then the newest."""

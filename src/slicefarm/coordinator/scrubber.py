@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 _BYTES_PER_S = 50e6
 _LEAST_BLOB_BYTES = 100_000
 _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 10.0, 86400.0, 10
-_RETRY_S = 1.0
+_RETRY_S, _TRY_ARCHIVE_S = 1.0, 5.0
 _SCANS_TO_KNOW_IT_BY = 21
 
 
@@ -45,7 +45,7 @@ class Scrubber:
             await self._report_archive_missing()
             await asyncio.Event().wait()
         await self._claim()
-        await run_together(self._keep_scrubbing(), self._keep_checking_troubled())
+        await run_together(self._keep_scrubbing(), self._keep_checking_troubled(), self._keep_trying_archive())
 
     async def vouches_for(self, name: str, blobs: list[str]) -> bool:
         """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
@@ -100,6 +100,25 @@ class Scrubber:
             for name, blobs in list(self._troubled.items()):
                 await self._try(name, blobs)
             await _rest(began, _RETRY_S, factor=1)
+
+    async def _keep_trying_archive(self) -> None:
+        """A pass may be a day away. If the archive seems gone, one scan is tried, which raises the alarm."""
+        indexes = self._farm.catalog.indexes
+        while True:
+            await asyncio.sleep(_TRY_ARCHIVE_S)
+            if indexes.pages("list", None) != indexes.pages("stored", None) and not self._farm.losses.unreachable:
+                with self._complaints.noting("Cannot read the archive"):
+                    await self._try_archive(self._term.running_tier()[0])
+                self._term.act()
+
+    async def _try_archive(self, store: str) -> None:
+        with self._complaints.noting(f"Store {store} did not list the archive"):
+            await self._stores.list_archived_blobs(store, "0")
+            return
+        async for name, header in self._term.history.shuffled("list"):
+            if header.in_archive and header.manifest and (entry := await self._term.entry(name)):
+                await self._ask(entry, [blob_name(MANIFEST_SLOT, header.manifest.digest)])
+                return
 
     async def _try(self, name: str, only: list[str] | None = None, paced: bool = False) -> bool:
         """Returns whether the check got to its end."""

@@ -251,6 +251,8 @@ class Searched(msgspec.Struct, frozen=True):
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
+    release: str = ""
+    """Stores up to 0.7.0 name none."""
     free_bytes: int
     total_bytes: int = 0
     cores: int = 1

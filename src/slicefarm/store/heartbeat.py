@@ -10,6 +10,7 @@ from pathlib import Path
 
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
+from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
@@ -68,6 +69,7 @@ async def keep_reporting(
             await asyncio.sleep(HEARTBEAT_S)
         outbox.has_news.clear()
         report = StoreReport(
+            release=SOFTWARE,
             name=node.name,
             boot=boot,
             free_bytes=int(disk.last_free_bytes * node.disk_share),

@@ -42,7 +42,7 @@ _WARNINGS = {
         "Start {them} again. A member that runs says in its log why it does not serve, or whom it cannot reach.",
     ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
-    "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, and its way to the ledger."),
+    "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, port and way to the ledger."),
     "standby_down": (
         "The leader lacks {standby}.",
         "Start {them} again with the leader's configuration, or mend what the log names.",

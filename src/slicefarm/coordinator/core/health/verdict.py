@@ -73,10 +73,10 @@ def judge(farm: "Farm", leader: str) -> Health:
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
     tier = [name for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
     machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
-    sound_machines = len({in_use[name].node.failure_domain for name in tier if not up[name].trouble})
+    troubled = {name: why for name in up if (why := up[name].trouble or farm.audits.uncallable.get(name))}
+    sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in troubled})
     silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
-    troubles = [f"{name}: {up[name].trouble.rstrip('.')}." for name in up if up[name].trouble]
     has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
     stores = _role("store", len(up), silent, min(sound_machines - 2, has_two_copies))
     coordinators, ledgers = called.roles(farm.config)
@@ -86,7 +86,7 @@ def judge(farm: "Farm", leader: str) -> Health:
         "data_unreachable": farm.losses.unreachable,
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
         "scan_too_large": [scan.name for scan in farm.too_large(farm.catalog.active())],
-        "store_trouble": troubles,
+        "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],
         "deletions_held_up": list(islice(farm.audits.kept_in_archive.values(), 1)),

@@ -48,6 +48,8 @@ class Audits:
         """The ids that the ledger lacks, by the place that has their folders."""
         self.handed_over: dict[str, dict[str, str]] = {}
         """By a scan's id, the summaries with which draining stores have nothing more of it to move."""
+        self.uncallable: dict[str, str] = {}
+        """Why the leader's calls fail, by the store."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}

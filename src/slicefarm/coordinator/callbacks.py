@@ -1,0 +1,28 @@
+"""A store's reports show only that it can call out. So the leader calls each one back."""
+
+import asyncio
+import math
+import time
+from typing import NoReturn
+
+from slicefarm.blobs.client import Stores
+from slicefarm.coordinator.core.farm import Farm
+from slicefarm.model.errors import Problem
+
+_EVERY_S, _AGAIN_S = 1.0, 0.2
+_EXCUSED_S = 5.0
+"""After its last answer. One that has never answered is not excused."""
+
+
+async def keep_calling_back(farm: Farm, stores: Stores, store: str) -> NoReturn:
+    """Also while it is down, so that it does not pass for a spare the moment it starts."""
+    uncallable, answered_at = farm.audits.uncallable, -math.inf
+    while True:
+        try:
+            await stores.summarise(store, [])
+            answered_at = time.monotonic()
+            uncallable.pop(store, None)
+        except Problem as problem:
+            if time.monotonic() - answered_at > _EXCUSED_S:
+                uncallable[store] = f"The leader cannot call it. {problem.detail}"
+        await asyncio.sleep(_AGAIN_S if store in uncallable else _EVERY_S)

@@ -176,3 +176,24 @@ async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_t
     stores.list_archive, term.running_tier, term.history.named = list_archive, lambda: ["s0"], named
     reconciler = Reconciler(term, stores)
     assert [await is_audited_after_a_search() for _ in range(3)] == [False, True, False]
+
+
+@pytest.mark.parametrize(("shape", "at_once"), [({"rows": 2, "columns": 16}, 40), ({}, 4)])
+async def test_tiny_scans_that_end_together_are_audited_together_and_large_ones_in_turn(shape, at_once):
+    stage, begun = Stage(), set()
+    for number in range(40):
+        stage.finish(stage.accept(f"g/{number}", settings(**shape)))
+
+    class SlowStores(StoresThatCannotDrop):
+        async def list_blobs(self, store, scan_id):
+            begun.add(scan_id)
+            await asyncio.Event().wait()
+
+    stores = SlowStores(stage.config, {store.name: set() for store in stage.config.stores})
+    auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm, stores), stores).keep_auditing())
+    async with asyncio.timeout(20):
+        while len(begun) < at_once:
+            await asyncio.sleep(0.01)
+    await asyncio.sleep(0.3)
+    auditing.cancel()
+    assert len(begun) == at_once

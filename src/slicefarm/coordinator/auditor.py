@@ -50,7 +50,7 @@ log = logging.getLogger(__name__)
 _RETRY_S, _RETRY_AN_ERROR_S = 1.0, 10.0
 _IDLE_S = 0.1
 _GIVE_WAY_S, _FREEING_WAITS_S = 3 * _RETRY_S, 10.0
-_SCANS_AT_ONCE = 4
+_SCANS_AT_ONCE, _TINY_SCANS_AT_ONCE = 4, 64
 _REREAD_S, _REREAD_FACTOR = 3.0, 20
 """Damaged copies of lost data are read again with rests, since a bad sector can keep a drive busy for long."""
 _FORGIVE_S = 15.0
@@ -85,7 +85,7 @@ class Auditor:
     async def keep_auditing(self) -> None:
         while not self._farm.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
-        turns = (self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE))
+        turns = [self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE)] + [self._keep_taking_tiny_turns()]
         await run_together(self._reconciler.run(), self._watcher.run(), self._scrubber.run(), *turns)
 
     async def _keep_taking_turns(self) -> None:
@@ -96,6 +96,20 @@ class Auditor:
                 audits.finished(scan_id, outcome, fleet.now_s)
             else:
                 await asyncio.sleep(_IDLE_S)
+
+    async def _keep_taking_tiny_turns(self) -> None:
+        audits, fleet, free = self._farm.audits, self._farm.fleet, asyncio.Semaphore(_TINY_SCANS_AT_ONCE)
+
+        async def take(scan_id: str) -> None:
+            outcome = await self._take_turn(scan_id)
+            audits.finished(scan_id, outcome, fleet.now_s)
+            free.release()
+
+        async with asyncio.TaskGroup() as turns:
+            while await free.acquire():
+                while not (scan_id := audits.begin_tiny(fleet.now_s)):
+                    await asyncio.sleep(_IDLE_S)
+                turns.create_task(take(scan_id))
 
     async def _take_turn(self, scan_id: str) -> Outcome:
         """Whatever else a store has is not ours to touch."""

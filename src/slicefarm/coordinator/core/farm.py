@@ -218,7 +218,7 @@ class Farm:
         if isinstance(scan, Entry):
             self.catalog.delete(scan)
             self.losses.forget(scan.name)
-            self.audits.add(scan.header.id)
+            self.audits.scan_left(scan.header.id, scan.header.size_bytes)
             self.notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
             return
         if users := [other.name for other in self.catalog.users_of(scan)]:
@@ -683,7 +683,7 @@ class Farm:
             self.audits.add(source.id)  # Its values may leave the ledger again.
         scan.previews, scan.source, scan.lender = Previews(), None, None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
-        self.audits.add(scan.id)
+        self.audits.scan_left(scan.id, scan.size_bytes)
         phase = scan.header.phase
         tail = {"tail_s": scan.header.tail_s} if phase == "complete" else {}
         self.notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", logging.INFO, scan=scan.name, **tail)

@@ -2,6 +2,8 @@
 
 A reconciliation may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn
 goes to a less urgent kind, or repairs that find no room would keep out the deletion that makes some.
+
+Tiny scans can end faster than those few turns get through them. Their audits mostly wait, so they have further turns.
 """
 
 import itertools
@@ -10,6 +12,7 @@ from dataclasses import dataclass
 
 _KINDS = list(itertools.product((True, False), (False, True)))
 """Whether it is a repair, and whether it is routine. The most urgent comes first."""
+_TINY_BYTES = 8e6
 
 
 @dataclass(frozen=True)
@@ -25,6 +28,7 @@ class _Turn:
     not_before_s: float = 0
     routine: bool = False
     """Only a reconciliation asked for it."""
+    is_tiny: bool = False
 
     @property
     def kind(self) -> tuple[bool, bool]:
@@ -54,6 +58,8 @@ class Audits:
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}
         self._running: dict[str, _Turn] = {}
+        self._tiny: OrderedDict[str, _Turn] = OrderedDict()
+        """Some of those that wait."""
 
     @property
     def pending(self) -> int:
@@ -93,11 +99,29 @@ class Audits:
         for kind in favoured + _KINDS:
             for scan_id, turn in self._queues[kind].items():
                 if turn.not_before_s <= now_s and scan_id not in self._running:
-                    self._running[scan_id] = self._waiting.pop(scan_id)
-                    del self._queues[kind][scan_id]
                     self._turns_taken += 1
-                    return scan_id
+                    return self._begin(scan_id)
         return None
+
+    def scan_left(self, scan_id: str, size_bytes: float) -> None:
+        """It has stalled, ended or been deleted."""
+        self.add(scan_id)
+        if size_bytes <= _TINY_BYTES:
+            self._add_tiny(scan_id)
+
+    def begin_tiny(self, now_s: float) -> str | None:
+        due = (each for each, turn in self._tiny.items() if turn.not_before_s <= now_s and each not in self._running)
+        return self._begin(scan_id) if (scan_id := next(due, None)) else None
+
+    def _add_tiny(self, scan_id: str) -> None:
+        self._tiny[scan_id] = turn = self._waiting[scan_id]
+        turn.is_tiny = True
+
+    def _begin(self, scan_id: str) -> str:
+        self._running[scan_id] = turn = self._waiting.pop(scan_id)
+        del self._queues[turn.kind][scan_id]
+        self._tiny.pop(scan_id, None)
+        return scan_id
 
     def is_repair(self, scan_id: str) -> bool:
         """Of the turn that is running."""
@@ -112,3 +136,5 @@ class Audits:
         turn = self._running.pop(scan_id)
         if outcome.again_in_s is not None:
             self.add(scan_id, turn.repair if outcome.at_risk is None else outcome.at_risk, now_s + outcome.again_in_s)
+            if turn.is_tiny and not outcome.again_in_s:
+                self._add_tiny(scan_id)

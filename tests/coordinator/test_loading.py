@@ -1,14 +1,17 @@
 """What a takeover reads, and when."""
 
 import asyncio
+import math
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
+from slicefarm.coordinator.node import _Coordinator
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
 from slicefarm.model.recipe import CenterSearch
@@ -121,3 +124,23 @@ async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, m
     assert not farm.catalog.in_memory(takeover.scan.id)
     assert (await term.scan("g/a")).compacted
     writing.cancel()
+
+
+async def test_a_standby_is_no_spare_until_it_has_read_the_running_scans_settings(takeover):
+    config, go_on = takeover.stage.config, asyncio.Event()
+    standby = _Coordinator(config, config.coordinators[0].name, None, takeover.ledger)
+    standby._standby.heard_at = math.inf
+
+    async def could_lead():
+        await asyncio.sleep(0.01)
+        return msgspec.msgpack.decode((await standby._roll_caller.route().handler(None)).body)["could_lead"]
+
+    takeover.after_first_headers(go_on.wait)
+    reading = asyncio.create_task(standby._loader.keep_reading_settings())
+    assert not await could_lead()
+    go_on.set()
+    async with asyncio.timeout(10):
+        while not await could_lead():
+            pass
+    reading.cancel()
+    assert ScanKeys(takeover.scan.id).settings in takeover.ledger.served

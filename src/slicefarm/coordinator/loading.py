@@ -53,12 +53,14 @@ class Loader:
         self.began_at = -math.inf
         self._ended_at = math.inf
         self._settings: dict[str, ScanSettings | None] = {}
+        self.has_read_ahead = False
+        """Until then a takeover could be slow."""
         self._large_reads = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
 
     async def keep_reading_settings(self) -> None:
         """For a standby. Those of the active scans can take seconds to decode and never change, so it reads ahead."""
+        self.has_read_ahead = False
         while True:
-            await asyncio.sleep(_READ_AHEAD_S)
             with contextlib.suppress(Problem):  # A takeover reads whatever is lacking.
                 active = headers_in(await self._ledger.read_prefix(ACTIVE_PREFIX))
                 keys = {ScanKeys(header.id).settings for header in active.values()}
@@ -66,6 +68,8 @@ class Loader:
                 for key in keys - self._settings.keys():
                     if value := (await read_keys(self._ledger, [key])).get(key):
                         self._settings[key] = _settings_in(value)
+                self.has_read_ahead = True
+            await asyncio.sleep(_READ_AHEAD_S)
 
     def begin(self) -> asyncio.Task[Catalog | None]:
         """Unless a reading is under way, or has succeeded."""

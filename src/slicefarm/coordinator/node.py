@@ -65,7 +65,7 @@ class _Coordinator:
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
-        self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at)
+        self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at, self._is_prepared)
         self._term: Term | None = None
         self._not_loading = asyncio.Event()
         self._not_loading.set()
@@ -95,6 +95,9 @@ class _Coordinator:
             except (DeposedError, Problem) as reason:
                 log.warning("Standing by: %s", reason, extra={"event": "standing_by"})
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
+
+    def _is_prepared(self) -> bool:
+        return self._loader.has_read_ahead
 
     async def keep_calling(self) -> None:
         await self._roll_caller.keep_calling(lambda: self._term.farm if self._term else None)

@@ -35,22 +35,29 @@ class _Candidacy(msgspec.Struct):
     """A standby's answer."""
 
     could_lead: bool
-    """It hears the ledger, and can be called."""
+    """It hears the ledger, has read ahead, and can be called."""
     nodes: set[str]
     """The stores and ledger members in its configuration."""
 
 
 class RollCaller:
     def __init__(
-        self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger_heard_at: Callable[[], float]
+        self,
+        config: ClusterConfig,
+        name: str,
+        session: aiohttp.ClientSession,
+        ledger_heard_at: Callable[[], float],
+        is_prepared: Callable[[], bool] = lambda: True,
     ) -> None:
         self._config, self._name, self._session, self._ledger_heard_at = config, name, session, ledger_heard_at
+        self._is_prepared = is_prepared
         self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name), config.authority)
 
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
             is_able = time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._expiry.has_passed()
-            return message_response(_Candidacy(is_able, _described([*self._config.stores, *self._config.ledgers])))
+            nodes = _described([*self._config.stores, *self._config.ledgers])
+            return message_response(_Candidacy(is_able and self._is_prepared(), nodes))
 
         return web.post(_PATH, could_lead)
 

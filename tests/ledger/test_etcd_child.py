@@ -1,8 +1,12 @@
+import asyncio
+import uuid
+
 import aiohttp
 import pytest
+from aiohttp import web
 
 from slicefarm.ledger.etcd.gateway import Gateway
-from slicefarm.ledger.etcd.process import member_flags, salvage_flags, version_in
+from slicefarm.ledger.etcd.process import _Connector, member_flags, salvage_flags, version_in
 from slicefarm.model.errors import Problem
 
 
@@ -31,3 +35,20 @@ async def test_a_call_that_outlives_etcd_is_unavailable():
         gateway = Gateway(session)
     with pytest.raises(Problem, match="etcd has stopped"):
         await gateway.seats()
+
+
+async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming():
+    async def answer(_):
+        return web.json_response({})
+
+    runner = web.ServerRunner(web.Server(answer))
+    await runner.setup()
+    await web.UnixSite(runner, path := f"\0{uuid.uuid4()}").start()
+    async with aiohttp.ClientSession(connector=_Connector(path, limit=0, keepalive_timeout=1)) as session:
+        gateway = Gateway(session)
+        await asyncio.gather(*(gateway.seats() for _ in range(10)))
+        assert len(runner.server.connections) == 10
+        async with asyncio.timeout(15):
+            while len(runner.server.connections) > 1:
+                await gateway.seats()
+    await runner.cleanup()

@@ -1,6 +1,7 @@
 """Whose connections are closed when a node has too many."""
 
 import copy
+import weakref
 
 from hypothesis import given
 from hypothesis import strategies as st
@@ -79,3 +80,11 @@ def test_the_fair_share_is_the_largest_that_fits(counts, most):
     share = fair_share(counts, most)
     kept, one_more = (sum(min(count, each) for count in counts) for each in (share, share + 1))
     assert kept <= most and (kept == sum(counts) or one_more > most)
+
+
+def test_closed_connections_are_forgotten_long_before_the_crowd_is_full():
+    crowd, sockets = Crowd(7500), weakref.WeakSet()
+    for _ in range(5000):
+        sockets.add(closed := join(crowd, "a", 1)[0].socket)
+        closed.is_open = False
+    assert len(sockets) < 200

@@ -52,7 +52,7 @@ class Reconciler:
         await run_together(self._keep_reconciling(), self._keep_draining(), self._keep_searching_archive())
 
     async def _keep_reconciling(self) -> None:
-        """A reconciliation is thorough after a takeover, or when a store has come, gone, met trouble or used up its grace."""
+        """It is thorough after a takeover, or when a store has come, gone, met trouble or used up its grace."""
         audits = self._farm.audits
         while True:
             began, thorough, self._all_told = time.monotonic(), audits.reconciliation_due, True

@@ -15,6 +15,7 @@ STRANGERS = "callers without a token"
 CARRIED = "callers whom another process serves"
 """That one knows whose they are, and counts them in the census."""
 _KEPT_PART = 0.9
+_FEW = 100
 
 Census = Board[dict[str, int]]
 """For each of a node's processes, how many connections each owner has."""
@@ -39,11 +40,13 @@ class Crowd:
         """With a `census`, the node's processes also keep to `MOST_CLIENTS` together, if each often calls `thin`."""
         self._most_here, self._room, self._census = most_here, most_here, census
         self._callers: list[Caller] = []
+        self._open = 0
+        """At the last thinning."""
 
     def add(self, caller: Caller) -> None:
         self._callers.append(caller)
         self._room -= 1
-        if self._room <= 0:
+        if self._room <= 0 or len(self._callers) > 2 * self._open + _FEW:  # That forgets the closed ones.
             self.thin()
 
     def thin(self) -> None:
@@ -60,7 +63,7 @@ class Crowd:
                         caller.socket.shutdown(socket.SHUT_RDWR)  # Its server then closes it.
                 del callers[:surplus]
         self._callers = [caller for callers in owned.values() for caller in callers]
-        self._room = self._most_here - sum(kept.values())
+        self._room, self._open = self._most_here - sum(kept.values()), len(self._callers)
 
     def _quotas(self, counts: dict[str, int]) -> dict[str, int]:
         share = fair_share(counts.values(), int(_KEPT_PART * self._most_here))

@@ -21,6 +21,7 @@ from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
+from slicefarm.net.calls import NewestFirst
 from slicefarm.net.tls import memory_file
 
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
@@ -79,6 +80,10 @@ def member_flags(version: Version) -> tuple[str, ...]:
 def salvage_flags(version: Version) -> tuple[str, ...]:
     """Before 3.5.20, a promoted member stayed a learner on disk. From 3.6 on, etcd opens files with only one."""
     return *_SALVAGE_FLAGS, *["--max-learners=5"] * (version >= (3, 6))
+
+
+class _Connector(NewestFirst, aiohttp.UnixConnector):
+    """Each connection costs a file and memory, here and in etcd."""
 
 
 @dataclass(frozen=True)
@@ -150,7 +155,7 @@ class Spawner:
                 env=self._environment,
             )
             try:
-                connector = aiohttp.UnixConnector(socket_path, limit=0)
+                connector = _Connector(socket_path, limit=0)
                 async with aiohttp.ClientSession(connector=connector) as session:
                     yield Child(Gateway(session), process)
             finally:

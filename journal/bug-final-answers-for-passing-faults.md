@@ -8,4 +8,6 @@ Found by two models testing the stores and clients' records from outside. Script
 
 **Fix.** A taken name is compared first. An overview with no row gives the error that it met.
 
+**Cost.** An overview with no readable row is now a 503, so its reader waits for the stores. The order of the look-ups costs nothing.
+
 **Tests.** The two last tests of `tests/system/test_reruns.py`.

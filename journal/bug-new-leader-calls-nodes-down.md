@@ -13,4 +13,6 @@ A model using the web page saw the first. The rest came from reading each place 
 
 `no_preview` stays a 409 while no worker runs. Like `not_final`, it tells of the scan just now, and readers ask again.
 
+**Cost.** For the first 2.5 s of a term, health names no node that really is down. `retire` and `drain` wait out that time, and a drain that is asked for again takes up to a second more.
+
 **Tests.** The last ones of `tests/coordinator/test_health.py` and of `tests/web/test_truth.py`.

@@ -9,4 +9,6 @@ Found by a model testing the operator's tools from outside. Script: `operator/ol
 **Fix.** A coordinator that refuses a node counts as down. A node exits only if all refuse it and none ever let it in, since then its own file is the odd one.
 A node's requests turn any peer's 401 into a 503, in one place.
 
+**Cost.** A node that was let in once, and is then refused by all, keeps trying and no longer exits. A peer's wrong secret reaches clients as a 503, so they try again where they used to fail at once. No time was measured.
+
 **Tests.** The three last tests of `tests/net/test_leader.py`.

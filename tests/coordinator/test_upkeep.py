@@ -607,3 +607,17 @@ async def test_an_archive_that_has_gone_is_noticed_between_passes_with_no_reader
             await asyncio.sleep(0.01)
     trying.cancel()
     assert stage.farm.losses.unreachable["g/a"].note == "It is not mounted."
+
+
+async def test_a_drain_takes_along_the_leftovers_of_an_archived_scan_that_has_lost_a_frame():
+    stage = await ended(archive_dir="/archive")
+    stage.farm.scan_archived(stage.scan)
+    stage.farm.losses.found(stage.scan, ["flats/0"], [])
+    stage.disks.blobs["s1"].clear()
+    leftovers = set(stage.disks.blobs["s0"])
+    stage.farm.draining_requested("s0", True)
+    assert list(await stage.auditor._reconciler._scans_to_move("s0")) == ["g/a"]
+    for _ in range(3):
+        await stage.audit()
+    assert not await stage.auditor._reconciler._scans_to_move("s0")
+    assert all(leftovers <= blobs for blobs in stage.disks.blobs.values())

@@ -425,3 +425,20 @@ def test_the_remains_of_a_copy_have_zeros_for_a_bad_page_and_replace_no_copy(dis
         disk.keep_remains("5c", each, remains)
     listing = disk.listing("5c")
     assert (listing.sound, listing.damaged, disk.remains("5c", name)) == ({NAME}, {name}, remains)
+
+
+@pytest.mark.parametrize("reads_fail", [True, False])
+async def test_a_disk_that_fails_writes_and_reads_lists_nothing_from_memory(disk, monkeypatch, reads_fail):
+    monkeypatch.setattr("slicefarm.store.pulse._EVERY_S", 0.001)
+    disk.write("ab", {NAME: BLOB})
+    (stamp := disk.folder / "stamp").write_text("5")
+    sound, failing = disk.summary("ab"), Mock(side_effect=OSError(errno.EIO, "Input/output error"))
+    with ThreadPoolExecutor(2) as threads, contextlib.ExitStack() as stack:
+        stack.callback(asyncio.create_task(disk.pulse.run(threads, stamp)).cancel)
+        with monkeypatch.context() as dead:
+            for function in ["preadv"] * reads_fail + ["fdatasync"]:
+                dead.setattr(os, function, failing)
+            await asyncio.to_thread(eventually, lambda: disk.pulse.trouble)
+            assert disk.summary("ab") == (UNREADABLE if reads_fail else sound)
+        await asyncio.to_thread(eventually, lambda: not disk.pulse.trouble)
+    assert disk.summary("ab") == sound

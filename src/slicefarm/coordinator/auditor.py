@@ -117,6 +117,8 @@ class Auditor:
             for name, header in (await self._term.history.named([scan_id])).items():
                 if header.in_archive and self._farm.audits.is_repair(scan_id):
                     self._scrubber.suspect(name)
+                if header.in_archive and name in self._farm.losses and self._farm.fleet.draining:
+                    await self._hand_over_leftovers(header)
                 if header.in_archive and name in self._farm.losses.lost:
                     return Outcome()  # The stores may hold recomputed slices that the archive still needs.
                 if not header.on_stores:
@@ -168,6 +170,15 @@ class Auditor:
         if not noted[scan_id]:
             del noted[scan_id]
         return copies
+
+    async def _hand_over_leftovers(self, header: Header) -> None:
+        """The stores keep their copies of an archived scan for as long as the archive cannot vouch for it."""
+        listings, _ = await self._broadcast.list_scan(self._stores, header.id)
+        leaving = [listings[store] for store in self._farm.fleet.draining if store in listings]
+        held = set[str]().union(*(listing.sound | listing.damaged for listing in leaving))
+        targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
+        copies = self._hand_over(header.id, held, listings, targets)
+        await self._copier.take_a_round(header.id, copies, _USUAL_BLOB_BYTES, streams=len(listings))
 
     async def _archived(self, header: Header) -> set[str] | None:
         return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()

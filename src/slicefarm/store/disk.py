@@ -176,7 +176,7 @@ class Disk(BlobSource):
 
     def listing(self, scan_id: str) -> Listing:
         self.used_pack(scan_id)
-        pack = self._answering_pack(scan_id)
+        pack = self._pack_to_list(scan_id)
         with pack.listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
             names = self._names(scan_id, pack)
@@ -189,7 +189,7 @@ class Disk(BlobSource):
     def summary(self, scan_id: str) -> str:
         """Stands for a listing, but gives no right to drop anything. It is empty if no copy is here or on its way."""
         try:
-            pack = self._answering_pack(scan_id)
+            pack = self._pack_to_list(scan_id)
             is_being_written = pack.is_being_written()  # This comes first, since the write may end meanwhile.
             names = self._names(scan_id, pack)
         except Problem as problem:
@@ -267,6 +267,12 @@ class Disk(BlobSource):
             if not (pack := self._packs.get(scan_id)):
                 pack = self._packs[scan_id] = Pack(self._blobs / scan_id, functools.partial(self._note_fault, scan_id))
             return pack
+
+    def _pack_to_list(self, scan_id: str) -> Pack:
+        """Memory must not vouch for the copies on a dead disk."""
+        if self.pulse.is_unreadable:
+            raise Problem(503, UNREADABLE, "The disk fails both writes and reads.")
+        return self._answering_pack(scan_id)
 
     def _answering_pack(self, scan_id: str) -> Pack:
         """A write that hangs may keep a pack for ever, and with it every thread that waits there."""

@@ -1,11 +1,12 @@
 """Whether the disk takes writes just now. One that hangs gives no error, and an idle store would meet none.
 
 While writes hang, a read is tried too. If that hangs as well, the store's copies are as good as gone, although it could
-go on listing them from memory.
+go on listing them from memory. So they are if both fail.
 """
 
 import asyncio
 import contextlib
+import errno
 import logging
 import math
 import os
@@ -32,6 +33,9 @@ class Pulse:
         self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
         self._reading_since = math.inf
         self._unwritten_sample: Path | None = None
+        self._old_file: Path | None = None
+        self.is_unreadable = False
+        """Its latest trial write failed, and the read after it too."""
 
     @property
     def is_hung(self) -> bool:
@@ -52,11 +56,11 @@ class Pulse:
 
     def note_written(self) -> None:
         """Any thread may call it."""
-        self._failure, self._written_at = "", self._clock()
+        self._failure, self._written_at, self.is_unreadable = "", self._clock(), False
 
     async def run(self, threads: Executor, old_file: Path) -> None:
         """A store that is busy writing needs no trial. It takes two threads, which no other work may fill."""
-        reading, self._unwritten_sample = None, old_file.with_name(_SAMPLE_FILE)
+        reading, self._old_file, self._unwritten_sample = None, old_file, old_file.with_name(_SAMPLE_FILE)
         while True:
             await asyncio.sleep(_EVERY_S)
             if self._clock() - self._written_at > _EVERY_S or self._unwritten_sample:
@@ -78,6 +82,8 @@ class Pulse:
             self.note_written()
             self._keep_sample()
         except OSError as error:
+            # This comes first, since the leader compares the copies as soon as it hears of the failure.
+            self.is_unreadable = bool(self._old_file and not self._try_a_read(self._old_file))
             self._failure = f"The disk refused a write: {error.strerror}"
         finally:
             self._trying_since = math.inf
@@ -90,10 +96,15 @@ class Pulse:
                     os.fdatasync(file)
                 self._unwritten_sample = None
 
-    def _try_a_read(self, old_file: Path) -> None:
-        """An error is an answer too. Scrubbing meets those. The disk may have hung before it had the sample."""
-        self._reading_since = self._clock()
+    def _try_a_read(self, old_file: Path) -> bool:
+        """False if the medium gave only errors. The disk may have failed before it had the sample."""
+        self._reading_since, outcomes = self._clock(), set[bool]()
         for file in old_file.with_name(_SAMPLE_FILE), old_file:
-            with contextlib.suppress(OSError), file.open("rb", buffering=0) as opened:
-                Extent(opened.fileno(), 0, PAGE_BYTES).read_uncached()
+            try:
+                with file.open("rb", buffering=0) as opened:
+                    Extent(opened.fileno(), 0, PAGE_BYTES).read_uncached()
+                outcomes.add(True)
+            except OSError as error:
+                outcomes |= {False} if error.errno == errno.EIO else set()
         self._reading_since = math.inf
+        return outcomes != {False}

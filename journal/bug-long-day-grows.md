@@ -1,0 +1,20 @@
+# Memory, open files and tails grow over a long day
+
+Found by `python -m checker day --periods 42`. [Earlier attempts](history.md#why-a-long-day-kept-growing) left the cause open. **It is still open:** two causes are fixed, but no long day has passed.
+
+A model ran that day on three cores, sampled each process, and counted the objects of four.
+
+| What grew | Cause | Fix |
+|---|---|---|
+| Each ledger member's sockets, and its etcd's: from 25 to 31 at first, to 36 or 37 in 20 minutes | aiohttp uses idle connections in turn. Under steady traffic none is ever idle for long enough to be closed, so the pool keeps its highest peak | The newest is used first |
+| A coordinator's objects for closed connections: 430 to 490 more in 8 minutes | They were forgotten only after 7,500 connections | They are forgotten whenever the list has doubled |
+| The leader's own memory: 68 to 77 MB in 8 minutes, and then level for 15 | Its heap in use rose by 11 MB as its TLS connections went from 53 to 84. The closed ones explain little of that | None |
+| Sockets of stores and coordinators | They rose and fell with the tails, since readers come at a fixed rate and wait longer | None |
+
+The run says nothing about tails. The day alone took 2.5 to 3 of the three cores, and tests ran beside it. After 15 minutes frames no longer got through, and scans stalled.
+It had not recovered when it was stopped, four minutes after the heaviest of those tests had ended. That was before [starved stores](bug-starved-stores-collapse.md) were last worked on.
+
+**Cost.** After a quiet spell, a burst opens its connections to etcd anew, over a unix socket. The pool overrides a private method of aiohttp.
+
+**Tests.** `test_the_connections_of_a_burst_are_closed_although_calls_keep_coming` and `test_closed_connections_are_forgotten_long_before_the_crowd_is_full`.
+`test_memory_open_files_and_tails_stay_level_through_a_long_day` is still expected to fail.

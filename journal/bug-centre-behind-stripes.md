@@ -18,4 +18,6 @@ what differs between the sides, has no mirror image. The report names no centre 
 
 Of 267 good and troubled scans of all kinds, 7 more right centres are doubted, all behind stripes or a furnace.
 
+**Cost.** More right centres are doubted: 53 more of those 360, and 7 of those 267. The report names no centre from such rows.
+
 **Tests.** `test_a_centre_behind_stripes_is_right_or_doubted` and the one after it, in `tests/engine/test_check.py`.

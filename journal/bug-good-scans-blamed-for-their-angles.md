@@ -40,7 +40,6 @@ The tooth and the pin have the reports that they had. **The cost** is the sixth 
 **A wide sample's lean** of 3 degrees was mostly no finding. Without the aliasing, `unmirrored` can begin at 4% of the variation instead of 15%. Of 400 wide scans, that names 18 more
 faulty ones, and one good one with many white spots. For samples in view it raised two false alarms in the tests, so they keep 15%.
 
-**Still open.** A wide sample whose grains are smaller than a row's climb across it may show neither its tilt nor its lean. The check has single rows, and
-there opposite views share nothing.
+**A wide porous sample's tilt** has [its own entry](bug-wide-porous-samples-tilt.md).
 
 **Tests.** From `test_the_angles_of_an_awkward_but_good_scan_are_not_blamed` on, in `tests/engine/test_check.py`.

@@ -47,4 +47,28 @@ A full turn with a rival is searched twice.
   That also doubts some right centres of noisy layers, so one seed of the tests moved from the cases without a doubt to those that allow one.
 - Two like wires in view got a false doubt. The centre of mass now settles that.
 - Two wide hexagonal arrays lost the right centre that 0.7.0 found. One has it again, since a few views no longer change their choice of peak.
-  The other keeps a wrong one, with a doubt that names the right one. Preferring either peak would be a guess, so it is a known issue.
+  The other keeps a wrong one, with a doubt that names the right one. Preferring either peak would be a guess.
+
+## Half a turn of a wide array
+
+Only its first and last views mirror, and they are extrapolated across the angle at which the array changes fastest. So the true peak is often not even among the rivals.
+But about a wrong centre, all the other views draw each fibre as an arc. `center/sharpness.py` reconstructs one row about a grid of centres, and takes the one whose slopes are
+plainly the most concentrated. The doubt stays, and the report still names no centre.
+
+**Failed attempts.** Trying only the rivals missed the truth for all four wrong arrays of 20, and the points midway between them left 5 of 60. With stripes, a centre near one won for laminates,
+so each column is first divided by its mean. One laminate still lost its right centre, so a centre that is sharper than its own neighbours is now kept.
+
+| Wrong centres, all with a doubt | Before | Now |
+|---|---|---|
+| 60 wide arrays of fibres (seeds 6000 to 6059) | 16 | 3 |
+| 30 with stripes (seeds 8000 to 8029) | 8 | 2 |
+| 60 laminates and wound layers (seeds 6000 to 6029) | 10 | 10 |
+| 45 of those with stripes | 8 | 8 |
+
+No right centre of these became wrong.
+
+**Cost.** Such a search reads one block of up to 720 projections, and takes up to about 1.1 s of CPU instead of 0.1. Admission does not foresee that.
+
+**Still open.** Laminates that are edge on at both ends are about as sharp about every rival, and noise hides the difference for some arrays.
+
+**Tests.** `test_half_a_turn_of_a_wide_array_gets_its_centre_from_its_slices` and the one after it, and `test_a_cluster_finds_the_centre_of_a_wide_array_as_reconstruct_does`.

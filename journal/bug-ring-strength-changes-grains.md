@@ -12,4 +12,6 @@ Grains near the axis stay on a column for that long.
 **Counts.** Of the tubes of seeds 4000 to 4199 with up to 512 columns, at strength 3, these had a value changed by over a tenth of the wall's: 7 before and 0 now
 (at worst 43% and 6%), and with a bin of 2, 9 and 2 (21% and 15%). The tooth and the pin pass their tests unchanged.
 
+**Cost.** Within 20 columns of the axis, a stripe that is under three times the sample's texture now stays. The added time was not measured by itself.
+
 **Test.** `test_a_ring_strength_leaves_a_small_tube_of_grains_alone`.

@@ -257,7 +257,9 @@ def test_a_wrong_scale_is_told_and_is_not_blamed_on_the_centre_or_on_turns(facto
     assert (finding.code, told) == ("wrong_angles", pytest.approx(1 / factor, abs=0.015))
 
 
-@pytest.mark.parametrize(("kind", "seed"), [("a plate", 2022), ("faint, drifting beam", 2013)])
+@pytest.mark.parametrize(
+    ("kind", "seed"), [("a plate", 2022), ("faint, drifting beam", 2013), ("faint, drifting beam", 7004)]
+)
 def test_a_chance_match_of_mirror_images_is_not_taken_for_a_scale(kind, seed):
     assert report(GOOD[kind](random_scan(seed))).findings == []
 
@@ -309,6 +311,14 @@ def test_the_tilt_of_a_porous_sample_is_named_and_is_no_finding_once_corrected(s
     assert codes(found) == ["tilt"]
     assert found.center == pytest.approx(scan.center, abs=0.7)
     assert report(scan, tilt_deg=tilt_deg).findings == []
+
+
+@pytest.mark.parametrize(("seed", "tilt_deg"), [(0, 3.14), (0, -2.5)])
+def test_the_tilt_of_a_wide_porous_sample_is_a_finding_until_it_is_corrected(seed, tilt_deg):
+    scan = porous(random_scan(seed), tilt_deg, size=1.5)
+    assert codes(report(scan)) == ["unmirrored"]
+    assert report(scan, tilt_deg=tilt_deg).findings == []
+    assert report(porous(random_scan(seed), size=1.5)).findings == []
 
 
 @pytest.mark.parametrize(("seed", "tilt_deg"), [(2002, 1), (2, 0), (4, 0)])

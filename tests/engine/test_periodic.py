@@ -37,6 +37,21 @@ def test_where_several_centres_fit_the_search_doubts_and_the_report_advises_none
     assert not {"WRONG", "MISLED", "refused"} & set(outcomes_of(sample, view, seed))
 
 
+@pytest.mark.parametrize("seed", [0, 4, 17])
+def test_half_a_turn_of_a_wide_array_gets_its_centre_from_its_slices(seed):
+    scan = random_scan(SAMPLES["fibres"], "wide half turn", seed)
+    assert find_center(scan.settings, scan.read_band).center == pytest.approx(scan.center, abs=0.5)
+
+
+@pytest.mark.parametrize("seed", [5002, 5007])
+def test_stripes_do_not_make_another_centre_the_sharpest(seed):
+    scan, rng = random_scan(SAMPLES["plates"], "wide half turn", seed), np.random.default_rng(seed)
+    gains = rng.normal(1, 0.005, scan.columns)
+    gains[rng.integers(0.3 * scan.columns, 0.7 * scan.columns, 3)] *= 0.85
+    scan.frames["projections"][:] = scan.frames["projections"] * gains
+    assert find_center(scan.settings, scan.read_band).center == pytest.approx(scan.center, abs=0.5)
+
+
 def test_layers_whose_centre_is_doubted_still_get_the_right_one():
     search, *report = outcomes_of("layers", "half acquisition", 5)
     assert search in ("right", "right, doubted") and "MISLED" not in report

@@ -45,8 +45,8 @@ OPEN_BUGS = {
         Plain(
             "test_science.py::test_frames_out_of_order_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"
         ),
-        Plain("test_science.py::test_half_a_turn_of_a_wide_array_gets_its_centre"),
-        Plain("test_science.py::test_the_tilt_of_a_wide_porous_sample_is_a_finding"),
+        Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
+        Plain("test_science.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
     ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),

@@ -32,15 +32,16 @@ def test_many_flats_among_the_first_projections_are_left_out():
 
 
 @open_bug
-def test_the_tilt_of_a_wide_porous_sample_is_a_finding():
-    found = report(porous(random_scan(0), tilt_deg=3.14, size=1.5))
+def test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding():
+    found = report(porous(random_scan(4), tilt_deg=3.14, size=1.5))
     with the_bug():
         assert codes(found)
 
 
 @open_bug
-def test_half_a_turn_of_a_wide_array_gets_its_centre():
-    made = periodic.random_scan(periodic.fibres, "wide half turn", 0)
+@pytest.mark.parametrize("sample", ["plates", "fibres"])
+def test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre(sample):
+    made = periodic.random_scan(periodic.SAMPLES[sample], "wide half turn", 2)
     search = engine.find_center(made.settings, made.read_band)
     assert search.doubt or search.center == pytest.approx(made.center, abs=1)
     with the_bug():

@@ -7,8 +7,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from experiments.centers import periodic
 from experiments.checks.scans import FAULTY, Made
 from slicefarm import Client
+from slicefarm.engine import find_center
 from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.dxchange import write_dxchange
@@ -138,6 +140,15 @@ def test_a_file_with_mixed_up_frames_is_refused_until_they_are_skipped_and_a_str
     farm.send(held.scan, held.scan.slots[::-1])
     farm.wait(held.scan)
     assert any(f"{kind} {bad.replace('-', ' to ')}" in warning for warning in farm.status(held.scan)["warnings"])
+
+
+def test_a_cluster_finds_the_centre_of_a_wide_array_as_reconstruct_does(farm):
+    held = Held(rods := periodic.random_scan(periodic.fibres, "wide half turn", 0))
+    farm.open(scan := held.scan)
+    farm.send(scan, scan.slots[::-1])
+    farm.wait(scan)
+    center = farm.status(scan)["center"]
+    assert center == find_center(rods.settings, rods.read_band).center == pytest.approx(rods.center, abs=0.5)
 
 
 def test_a_guessed_centre_keeps_its_warning_until_another_is_given(farm, tmp_path):

@@ -19,10 +19,11 @@ from slicefarm.engine.center.looks import bad_frames, looks_of, probes
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
+from slicefarm.engine.center.sharpness import MOST_PROJECTIONS, sharpest
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.chosen import ReadBand, reading_chosen
-from slicefarm.engine.flat_field import SHADED, flat_field, least_beam, no_references
+from slicefarm.engine.flat_field import SHADED, FlatField, flat_field, least_beam, no_references
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
@@ -60,10 +61,12 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     search, lopsided, rival = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
         search, lopsided, rival = _search(settings, read_band, MANY_DIRECTIONS)
-    elif rival is not None:  # With air on both sides of the sample, its centre of mass can tell.
+    elif rival is not None:  # With air on both sides of the sample, its centre of mass can tell. If not, slices may.
         by_mass, _, rival = _search(settings, read_band, FEW_DIRECTIONS, weigh=True)
         if rival is None and (search.doubt or abs(by_mass.center - search.center) > SURE_WITHIN):
             search = by_mass
+        elif rival is not None and search.by_row and (center := _by_slices(settings, read_band, search)):
+            search, rival = found(center, None), search.center
     check_axis(settings, search.center)
     on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
@@ -90,7 +93,6 @@ def _search(
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
     weigh |= gap_deg > USUAL_GAP_STEPS * 180 / settings.angles
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * weigh)
-    cos, sin = map(float, cos_sin(np.array(float(settings.tilt_deg))))
     looks, widely = list[np.ndarray](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
     screened = sorted(probes(settings.angles, widely).union(*(choice.frames for choice in choices)))
     read = functools.partial(_read_rows, settings, read_band, choices, screened, weighed)
@@ -103,7 +105,7 @@ def _search(
             for row, own in ((row, own) for row, own in new.items() if own.beam >= least):
                 seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
                 of_turning = own.facing.turning_match(*(usual.centers if usual else ()))
-                shift = shifts[row] = (row - (settings.rows - 1) / 2) * sin / cos
+                shift = shifts[row] = _shift(settings, row)
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
                     matches.update({row: match._replace(center=match.center - shift)} if match else {})
             looks += (own.looks for own in new.values())
@@ -151,6 +153,36 @@ def _search(
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival
 
 
+@np.errstate(all="ignore")
+def _by_slices(settings: ScanSettings, read_band: ReadBand, search: CenterSearch) -> float | None:
+    """Another centre, if that gives a plainly sharper slice of a row that agreed with the search's."""
+    row = min(search.by_row, key=lambda row: (abs(search.by_row[row] - search.center), row))
+    rows = range(settings.rows)[row // BLOCK_ROWS * BLOCK_ROWS :][:BLOCK_ROWS]
+    field, frames = _field_of(settings, read_band, rows), _spread_over(range(settings.angles), MOST_PROJECTIONS)
+    beams, own = field.beams(), row - rows.start
+    near = [k for k in range(len(rows)) if k == own or (abs(k - own) <= 1 and beams[k] >= beams[own] / 2)]
+    lines = []
+    for start in range(0, len(frames), MOST_FRAMES):
+        counts = read_band("projections", frames[start : start + MOST_FRAMES], rows)
+        lines.append(_mean((counts[:, k].astype(np.float32) - field.dark[k]) * field.gain[k] for k in near))
+    shift, angles_deg = _shift(settings, row), [settings.angles_deg[frame] for frame in frames]
+    best = sharpest(angles_deg, np.concatenate(lines), search.center + shift)
+    return None if best is None else best - shift
+
+
+def _shift(settings: ScanSettings, row: int) -> float:
+    """How far a tilted axis is from its centre in this row."""
+    cos, sin = map(float, cos_sin(np.array(float(settings.tilt_deg))))
+    return (row - (settings.rows - 1) / 2) * sin / cos
+
+
+def _field_of(settings: ScanSettings, read_band: ReadBand, rows: range) -> FlatField:
+    references = no_references(len(rows), settings.columns)
+    for kind in filter(settings.count, references):
+        references[kind].append(read_band(kind, _spread_over(range(settings.count(kind)), MOST_EXPOSURES[kind]), rows))
+    return flat_field(settings, *map(np.concatenate, references.values()))[0]
+
+
 def _drawn_aside(center: float, seen: dict[int, _Row], shifts: dict[int, float], turning: dict[int, Match]) -> str:
     """Why something that stands still may have moved this centre, if it may."""
     if not turning:
@@ -180,11 +212,8 @@ def _read_rows(
 ) -> dict[int, _Row]:
     """By the middle row of each group."""
     rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
-    references = no_references(len(rows), settings.columns)
-    for kind in filter(settings.count, references):
-        references[kind].append(read_band(kind, _spread_over(range(settings.count(kind)), MOST_EXPOSURES[kind]), rows))
     viewed, frames = sorted({frame for choice in choices for frame in choice.frames}), sorted({*screened, *weighed})
-    field = flat_field(settings, *map(np.concatenate, references.values()))[0]
+    field = _field_of(settings, read_band, rows)
     lines, spans, beams = field.logarithms(read_band("projections", frames, rows)), field.lit(), field.beams()
     groups = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):

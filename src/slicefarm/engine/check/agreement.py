@@ -19,7 +19,7 @@ from slicefarm.model.selection import turns as turns_of
 
 _LEAST_BINS, _MOST_BINS = 16, 64
 _WIDEST_STEP_DEG = 4.5
-_LEAST_PAIRS = 12
+_LEAST_PAIRS, _NEAREST, _LEAST_OVER_STEPS = 12, 4, 3
 _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST, _LEAST_OVER_CHANGES = 0.01**2, 1.3
 _DENSE, _PATCHY = 2, 8
@@ -63,13 +63,15 @@ class Views:
         self.variation = _variation(self.lines)
         # Photon noise shows in the finest detail, and a flickering beam in the flats.
         self.noise = _fine_noise(lines[:: math.ceil(len(lines) / 64)], beam) / self.bin * 3 / 8
-        self.drift = self.trend = 0.0
+        self._moved_stripes = self.drift = self.trend = 0.0
         """How far the flats differ over a good part of the row, in p: from each other, and the later from the rest."""
         if len(flat_lines) > 1:
             parts = levelled(binned(flat_lines, flat_lines.shape[1] // 8))
             self.drift = float(np.ptp(parts, axis=0).max())
             self.trend = float(np.ptp([half.mean(axis=0) for half in np.array_split(parts, 2)], axis=0).max())
-            flicker = levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
+            flats = levelled(_smoothed(binned(flat_lines, self.bin)))
+            self._moved_stripes = float(np.subtract(*(half.mean(axis=0) for half in np.array_split(flats, 2))).var())
+            flicker = np.diff(flats, axis=0).var(axis=1)
             self.noise = max(self.noise, float(np.quantile(flicker, 0.75)))
         taken = _smoothed(binned(outliers, self.bin)).var(axis=1) if len(outliers) else np.zeros(1)
         self.noise += _MISSED_OUTLIERS * float(taken.sum()) / len(lines)
@@ -167,6 +169,20 @@ class Views:
         turning = self._misfits(self._fine[0] - self._fine[opposite], difference[None], 0.5)[0]
         turns = self.difference(0, opposite) > self.variation / 10
         return bool(turns and whole > 3 * self.noise + 5 * turning + self.variation / 20)
+
+    def has_mirrored_details(self, least_overlap: float) -> bool | None:
+        """Whether the opposite view is about as like the first as their neighbours are like them.
+
+        None if that cannot show, because little turns or the beam's stripes have moved."""
+        if self.opposite is None or not (steps := self.steps()) or self.missed_deg.min() > 1.01 * self.step_deg:
+            return None
+        ends = self.angles_deg[[0, self.opposite], None]
+        apart = np.abs(np.mod(self.angles_deg[steps.later] - ends + 180, 360) - 180)
+        usual = float(steps.whole[np.argsort(apart)[:, :_NEAREST]].mean(axis=1).max())
+        dimmed = float(self.lines[self.opposite].mean() - self.lines[0].mean())  # That may come with other stripes.
+        if self.variation < _LEAST_OVER_STEPS * usual or max(2 * self._moved_stripes, (dimmed / 8) ** 2) > usual:
+            return None
+        return bool(self.mirror_misfits([self.opposite], least_overlap)[0] < 1.5 * usual + self.variation / 20)
 
     def mirror_misfits(self, others: Sequence[int], least_overlap: float) -> np.ndarray:
         """How much each of these projections differs from the first's mirror image, about the axis that suits best."""

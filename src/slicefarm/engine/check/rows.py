@@ -47,6 +47,7 @@ _DRIFTING = 0.25
 """The standard error that a drifting beam gives, as a share of the most that it can do."""
 _CLEAR_OVERLAP = 0.95
 """A few directions of a half acquisition often match by chance, but not with this correlation."""
+_LEAST_OVERLAP = 0.3
 _MIRRORED = {"scale", "stretch", "unmirrored"}
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
@@ -112,6 +113,11 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         symptoms = {
             symptom: size for symptom, size in of_views.items() if not (still and symptom in _MIRRORED)
         } | symptoms
+    # A tilt makes opposite views cut other pores, which may be too faint for the tests above.
+    is_plain = is_wide and far_side is None and not (still or is_aslant(settings.tilt_deg, settings.columns))
+    is_mirrored = views.has_mirrored_details(_LEAST_OVERLAP) if is_plain else None
+    if is_mirrored is False and not (symptoms or by_mirror or by_turning):
+        symptoms["unmirrored"] = 1
     if still:  # It is weighed and mirrored with the sample, but cannot bend the path of the centre of mass.
         symptoms.pop("stretch", None)
         by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None
@@ -121,7 +127,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     return replace(
         plain,
         has_sample=True,
-        varies=views.varies,
+        varies=views.varies or is_mirrored is not None,
         by_mass=by_mass,
         by_mirror=by_mirror,
         by_turning=by_turning,

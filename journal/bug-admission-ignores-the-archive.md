@@ -9,6 +9,8 @@ The manual of 0.7.0 admitted both. A model that listed the open bugs wrote the t
 **Fix.** `ArchiveSpeed` divides what re-runs have fetched by the time in which most of their workers had nothing to add, while neither the link nor the stores were busy. A re-run is refused
 if the reading that is left for it, and for those ahead of it, does not fit its deadline. The archive is no part of the fluid forecast: a slow re-run would seem to hold all its memory for long, and keep live scans out.
 
+**Wrong guess.** I first believed one reading of 5 s. An archive that took that long to mount then counted as very slow, however quick it was afterwards. It now takes two in a row.
+
 **Left.** The first re-run that a leader accepts from the archive meets no reading, and neither does one long after the last. `test_the_first_rerun_from_a_slow_archive_is_not_late` is expected to fail. These were weighed, and not built:
 
 | Option | Why not |

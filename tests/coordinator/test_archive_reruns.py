@@ -65,3 +65,26 @@ def test_a_rerun_fails_if_a_frame_that_it_needs_is_lost_but_waits_for_one_that_i
     play(stage, 60, lambda _, __, now_s: {"failing_s": now_s})
     assert rerun.state == state
     assert state != "failed" or "projections/7" in rerun.status().warnings[0]
+
+
+def test_an_archive_that_takes_some_seconds_to_wake_is_not_taken_for_a_slow_one():
+    stage, source, first = rerunning()
+    stage.wait(7)
+    for projections in (1, 50, 100):
+        stage.progress = dict.fromkeys(stage.workers, projections)
+        stage.wait(0.2)
+    stage.farm.scan_cancelled(first)
+    assert stage.rerun("g/same", source)
+
+
+def test_a_quick_rerun_shows_that_the_archive_has_recovered():
+    stage, source, slow = rerunning()
+    read_slowly(stage)
+    stage.farm.scan_cancelled(slow)
+    patient = stage.rerun("g/patient", source, deadline_s=400)
+    stage.settle()
+    for projections in range(0, 101, 10):
+        stage.progress = dict.fromkeys(stage.workers, projections)
+        stage.wait(0.2)
+    stage.farm.scan_cancelled(patient)
+    assert stage.rerun("g/same", source)

@@ -12,6 +12,12 @@ def test_a_cluster_that_is_ready_has_been_measured(farm):
     assert [name for name, resource in resources.items() if not resource["measured"]] in ([], ["stores"])
 
 
+def test_the_stores_cores_are_probed(farm):
+    log = farm.file.parent / "logs/coordinator-0.log"
+    eventually(lambda: "cores_measured" in log.read_text())
+    assert 0 < float(re.findall(r"thread gets ([\d.]+) of a core", log.read_text())[0]) <= 1
+
+
 def test_a_link_that_nobody_stated_is_found_to_be_slow(start_farm):
     farm = start_farm(link_mb_s=2)
     config = farm.file.parent / "config.toml"

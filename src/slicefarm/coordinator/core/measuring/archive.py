@@ -21,14 +21,24 @@ class ArchiveSpeed:
         self.rate = math.inf
         """In `reading_bytes` a second."""
         self._read: Mapping[tuple[str, Task], float] = {}
-        self._spent_s = self._bytes = 0.0
+        self._passed_s = self._waited_s = self._bytes = 0.0
+        """In the present reading."""
+        self._last_rate = math.inf
 
     def observe(self, elapsed_s: float, read: Mapping[tuple[str, Task], float], is_limit: bool) -> None:
-        """`read` is how much each worker's task has had from the archive. Only time in which they wait counts."""
+        """`read` is how much each worker's task has had from the archive.
+
+        Any traffic raises the rate. It takes two readings in a row to lower it, since one may have met a standstill.
+        """
         self._bytes += sum(max(0, total - self._read.get(key, total)) for key, total in read.items())
-        self._spent_s += elapsed_s * is_limit
-        self._read, self.rate = read, self.rate * 2 ** (elapsed_s / _RECOVERING_S)
+        self._passed_s, self._waited_s = self._passed_s + elapsed_s, self._waited_s + elapsed_s * is_limit
+        recovered = self.rate * 2 ** (elapsed_s / _RECOVERING_S)
+        self._read, self.rate = read, max(recovered, self._bytes / max(1, self._passed_s))
         if not read:
-            self._spent_s = self._bytes = 0
-        elif self._spent_s > _EVIDENCE_S and self._bytes:
-            self.rate, self._spent_s, self._bytes = self._bytes / self._spent_s, 0, 0
+            self._last_rate = math.inf
+        elif self._waited_s > _EVIDENCE_S and self._bytes:
+            rate = self._bytes / self._waited_s
+            self.rate, self._last_rate = min(self.rate, max(rate, self._last_rate)), rate
+        else:
+            return
+        self._passed_s = self._waited_s = self._bytes = 0

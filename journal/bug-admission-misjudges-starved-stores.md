@@ -13,7 +13,7 @@ The manual of 0.7.0 admitted it, and `python -m checker overload --scarce stores
 learned while one is silent. Meanwhile the gauge doubles every 30 s.
 
 **Fix.** Linux counts how long a thread waits for a core, under a quota too. In that check each store was ready to run 80% of the time and ran for 5%, from the first scan's second second on.
-Stores report that time, and `Starvation` takes the ratio as their cores. Both figures come in one report, so missed heartbeats do not spoil it. No disk is blamed meanwhile.
+Stores report that time, and `Starvation` then takes what they got as their cores, even while one misses heartbeats. No disk is blamed meanwhile.
 A frame took 4 to 7 ms there, against the model's 0.25, since batches shrink to one frame. So that cost is learned too, and is forgotten once the stores have their cores.
 A probe of 0.25 s finds a quota before the first scan, and renews the reading every 20 s while the cluster is idle.
 
@@ -25,6 +25,8 @@ The rule that 0.6.0 had dropped is back in a narrower form: frames may not wait 
 | With the new readings alone | 39 s | `earlier_scans_undelayed` |
 
 For the second row, a refused scan of the check's batch of nine was offered again. The check used to stop there, but those nine are 90 s of saving, and accepting them together was this bug.
+
+**Wrong guess.** I first scaled what they got up to being ready all the time. Under a quota that gave 0.18 to 0.24 cores for a true 0.15, and two slow scans were accepted where one fits. A model that worked on the stores found that.
 
 **Weighed and not built.** Learning the stores' general speed faster while they starve would refuse large scans long after the cores came back. Taking every unmeasured store to be slow would refuse the Kestrel scan.
 

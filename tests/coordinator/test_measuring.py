@@ -304,3 +304,9 @@ def test_frames_queue_for_the_stores_cpu_beside_a_live_scan_only_if_all_is_soon_
     stage.wait(0.2)
     burst = settings(rows=8, columns=64, angles=120, fps=1000)
     assert stage.accept("g/b", burst) if accepted else refusal(stage, "g/b", burst)["resource"] == "stores"
+
+
+def test_starved_stores_that_rest_now_and_then_are_not_credited_with_more_than_they_got():
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 10, **STARVED | {"runnable_s": 0.6})
+    assert stage.farm.cluster_status("leader").resources["stores"].capacity == pytest.approx(0.15, abs=0.01)

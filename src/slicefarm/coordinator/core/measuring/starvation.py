@@ -33,7 +33,7 @@ class Starvation:
         if self._lasted_s <= _SETTLING_S:
             return None
         self.holds = True
-        return running / runnable
+        return running  # Under a quota, it would get no more by resting less.
 
     def requests_took(self, cost: float, elapsed_s: float) -> None:
         weight = -math.expm1(-elapsed_s / _SMOOTHING_S)

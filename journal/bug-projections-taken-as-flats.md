@@ -8,6 +8,8 @@ Found by a model testing the file readers from outside. Its script was `projecti
 
 **Fix.** `sources/files/stillness.py` asks the angles in their unit, else the rotation settings, and then the frames: a turning sample changes far more over the series than from one frame to the next. The refusal says that the frames seem to be projections, and on what condition they may be named all the same. Refusing every file without angles was rejected, since a plain folder of flats has none.
 
-**Cost.** Sixteen more frames are read. Unlabelled flats whose pattern drifts steadily by over 5% must be named by a pattern or as a dataset. A faint or round sample in a file with neither angles nor settings still passes for flats, as does a single TIFF stack, which names its frames outright.
+The first check of the frames compared only the largest changes. Of 1,000 random simulated series of each kind, with 10 to 30,000 counts in the beam, it refused 642 of projections, no flats and 14 of darks with stray counts. Comparing the spread of all blocks, and leaving out rows that are mostly zeros, refuses 822, none and none.
 
-**Tests.** The first three in `tests/sources/test_other_scans.py`.
+**Cost.** Sixteen more frames are read. Unlabelled flats whose pattern drifts steadily by over 5% must be named by a pattern or as a dataset. A faint, noisy or round sample in a file with neither angles nor settings still passes for flats, as does a single TIFF stack, which names its frames outright.
+
+**Tests.** The first four in `tests/sources/test_other_scans.py`.

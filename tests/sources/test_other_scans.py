@@ -42,6 +42,13 @@ def test_without_angles_the_frames_show_whether_a_sample_turns(tmp_path):
         Read(tmp_path / "b", flats=str(tmp_path / "a"), angle_range=(0, 178))
 
 
+def test_darks_of_stray_counts_do_not_pass_for_a_sample(tmp_path):
+    darks = np.zeros((16, 5, 7), "u2")
+    darks[:8, :, 0] = darks[8:, :, 1] = 1
+    tiffs(tmp_path / "b", "img_{}.tif", darks)
+    assert np.array_equal(Read(tiff_folder(tmp_path / "a"), darks=str(tmp_path / "b")).darks, darks)
+
+
 def _scan(folder, names, shift=0):
     for name, frames in zip(names, (PROJECTIONS, FLATS, DARKS), strict=True):
         if name:

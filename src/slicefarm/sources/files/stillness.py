@@ -7,8 +7,8 @@ from slicefarm.sources.files.contents import Contents, Frame
 
 _STILL_DEG = 1
 _FRAMES, _ROWS, _BLOCKS = 8, 5, 16
-_CHANGE, _OVER_NOISE = 0.05, 4
-"""A sample that turns changes some block by this share of the mean, and by this many times what one step does."""
+_CHANGE, _OVER_NOISE = 0.05, 2
+"""A sample that turns changes some block by this share of the mean, and all by this many times what one step does."""
 
 
 def sign_of_turning(contents: Contents) -> str | None:
@@ -31,10 +31,13 @@ def _changes_steadily(frames: list[Frame]) -> bool:
     firsts = np.linspace(0, len(frames) - 2, _FRAMES).astype(int)
     with np.errstate(all="ignore"):
         pairs = np.array([[_blocks(frames[k]), _blocks(frames[k + 1])] for k in firsts])
+        pairs = pairs[:, :, (pairs > 0).all(axis=(0, 1)).mean(axis=1) > 0.5]  # Not gaps, nor darks of stray counts.
+        if not pairs.size:
+            return False
         pairs /= pairs.mean(axis=3, keepdims=True)  # A row's brightness follows the beam's strength and height.
-        step = np.median(np.abs(pairs[:, 0] - pairs[:, 1]).max(axis=(1, 2)))
-        change = np.median(np.abs(pairs[:, 0] - np.median(pairs[:, 0], axis=0)).max(axis=(1, 2)))
-    return bool(change > max(_CHANGE, _OVER_NOISE * step))
+        steps, changes = pairs[:, 0] - pairs[:, 1], pairs[:, 0] - np.median(pairs[:, 0], axis=0)
+        step, change = (np.median(some.std(axis=(1, 2))) for some in (steps, changes))
+        return bool(np.median(np.abs(changes).max(axis=(1, 2))) > _CHANGE and change > _OVER_NOISE * step)
 
 
 def _blocks(frame: Frame) -> NDArray[np.float64]:

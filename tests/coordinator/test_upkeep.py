@@ -1,6 +1,7 @@
 """Audits and the checks that ask for them, on stores that are sets of names."""
 
 import asyncio
+import math
 from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
@@ -621,3 +622,21 @@ async def test_a_drain_takes_along_the_leftovers_of_an_archived_scan_that_has_lo
         await stage.audit()
     assert not await stage.auditor._reconciler._scans_to_move("s0")
     assert all(leftovers <= blobs for blobs in stage.disks.blobs.values())
+
+
+async def test_a_reconciliation_that_has_waited_for_an_hour_does_not_rest_from_that(monkeypatch):
+    reconciler, rests_s = (await ended()).auditor._reconciler, asyncio.Queue()
+    monkeypatch.setattr("slicefarm.coordinator.reconciler.time", clock := Mock(**{"monotonic.return_value": 0}))
+
+    async def wait_for_audits(_):
+        clock.monotonic.return_value += 3600
+
+    async def until_due(at_most_s):
+        if at_most_s < math.inf:
+            rests_s.put_nowait(at_most_s)
+        await asyncio.Event().wait()
+
+    reconciler._reconcile, reconciler._until_due = wait_for_audits, until_due
+    reconciling = asyncio.create_task(reconciler._keep_reconciling())
+    assert await rests_s.get() < 20
+    reconciling.cancel()

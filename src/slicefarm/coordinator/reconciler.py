@@ -28,6 +28,7 @@ from slicefarm.net.loops import run_together
 log = logging.getLogger(__name__)
 
 _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 1.0, 6 * 3600.0, 50
+_LONGEST_REST_S_A_SCAN = 0.04
 _LEFTOVERS_EVERY_S = 15.0
 _SCANS_A_PAGE = 250
 _IDLE_S = 0.1
@@ -67,8 +68,8 @@ class Reconciler:
                 self._all_told = False
             audits.reconciling = False
             # Waiting for a store that does not answer is no work to rest from, and a bad disk may get worse.
-            longest_s = _LONGEST_REST_S if self._all_told and not self._troubled else _LEFTOVERS_EVERY_S
-            await self._until_due(min(longest_s, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
+            stored = sum(count for _, count in self._farm.catalog.indexes.pages("stored", None))
+            await self._until_due(_rest_s(began, stored if self._all_told and not self._troubled else 0, _LEAST_REST_S))
 
     async def _until_due(self, at_most_s: float) -> None:
         audits, fleet, deadline = self._farm.audits, self._farm.fleet, time.monotonic() + at_most_s
@@ -159,7 +160,8 @@ class Reconciler:
             began, rest_s = time.monotonic(), _LEAST_REST_S
             with self._complaints.noting("Cannot look for deleted scans in the archive"):
                 await self._search_archive()
-                rest_s = min(_LONGEST_REST_S, max(_LEFTOVERS_EVERY_S, _REST_FACTOR * (time.monotonic() - began)))
+                listed = sum(count for _, count in self._farm.catalog.indexes.pages("list", None))
+                rest_s = _rest_s(began, listed, _LEFTOVERS_EVERY_S)
             await asyncio.sleep(rest_s)
 
     async def _search_archive(self) -> None:
@@ -249,3 +251,9 @@ class Reconciler:
             text = "The ledger knows no scan for these folders in %s, so they stay until you remove them: %s"
             log.warning(text, place, " ".join(news), extra={"event": "unknown_scans"})
         self._farm.audits.unknown_scans[place] = unknown
+
+
+def _rest_s(began: float, scans: int, least_s: float) -> float:
+    """After a pass over so many scans. Their number bounds it, since a pass may have waited for audits or a pause."""
+    longest_s = min(_LONGEST_REST_S, _LEFTOVERS_EVERY_S + _LONGEST_REST_S_A_SCAN * scans)
+    return min(longest_s, max(least_s, _REST_FACTOR * (time.monotonic() - began)))

@@ -1,0 +1,13 @@
+# After a long repair, the leader stopped comparing the stores for hours
+
+Found by a model that checked clients' records under faults. Script: `repair_stops_reconciling`.
+
+**How it showed.** With 1,000 scans, a store came back with an empty disk. After its repair nothing was archived by age, and copies that vanished were not missed.
+
+**Cause.** The leader rests fifty times as long as a comparison took, and that time included its waits for the audits. A pause did the same, also to the search of the archive.
+
+**Fix.** The number of scans bounds both rests, whatever made a pass slow. Subtracting the waits for audits would have left pauses and slow stores.
+
+**Cost.** Where a pass really takes over 0.8 ms a scan, it now gets more than a fiftieth of the leader's time.
+
+**Test.** `test_a_reconciliation_that_has_waited_for_an_hour_does_not_rest_from_that`.

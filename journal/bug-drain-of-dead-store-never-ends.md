@@ -11,7 +11,7 @@ counts while it awaits a repair, a record names the store, or its records cannot
 
 Ending the drain when `repairs_pending` is 0 was considered. That is also 0 while the store has an unreachable scan's last copy, and it need never be 0 on a busy cluster.
 
-**Cost.** While a store is down and marked as draining, the leader passes over the stored scans for up to a tenth of its time, and loads those that are not whole.
+**Cost.** While a store is down and marked as draining, the leader passes over the stored scans for a tenth of its time or once a minute, and loads those that are not whole.
 A scan whose manifest is lost keeps such a drain waiting until it is restored or deleted.
 
 **Tests.** `test_the_drain_of_a_store_that_is_down_ends_once_its_copies_are_made_again` and `test_the_drain_of_a_store_that_is_down_waits_while_it_may_have_the_last_copy`.

@@ -14,6 +14,9 @@ A model ran that day on three cores, sampled each process, and counted the objec
 The run says nothing about tails. The day alone took 2.5 to 3 of the three cores, and tests ran beside it. After 15 minutes frames no longer got through, and scans stalled.
 It had not recovered when it was stopped, four minutes after the heaviest of those tests had ended. That was before [starved stores](bug-starved-stores-collapse.md) were last worked on.
 
+With both fixes, the plain `day` ran once on three cores, which other work came to share. Memory and open files stayed level. It broke `level_tails`, with one worst tail of 3.54 s against 3.44.
+It also broke `everything_finishes`: the checker's 120 s for reading back ran out while it computed its references, with no read refused.
+
 **Cost.** After a quiet spell, a burst opens its connections to etcd anew, over a unix socket. The pool overrides a private method of aiohttp.
 
 **Tests.** `test_the_connections_of_a_burst_are_closed_although_calls_keep_coming` and `test_closed_connections_are_forgotten_long_before_the_crowd_is_full`.

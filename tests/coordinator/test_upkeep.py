@@ -640,3 +640,27 @@ async def test_a_reconciliation_that_has_waited_for_an_hour_does_not_rest_from_t
     reconciling = asyncio.create_task(reconciler._keep_reconciling())
     assert await rests_s.get() < 20
     reconciling.cancel()
+
+
+async def test_a_scrub_that_has_waited_for_an_hour_does_not_rest_from_that(monkeypatch):
+    stage = await ended()
+    monkeypatch.setattr("slicefarm.coordinator.scrubber.time", clock := Mock(**{"monotonic.return_value": 0}))
+    monkeypatch.setattr(
+        "slicefarm.coordinator.scrubber.asyncio", Mock(sleep=(sleep := AsyncMock(side_effect=EOFError)))
+    )
+
+    async def shuffled(_):
+        clock.monotonic.return_value += 3600
+        yield "g/a", stage.scan.header
+
+    stage.term.history.shuffled = shuffled
+    with pytest.raises(EOFError):
+        await stage.auditor._scrubber._keep_scrubbing()
+    assert sleep.await_args.args[0] < 20
+
+
+async def test_a_scan_that_has_left_memory_still_says_that_its_archiving_is_held_up():
+    stage = await ended()
+    stage.farm.archiving_tried(stage.scan.id, "It is full.")
+    stage.farm.catalog.in_memory = lambda _: None
+    assert "Archiving is held up. It is full." in stage.farm.stored_status(stage.scan.header).warnings

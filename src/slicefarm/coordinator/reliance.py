@@ -12,7 +12,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header
 
 _SCANS_A_PAGE = 250
-_REST_FACTOR = 10
+_REST_FACTOR, _LONGEST_REST_S = 10, 60.0
 
 
 class Reliance:
@@ -33,7 +33,7 @@ class Reliance:
             await self._term.settle()  # The lists have every accepted scan then.
             found = [await self._among(page) async for page in self._pages()]
             self._relying = {name: header for page in found for name, header in page.items()}
-            self._look_at_all_at = began + _REST_FACTOR * (time.monotonic() - began)
+            self._look_at_all_at = time.monotonic() + min(_LONGEST_REST_S, _REST_FACTOR * (time.monotonic() - began))
         return self._relying
 
     async def _pages(self) -> AsyncIterator[dict[str, Header]]:

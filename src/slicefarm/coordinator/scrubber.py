@@ -25,6 +25,7 @@ _BYTES_PER_S = 50e6
 _LEAST_BLOB_BYTES = 100_000
 _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 10.0, 86400.0, 10
 _RETRY_S, _TRY_ARCHIVE_S = 1.0, 5.0
+_SLOWEST_PASS_FACTOR = 4
 _SCANS_TO_KNOW_IT_BY = 21
 
 
@@ -35,6 +36,8 @@ class Scrubber:
         stores.archive_identity = self._farm.catalog.archive_identity or archive_identity(self._farm.config.secret)
         self._troubled: dict[str, list[str] | None] = dict.fromkeys(self._farm.losses.lost)
         """The blobs that were lost at the last check, by the scan's name. None stands for all."""
+        self._paced_s = 0.0
+        """What this pass has read, in seconds at `_BYTES_PER_S`."""
 
     def suspect(self, name: str) -> None:
         """A store could not read one of its files."""
@@ -85,13 +88,14 @@ class Scrubber:
     async def _keep_scrubbing(self) -> None:
         """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""
         while True:
-            began = time.monotonic()
+            began, self._paced_s = time.monotonic(), 0.0
             with self._complaints.noting("Cannot list the archived scans"):
                 for listed in ("once", "list"):
                     async for name, header in self._term.history.shuffled(listed):
                         if header.in_archive and not await self._try(name, paced=listed == "list"):
                             await asyncio.sleep(_RETRY_S)
-            await _rest(began, _LEAST_REST_S)
+            # Time beyond that was spent waiting, for a hung archive or in a pause.
+            await _rest(max(began, time.monotonic() - _SLOWEST_PASS_FACTOR * self._paced_s), _LEAST_REST_S)
 
     async def _keep_checking_troubled(self) -> None:
         while True:
@@ -167,7 +171,9 @@ class Scrubber:
             lost += [blob for blob, copies in check.copies.items() if not copies]
             trouble = check.trouble or trouble
             if paced:
-                await asyncio.sleep(2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S)
+                pace_s = 2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S
+                self._paced_s += pace_s
+                await asyncio.sleep(pace_s)
         if only:  # Another check may have found more meanwhile.
             lost += set(self._troubled.get(scan.name) or ()).difference(only)
         source, lender = await self._term.sources_of(scan) if lost else (scan, None)

@@ -443,8 +443,8 @@ class Farm:
 
     def status(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
         status = self.losses.shown_in(scan.status(listing_frames))
-        if trouble := self.archive_troubles.get(scan.id):
-            return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings])
+        if scan.id in self.archive_troubles:
+            return self._with_archive_trouble(status, scan.id)
         if scan.header.phase != "active":
             return status
         if self.admitting and (lack := self._lack_of_workers(scan)):
@@ -457,9 +457,13 @@ class Farm:
 
     def stored_status(self, header: Header) -> ScanStatus | None:
         """Without its missing frames. None if the scan itself must be asked."""
-        return (
-            self.losses.shown_in(header.summary) if header.summary and not self.catalog.in_memory(header.id) else None
-        )
+        if not header.summary or self.catalog.in_memory(header.id):
+            return None
+        return self._with_archive_trouble(self.losses.shown_in(header.summary), header.id)
+
+    def _with_archive_trouble(self, status: ScanStatus, scan_id: str) -> ScanStatus:
+        trouble = self.archive_troubles.get(scan_id)
+        return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings]) if trouble else status
 
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.leasable.items()}

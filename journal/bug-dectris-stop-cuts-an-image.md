@@ -7,3 +7,5 @@ the messages that it has taken. It hangs up just after an image, if no other has
 
 A stop in mid-series can take a second longer. If the link is never idle within `--drain-s`, the detector still drops its queue, and the log now warns of that. So it does with an image that begins in the very moment of the
 hang-up. The protocol has no way to ask a detector to pause. The test is `test_a_stop_waits_for_an_image_that_is_on_the_wire`.
+
+Its cost is that longer stop. [A busy link](bug-dectris-stop-on-a-busy-link.md) is now waited for.

@@ -62,13 +62,18 @@ class Intake:
         self.assembly: Assembly = spool.state.assembly
         self.report, self.silence_s = report, silence_s
         self.changed, self.stopping = Bell(), asyncio.Event()
-        self.out_of_time = asyncio.Event()
+        self.out_of_time, self.is_hurried = asyncio.Event(), False
         self._spool, self._last_call_s = spool, math.inf
 
     def stop(self, drain_s: float) -> None:
         self.stopping.set()
         self._last_call_s = time.monotonic() + _LAST_CALL_S
         asyncio.get_running_loop().call_later(drain_s, self.out_of_time.set)
+
+    def hurry(self) -> None:
+        """At a second signal."""
+        self.is_hurried = True
+        self.out_of_time.set()
 
     @property
     def is_past_last_call(self) -> bool:
@@ -171,7 +176,7 @@ class _Bridge:
 
     def _stop(self) -> None:
         if self._intake.stopping.is_set():
-            self._intake.out_of_time.set()
+            self._intake.hurry()
             return
         log.info("Stopping. What is not delivered in %g s, or at a second signal, is kept.", self._options.drain_s)
         self._intake.stop(self._options.drain_s)

@@ -29,6 +29,8 @@ _QUEUED_MESSAGES = 16
 _LOOK_UP_S = 0.1
 _GIVEN_UP_MS = 2000
 _HANG_UP_S = _QUIET_S = 1.0
+_WIDE_GAP_MS, _WIDE_GAPS = 20, 2
+"""Hanging up takes much less. An image that the detector deals out meanwhile is lost."""
 _GREETING_BYTES = 512
 """ZeroMQ's handshake takes less."""
 _TCP_INFO = struct.Struct("52xI72xQ")
@@ -83,21 +85,29 @@ class Listener:
         self._sorter.report_strays()
 
     async def _read(self, socket: zmq.asyncio.Socket) -> None:
-        """After a stop it reads on, to a gap between two images: the detector drops what it has dealt to us.
+        """After a stop it reads on, however long, to a gap in the stream: the detector drops what it has dealt to us.
 
-        The safest moment is just after an image.
+        The safest moment is just after an image, if wide gaps came before that.
         """
         direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
         heard_s, intake = time.monotonic(), self._intake
-        while not (intake.is_past_last_call and intake.out_of_time.is_set()):
+        wide_gaps, is_overdue = 0, False
+        while not (intake.is_past_last_call and intake.is_hurried):
+            if intake.is_past_last_call and intake.out_of_time.is_set() and not is_overdue:
+                is_overdue = True
+                log.info("Reading on until the detector leaves a gap. A second signal stops now, and may lose images.")
             with contextlib.suppress(zmq.Again):
                 await self._take(direct.recv(zmq.NOBLOCK, copy=False).buffer)
                 heard_s = time.monotonic()
                 await asyncio.sleep(0)
                 continue
             is_after_image = time.monotonic() - heard_s < _LOOK_UP_S
-            if intake.is_past_last_call and is_after_image and not self._is_receiving():
-                return
+            if intake.is_past_last_call and is_after_image:
+                is_gap = not self._is_receiving()
+                if is_gap and wide_gaps >= _WIDE_GAPS:
+                    return
+                is_wide = is_gap and not await socket.poll(_WIDE_GAP_MS) and not self._is_receiving()
+                wide_gaps = wide_gaps + 1 if is_wide else 0
             if await socket.poll(int(_LOOK_UP_S * 1000)):
                 continue
             is_quiet = self._sorter.memory.series is None or time.monotonic() - heard_s > _QUIET_S
@@ -106,8 +116,8 @@ class Listener:
             if time.monotonic() - heard_s > intake.silence_s:
                 self._sorter.fell_silent(self._connected)
                 intake.settle()
-        if self._is_receiving():
-            log.warning("The detector left no gap within --drain-s, and may drop images. The next start lists them.")
+        if self._sorter.memory.series:
+            log.warning("The detector has left no gap, and may drop images. The next start lists them.")
 
     def _is_receiving(self) -> bool:
         """Whether a message has begun to come. ZeroMQ shows only whole ones, so the kernel is asked."""

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import socket
 import threading
 import uuid
 import zipfile
@@ -176,6 +177,22 @@ async def test_a_stalled_disk_keeps_no_frame_from_the_cluster(farm, bridges, mon
     finally:
         recovered.set()
     assert await bridge == 0
+
+
+async def test_a_scan_goes_on_although_every_store_that_it_began_with_is_gone(farm, bridges, monkeypatch):
+    real, calls, scan = AsyncClient.open, itertools.count(), new_scan()
+
+    async def open_scan(client, name, settings):
+        is_new = await real(client, name, settings)
+        if not next(calls):
+            client._open_scans[name].ingest_urls[:] = [f"http://127.0.0.1:{gone.getsockname()[1]}"]
+        return is_new
+
+    monkeypatch.setattr(AsyncClient, "open", open_scan)
+    with socket.socket() as gone:
+        gone.bind(("127.0.0.1", 0))
+        assert await asyncio.wait_for(run(farm, bridges, [scan]), 60) == 0
+    farm.check(scan)
 
 
 async def test_a_centre_that_the_cluster_refuses_is_searched_for(farm, bridges):

@@ -63,7 +63,7 @@ class Uploader:
         """They are tried in every round, but nobody waits for them."""
         self._unreadable_since_s: dict[int, float] = {}
         self._asked_again: set[str] = set()
-        self._next_warning_s = 0.0
+        self._next_warning_s = self._next_look_up_s = 0.0
 
     @property
     def is_busy(self) -> bool:
@@ -268,7 +268,7 @@ class Uploader:
                 await self._client.put_frame(scan.name, kind, index, pixels)
 
         try:
-            await self._retrying(copy)
+            await self._saving(scan, copy)
         except Problem as problem:
             log.warning("%s: Cannot copy the %s of %s. %s", scan.name, kind, scan.lenders[kind], problem)
             slots = scan.lost.setdefault(_NOT_LENT, [])
@@ -278,7 +278,7 @@ class Uploader:
     async def _send_dark_value(self, scan: LiveScan, settings: ScanSettings) -> None:
         if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
             dark = np.full((settings.rows, settings.columns), dark_level(scan), settings.dtype)
-            await self._retrying(lambda: self._client.put_frame(scan.name, "darks", 0, dark))
+            await self._saving(scan, lambda: self._client.put_frame(scan.name, "darks", 0, dark))
 
     async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int, errors: list[OSError]) -> None:
         serial, buffer = scan.placed[kind][index], self._spool.buffer
@@ -298,7 +298,7 @@ class Uploader:
             if packed is None:
                 scan.lose(NOT_HELD, kind, index)
             else:
-                await self._put(scan.name, kind, index, packed)
+                await self._put(scan, kind, index, packed)
         except UnusableError as error:
             self._report.refused(str(error))
             scan.lose(DAMAGED, kind, index)
@@ -312,17 +312,17 @@ class Uploader:
         buffer.release(serial, "lost" if scan.placed[kind][index] is None else "saved")
         scan.placed[kind][index] = None
 
-    async def _put(self, name: str, kind: FrameKind, index: int, packed: Packed) -> None:
+    async def _put(self, scan: LiveScan, kind: FrameKind, index: int, packed: Packed) -> None:
         """Stores unpack Dectris's usual codec. If they refuse a frame, unpacking it here shows any damage."""
         if packed.codec == "bslz4hdf5":
             try:
-                await self._retrying(lambda: self._client.put_bslz4_frame(name, kind, index, packed.data))
+                await self._saving(scan, lambda: self._client.put_bslz4_frame(scan.name, kind, index, packed.data))
                 return
             except Problem as problem:
                 if problem.status != 422:
                     raise
         pixels = await _unpack(packed)
-        await self._retrying(lambda: self._client.put_frame(name, kind, index, pixels))
+        await self._saving(scan, lambda: self._client.put_frame(scan.name, kind, index, pixels))
 
     async def _strike_saved_from_lost(self, scan: LiveScan, settings: ScanSettings) -> None:
         """The cluster may have acknowledged frames after the state was last written."""
@@ -353,6 +353,22 @@ class Uploader:
             scan.placed[kind][index] = None
             self._spool.buffer.release(serial, "dropped with their scan")
         return scan.ended
+
+    async def _saving(self, scan: LiveScan, request: Callable[[], Awaitable[None]]) -> None:
+        """The stores may have been replaced since the scan was opened. Opening it again names the present ones."""
+
+        async def attempt() -> None:
+            try:
+                await request()
+            except Problem as problem:
+                if problem.status == 503 and scan.settings and time.monotonic() > self._next_look_up_s:
+                    self._next_look_up_s = time.monotonic() + _LONGEST_WAIT_S
+                    with contextlib.suppress(Problem):
+                        await self._client.status(scan.name)  # A cluster that has forgotten it must not begin it anew.
+                        await self._client.open(scan.name, scan.settings)
+                raise
+
+        await self._retrying(attempt)
 
     async def _retrying(self, request: Callable[[], Awaitable[T]], wait_for_room: bool = True) -> T:
         while True:

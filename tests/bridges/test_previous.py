@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from slicefarm.bridges import spool
 from slicefarm.bridges.assembly import Assembly, Geometry
 from slicefarm.bridges.lenders import Lenders
 from slicefarm.bridges.pixels import Shape
@@ -60,6 +61,19 @@ async def test_a_kept_first_scan_gets_the_flats_that_deliver_names(farm, bridges
     assert await run(farm, bridges, [scan, new_scan()], **PREVIOUS) == 4
     assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
     await asyncio.to_thread(check, farm, scan, right)
+
+
+async def test_flats_that_a_full_disk_kept_off_the_record_do_not_give_way_to_older_ones(farm, bridges, monkeypatch):
+    def write_file(*_):
+        raise OSError(28, "No space left on device")
+
+    assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+    with monkeypatch.context() as patch:
+        patch.setattr(spool, "write_file", write_file)
+        assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+    scans = [bare_scan(), new := new_scan(), last := bare_scan()]
+    assert await run(farm, bridges, scans, **PREVIOUS) == 4
+    await asyncio.to_thread(check, farm, last, new)
 
 
 async def test_darks_of_another_size_are_passed_over_and_flats_are_not(farm, bridges):

@@ -25,12 +25,15 @@ class Lender(msgspec.Struct):
 class Lenders(msgspec.Struct):
     delivered: dict[str, list[Lender]] = {}
     """By keys such as `GROUP/flats`, in the order of taking: those that can lend their `center`, `flats` or `darks`."""
+    gaps: list[int] = []
+    """After each of these numbers, scans may have been taken of which nothing is known. No scan borrows across that."""
 
     def before(self, scan: LiveScan, what: str, spooled: list[LiveScan]) -> list[Lender | LiveScan]:
         """Latest first. One whose frames are still in the spool is given as it is there."""
         waiting = (_while_spooled(other, what) for other in spooled if other.group == scan.group)
         every = [*self.delivered.get(f"{scan.group}/{what}", ()), *filter(None, waiting)]
-        return sorted((each for each in every if each.number < scan.number), key=lambda each: -each.number)
+        gap = max((gap for gap in self.gaps if gap < scan.number), default=0)
+        return sorted((each for each in every if gap < each.number < scan.number), key=lambda each: -each.number)
 
     def add(self, scan: LiveScan, is_abandoned: bool, spooled: list[LiveScan]) -> None:
         """Each scan in the spool keeps its own spare lenders, however many later scans go ahead of it."""

@@ -35,6 +35,8 @@ class State(msgspec.Struct):
     """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
     is_final: bool = True
     """False if the bridge went on after this was written, so that the cluster may have more than it says."""
+    has_seal: bool = False
+    """The file `seal` is beside it, unless a later state could not be written. A full disk still lets a file go."""
 
 
 class Spool:
@@ -44,6 +46,10 @@ class Spool:
             scan.is_unsure |= not state.is_final
         state.lenders.upgrade(state.previous, state.assembly)
         state.previous = {}
+        if state.has_seal and not exists(folder / "seal"):
+            log.warning("The last start could not write to %s, so `previous` lends nothing from before now.", folder)
+            state.lenders.gaps = sorted({*state.lenders.gaps, state.assembly.taken})
+        state.has_seal = True
         self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
@@ -80,13 +86,24 @@ class Spool:
             if (snapshot := msgspec.msgpack.encode(self.state)) == self._saved:
                 return True
             try:
-                await asyncio.wrap_future(self._writer.submit(write_file, self.folder / "state", msgspec.Raw(snapshot)))
+                await asyncio.wrap_future(self._writer.submit(self._write_state, snapshot))
                 self._saved, self._save_fails = snapshot, False
             except OSError as error:
                 if not self._save_fails:
                     log.error("Cannot write to %s: %s.", self.folder, error.strerror)
-                self._save_fails = True
+                self._saved, self._save_fails = b"", True
             return not self._save_fails
+
+    def _write_state(self, snapshot: bytes) -> None:
+        seal = self.folder / "seal"
+        try:
+            write_file(self.folder / "state", msgspec.Raw(snapshot))
+        except OSError:
+            seal.unlink(missing_ok=True)
+            raise
+        if not seal.exists():
+            seal.touch()
+            sync_directory(self.folder)
 
     async def write_aside(self, aside: Aside) -> str | None:
         """Turns a held frame into a TIFF file and releases it. Returns why it is lost instead, if it is.

@@ -9,3 +9,5 @@ may be any, so such a series is told by `--order`. Its count decides only if it 
 `test_one_given_count_does_not_tell_unmarked_darks_from_as_many_flats`, in `tests/bridges/test_series.py`, shows it.
 
 That left two cases: flats that are taken again, with equal numbers, and one count that is wrong. [Brightness now decides them](bug-dectris-unmarked-kinds.md).
+
+The cost is that one given count no longer tells a series' kind by itself, so a series that is not where `--order` puts it can be set aside.

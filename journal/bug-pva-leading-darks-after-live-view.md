@@ -6,3 +6,5 @@ Live view keeps the label of a scan's closing darks. The next scan's leading dar
 
 Now a shorter stop counts too, if it is 0.09 s more than twice every step around it. `test_leading_darks_are_told_from_live_view_under_their_label_by_a_brief_stop`, in
 `tests/bridges/test_sequence.py`, shows it. After a still shorter stop, they are set aside as before.
+
+It costs no time. The risk is that live view which hiccups for that long, at just that frame, passes for darks. How often was not measured.

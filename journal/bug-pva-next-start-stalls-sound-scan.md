@@ -9,3 +9,5 @@ Now the silence before that start counts, if it is longer than a step and a quar
 until the start. `test_a_camera_that_fell_silent_before_the_next_start_has_stopped_by_itself`, in `tests/bridges/test_sequence.py`, shows both sides.
 
 Such a scan still stalls if the next is started sooner than that.
+
+The fix costs no time. Its risk is that live view which is stopped at exactly the missing count, just before the next start, now completes a scan sooner than after 2 s of silence.

@@ -99,6 +99,7 @@ class AreaDetector:
         self._server = Server(providers=[self._channels], isolate=True)
         self._conf = self._server.conf()
         self.environment = LOOPBACK_ONLY | {"EPICS_PVA_BROADCAST_PORT": self._conf["EPICS_PVAS_BROADCAST_PORT"]}
+        self.address = f"127.0.0.1:{self._conf['EPICS_PVAS_SERVER_PORT']}"
 
     def post(self, value: Value, unique_id: int, time_s: float | None = None) -> None:
         seconds, nanoseconds = divmod(int((time_s or time.time()) * 1e9), 10**9)

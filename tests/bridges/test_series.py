@@ -256,6 +256,28 @@ def test_the_next_scans_series_of_the_other_kind_does_not_stand_in_for_a_closing
     assert len(first.split()) == 4 and later == second
 
 
+@pytest.mark.parametrize("is_delivered", [False, True])
+@pytest.mark.parametrize("counts", [{}, {"flats": 4}])
+@pytest.mark.parametrize("restart_at", [1, 2, 3])
+def test_closing_flats_that_await_the_beam_survive_a_restart(restart_at, counts, is_delivered):
+    detector = unmarked("fpf", "ffff ppp", **counts)
+    sorter = Sorter(detector.assembly, detector.options, detector.memory)
+    sorter.started(Start(series_id=3, number_of_images=4), "")
+    for image_id, letter in enumerate("xxxf"):
+        if image_id == restart_at:
+            assert len(sorter.memory.series.unrouted) == len(sorter.held()) == restart_at
+            memory = msgspec.msgpack.decode(msgspec.msgpack.encode(sorter.memory), type=Memory)
+            if is_delivered:
+                detector.assembly.stop_awaiting()
+            sorter = Sorter(detector.assembly, detector.options, memory)
+        sorter.image(Image(series_id=3, image_id=image_id), Frame(7 + image_id, image_id, SHAPE), "", LEVELS[letter])
+    sorter.ended()
+    (scan,) = detector.assembly.scans
+    is_without = is_delivered and not counts
+    assert list(scan.placed["flats"].values())[4:] == ([] if is_without else [7, 8, 9, 10]) and scan.ended
+    assert [frame.serial for frame in sorter.held()] == ([7, 8, 9, 10] if is_without else [])
+
+
 def test_a_blank_first_projection_does_not_forbid_the_closing_darks():
     detector = Detector("pdf")
     detector.series("xpp", None, levels=LEVELS)
@@ -265,6 +287,29 @@ def test_a_blank_first_projection_does_not_forbid_the_closing_darks():
 
 def test_a_still_image_of_the_sample_does_not_replace_flats_of_the_given_count():
     assert unmarked("dfp", "d ff s ppp", flats=2).scans() == ["d1.0 f2.0 f2.1 p4.0 p4.1 p4.2"]
+
+
+@pytest.mark.parametrize("stills", ["s", "s s", "sssss"])
+@pytest.mark.parametrize(("order", "lead"), [("dfp", "dd fff"), ("fdp", "fff dd"), ("fp", "fff")])
+@pytest.mark.parametrize("levels", [LEVELS, LEVELS | {"d": 300, "s": 720}], ids=["counting", "high dark level"])
+def test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats(levels, order, lead, stills):
+    detector = unmarked(order, f"{lead} {stills} pppp", levels)
+    (scan,) = detector.scans()
+    assert sorted(frame[0] for frame in scan.split()) == sorted(f"{lead}pppp".replace(" ", ""))
+    assert "still image" in detector.assembly.scans[0].notes[-1]
+
+
+@pytest.mark.parametrize(("again", "level"), [("g", 990), ("g", 800), ("g", 2000), ("ggg", 705)])
+def test_flats_that_are_taken_again_in_another_beam_replace_the_first(again, level):
+    detector = unmarked("dfp", f"dd fff {again} pppp", LEVELS | {"g": level})
+    (scan,) = detector.assembly.scans
+    assert "".join(detector.truth[serial][0] for serial in scan.placed["flats"].values()) == again
+    assert ("If it shows the sample" in scan.notes[-1]) == (level == 705)
+
+
+def test_darks_are_no_still_image_although_the_projections_are_nearly_as_dark():
+    (scan,) = unmarked("fdp", "fff dd pp", {"d": 100, "f": 5000, "p": 104}).scans()
+    assert [frame[0] for frame in scan.split()] == list("ddfffpp")
 
 
 def test_with_a_high_dark_level_the_order_decides_and_brightness_only_forbids():

@@ -74,6 +74,18 @@ def test_a_frame_that_comes_in_its_time_after_a_silence_dates_a_late_write_back(
     assert (None if first.refusal else first.step_deg) == step_deg
 
 
+@pytest.mark.parametrize(
+    ("arrival_step_s", "step_deg"), [(0.1, 3.001), (0.001, None), (0.09, None), (0.11, None)], ids=str
+)
+def test_later_frames_that_keep_the_cameras_pace_date_a_late_write_back(timeline, arrival_step_s, step_deg):
+    """The first projection is the first frame to show the clock. A link that is busy has a pace of its own."""
+    timeline.hear("RotationStep", 3.001, at(12.5))
+    assert timeline.wait_s(CAMERA_S + 14.5, 14.5, -CAMERA_S) > 1 and not timeline.wait_s(14.5, 14.5, 0)
+    later = [(CAMERA_S + 14.5 + 0.1 * index, 14.5 + arrival_step_s * index) for index in range(1, 15)]
+    first = timeline.plan_at(CAMERA_S + 14.5, 14.5, -CAMERA_S, later=later)
+    assert (None if first.refusal else first.step_deg) == step_deg
+
+
 def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):
     timeline.unreached.add("NumAngles")
     assert "no word from tomo:NumAngles" in plan(timeline, 12).refusal

@@ -15,7 +15,7 @@ from statistics import median
 import msgspec
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
-from slicefarm.bridges.dectris.brightness import Brightness, is_mixed, may_close
+from slicefarm.bridges.dectris.brightness import Brightness, is_like_the_sample, is_lit, is_mixed, may_close
 from slicefarm.bridges.dectris.messages import Axis, Image, Marker, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
@@ -365,6 +365,7 @@ class Sorter:
         brightest = max([*series.levels, *(each.level or 0 for each in self.memory.waiting)], default=0)
         for each in self.memory.waiting:
             each.levels = [] if is_mixed(each.levels, brightest) else each.levels
+        notes = self._leave_out_stills(max(series.levels)) if series.levels else []
         levels = [each.level for each in self.memory.waiting if each.level is not None]
         brightness = Brightness(levels, max(series.levels, default=None))
         if brightness.is_clear:
@@ -392,12 +393,35 @@ class Sorter:
                 self._assembly.remark(f"{series.label}: No {kind} came before the projections.", is_loss=True)
         source = f"From Dectris series {start.series_id} {start.series_unique_id!r}."
         self._assembly.begin(series.label, source, first.shape, geometry, lead, series.owner)
+        self._assembly.scans[-1].notes += notes
         part.first_slot, separate = 0, len(series.parts or ()) == 1
         for distance, kind in enumerate(self._given.after if follows else (), 1):
             count = self._given.counts.get(kind)
             first_slot = self._assembly.expect(kind, count) if count else None
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
             self._assembly.scans[-1].uncounted += [] if count else [kind]
+
+    def _leave_out_stills(self, projection: float) -> list[str]:
+        """Flats that are taken again in a weaker beam can be as dark as the sample, so the length must differ too.
+
+        Returns warnings for the scan.
+        """
+        waiting, notes = self.memory.waiting, list[str]()
+        darks = [part.level or 0 for part in waiting if part.level is not None or part.kind == "darks"]
+        darkest, flats = min(darks, default=0) if "darks" in self._given.before else 0, None
+        for part, level in [(part, part.level) for part in waiting if part.level is not None]:
+            if not (flats and is_like_the_sample(level, flats.level or 0, projection) and is_lit(level, darkest)):
+                flats, notes = (part, []) if level > projection else (flats, notes)
+                continue
+            likeness = f"The unmarked series {part.label} is as dark as the projections, unlike the flats before it"
+            if len(part.ids) in (len(flats.ids), self._given.counts.get("flats")):
+                notes = [f"{likeness}. If it shows the sample and is no flats, the slices are wrong."]
+                continue
+            notes = notes or [f"{likeness}, so it is taken for a still image of the sample and left out."]
+            for earlier in waiting[: waiting.index(part)]:
+                earlier.series_id += 1  # It has no place in --order.
+            self._give_up(part, "they seem to show the sample")
+        return notes
 
     def _tell_by_brightness(self, brightness: Brightness, start: Start) -> None:
         """Of the series that look like a kind, the latest is used. A bright one may show the sample, so counts hold."""

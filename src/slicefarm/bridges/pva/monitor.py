@@ -33,8 +33,9 @@ _LOOK_UP_S = _ASK_EVERY_S = 0.05
 _POSTING_S = 0.02
 """An IOC may answer a question before it has posted a change that is this recent."""
 _ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
-_RECONNECTION_S = 10.0
-"""For this long, a lost channel is taken for a stalled one: frames wait for its word."""
+_RECONNECTION_S = 15.0
+"""For this long, a lost channel is taken for a stalled one: frames wait for its word. The library may need 11 s."""
+_SEARCH_EVERY_S = 1.0
 
 
 class _Arrival(NamedTuple):
@@ -111,6 +112,28 @@ class _Tomoscan:
             self._wake()
 
 
+class _Search:
+    """For a lost channel. The library asks a name server only every 10 s, but a new context asks at once."""
+
+    def __init__(self, channel: str) -> None:
+        self._channel, self._asked_s, self._is_found = channel, time.monotonic(), False
+        self._question = contextlib.ExitStack()
+
+    def has_found(self) -> bool:
+        if not self._is_found and time.monotonic() > self._asked_s + _SEARCH_EVERY_S:
+            self.close()
+            self._asked_s, context = time.monotonic(), self._question.enter_context(open_context())
+            self._question.callback(context.get(self._channel, self._answer, "field(uniqueId)").close)
+        return self._is_found
+
+    def close(self) -> None:
+        self._question.close()
+
+    def _answer(self, reply: object) -> None:
+        """On the library's thread."""
+        self._is_found |= not isinstance(reply, Exception)
+
+
 class Monitor:
     def __init__(
         self,
@@ -151,7 +174,7 @@ class Monitor:
             await self._hear_until(lambda: not self._timeline.unheard or self._intake.stopping.is_set(), _ANSWER_S)
             request = f"record[queueSize={_QUEUED_UPDATES}]field()"
             while not self._intake.stopping.is_set():
-                with context.monitor(self._channel, wake, request) as images:
+                with open_context() as own, own.monitor(self._channel, wake, request) as images:
                     await self._read(images)
                 while self._backlog:
                     await self._take(self._backlog.popleft(), lambda: 0)
@@ -168,23 +191,27 @@ class Monitor:
             self._hear()
 
     async def _read(self, images: Any) -> None:
+        """Returns at a stop, or when the subscription must be renewed."""
+
         def queued() -> int:
             self._backlog.extend(iter(images.pop, None))
             self._hear()
             return len(self._backlog)
 
-        silent_s, intake = 0.0, self._intake
+        silent_s, intake, search = 0.0, self._intake, None
         while not (intake.is_past_last_call and intake.out_of_time.is_set()):
             self._hear()
             if (update := self._backlog.popleft() if self._backlog else images.pop()) is not None:
+                if search:
+                    search.close()
                 await self._take(update, queued)
                 if isinstance(update, Exception) and not isinstance(update, Disconnected):
                     await asyncio.sleep(1)
                     return  # The server ended or refused this subscription, which is not renewed by itself.
-                silent_s = 0
+                silent_s, search = 0, _Search(self._channel) if isinstance(update, Disconnected) else None
                 await asyncio.sleep(0)
                 continue
-            if intake.is_past_last_call:
+            if intake.is_past_last_call or (search and search.has_found()):
                 break
             self._note_silence(silent_s)
             since_s = time.monotonic()
@@ -192,6 +219,8 @@ class Monitor:
             silent_s += min(time.monotonic() - since_s, 2 * _LOOK_UP_S)  # While we are held up, we hear nothing.
             if intake.stopping.is_set() and silent_s > 2 * _LOOK_UP_S:
                 break
+        if search:
+            search.close()
         queued()
 
     async def _wait(self) -> None:
@@ -203,9 +232,15 @@ class Monitor:
         self._sort(self._tomoscan.heard_until_s)
 
     def _sort(self, until_s: float) -> None:
-        while self._arrivals and self._arrivals[0].came_s <= until_s:
-            frame, kind, fault, stamp_s, came_s, age_s, when, reconnected = self._arrivals.popleft()
-            plan = self._timeline.plan_at(stamp_s, came_s, age_s, has_angle=kind == "projections")
+        while self._arrivals:
+            frame, kind, fault, stamp_s, came_s, age_s, when, reconnected = self._arrivals[0]
+            has_angle = kind == "projections"
+            wait_s = self._timeline.wait_s(stamp_s, came_s, age_s) if has_angle else 0
+            if came_s + wait_s > until_s:
+                return
+            self._arrivals.popleft()
+            later = ((arrival.stamp_s, arrival.came_s) for arrival in self._arrivals)
+            plan = self._timeline.plan_at(stamp_s, came_s, age_s, has_angle, later if wait_s else ())
             self._sequencer.take(
                 frame, kind, stamp_s, replace(plan, refusal=fault) if fault else plan, when, reconnected
             )

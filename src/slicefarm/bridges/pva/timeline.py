@@ -5,6 +5,7 @@ The two come on connections of their own, from machines with clocks of their own
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ _LATENCY_S = 0.3
 """Even the quickest frame may have taken this long to come."""
 _WRITE_BACK_S = 2.0
 _IDLE_LINK_S, _SAME_DELAY_S = 0.4, 0.06
+_IN_STEP_S = 1.0
 _ANGLE_VARIABLES = ("RotationStart", "RotationStep")
 _DRIFT = 1e-3
 _LONGEST_DELAY_S = 60.0
@@ -52,6 +54,15 @@ class _CameraClock:
         self._offset_s = min(self._offset_s + _DRIFT * (came_s - self._came_s), came_s - stamp_s)
         self._stamp_s, self._came_s = stamp_s, came_s
         return Span(stamp_s + self._offset_s, came_s)
+
+    def confirm_by(self, later: Iterable[tuple[float, float]]) -> None:
+        """Frames that were held up gain on the camera. So it is confirmed too if those after the last do not."""
+        for stamp_s, came_s in () if self.is_confirmed else later:
+            if (excess_s := came_s - stamp_s - self._offset_s) <= -_SAME_DELAY_S:
+                return
+            if excess_s < _SAME_DELAY_S and stamp_s - self._stamp_s >= _IN_STEP_S:
+                self.is_confirmed = True
+                return
 
 
 @dataclass
@@ -127,15 +138,30 @@ class Timeline:
             self._latest["StartScan"] = value
             run.sure_until_s = run.sure_until_s if run.is_aborted else math.inf
 
-    def plan_at(self, stamp_s: float, came_s: float, age_s: float, has_angle: bool = True) -> Plan:
+    def wait_s(self, stamp_s: float, came_s: float, age_s: float) -> float:
+        """How long a projection should wait for later frames, which can show whether it came after a write-back."""
+        is_unsure = not (self._clock.is_confirmed and self._clock.is_known(stamp_s, came_s)) and abs(age_s) > _LATENCY_S
+        edits = (span.until_s <= came_s and self._may_be_rounded(name, value) for span, name, value in self._edits)
+        return 1.5 * _IN_STEP_S if is_unsure and any(edits) else 0
+
+    def plan_at(
+        self,
+        stamp_s: float,
+        came_s: float,
+        age_s: float,
+        has_angle: bool = True,
+        later: Iterable[tuple[float, float]] = (),
+    ) -> Plan:
         """For frames in their order, each once every change up to its arrival has been heard.
 
         `age_s` is how old it was on arrival, if the camera's clock is right. Flats and darks have no angle.
+        `later` has the stamp and the arrival of each frame that has come since.
         """
         if not self._clock.is_known(stamp_s, came_s) and abs(age_s) > _LATENCY_S:
             for each in self._runs:
                 each.unseen_delay_s = max(min(came_s - each.start.since_s, _LONGEST_DELAY_S), each.unseen_delay_s)
         taken = self._clock.taken(stamp_s, came_s)
+        self._clock.confirm_by(later)
         self._runs = [run for run in self._runs if not run.is_over_at(taken.since_s)]
         runs = [run for run in self._runs if run.start.since_s <= taken.until_s]
         run = next((run for run in runs[::-1] if run.start.since_s <= taken.since_s), runs[0] if runs else None)

@@ -1,0 +1,47 @@
+"""A real pvAccess server, where it matters when things reach the bridge."""
+
+import time
+
+from benchmarks.live_detectors import LOCATIONS, nt_array
+from tests.bridges.rig import CENTER, new_scan
+from tests.bridges.test_pva_bridge import PLAN, Shooter, follow_tomoscan, searches_only_loopback
+
+__all__ = ["searches_only_loopback"]
+
+
+def test_a_camera_that_is_found_through_a_name_server_is_back_before_the_library_asks_again(
+    farm, bridges, start_camera
+):
+    """The library's next attempt is 10 s away, and the scan is over before that."""
+    shooter, scan = Shooter(camera := start_camera()), new_scan()
+    environment = camera.environment | {"EPICS_PVA_ADDR_LIST": "", "EPICS_PVA_NAME_SERVERS": camera.address}
+    flags = "--center", CENTER, *PLAN, "--scans", 1
+    bridge = bridges.connect(farm, "pva", camera.CHANNEL, *flags, environment=environment)
+    camera.close()
+    bridge.says("Lost camera:")
+    time.sleep(0.5)
+    camera.serve_again()
+    time.sleep(6)
+    shooter.scan(scan)
+    bridge.name(scan)
+    bridge.exits(0)
+    farm.check(scan)
+
+
+def test_a_late_write_back_refuses_no_scan_whose_first_projection_shows_the_clock(farm, bridges, start_camera):
+    modes = {"FlatFieldMode": "None", "DarkFieldMode": "None", "FlatFieldValue": 41000.0}
+    camera, _, bridge = follow_tomoscan(
+        farm, bridges, start_camera, "--scans", 1, **modes, NumAngles=60, RotationStep=3.001
+    )
+    scan = new_scan(angles=60, darks=0, flats=0, flat_value=41000.0)
+    time.sleep(2.5)
+    camera.set(RotationStep=3.0)
+    time.sleep(1.5)
+    began_s = time.time()
+    for index, frame in enumerate(scan.frames["projections"]):
+        time.sleep(max(began_s + 0.05 * index - time.time(), 0))
+        value = nt_array(frame, HDF5FrameLocation=LOCATIONS["projections"])
+        camera.post(value, index, began_s + 0.05 * index - 1000)
+    bridge.name(scan)
+    bridge.exits(0)
+    farm.check(scan)

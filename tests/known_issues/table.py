@@ -21,20 +21,11 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],
     "A bridge can mistake unlabelled frames": [
-        Plain("test_bridge.py::test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats"),
+        Plain("test_bridge.py::test_unmarked_still_images_of_the_sample_do_not_replace_as_many_flats"),
         Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
         Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
         Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),
         Plain("test_bridge.py::test_very_slow_live_view_does_not_complete_a_step_scan"),
-    ],
-    "A bridge can set sound frames aside": [
-        Plain("test_bridge.py::test_a_first_scan_that_ends_early_after_a_reset_of_the_ids_keeps_its_projections"),
-        Plain(
-            "test_bridge.py::test_a_single_closing_flat_is_used_if_the_next_scan_starts_after_one_frame_of_live_view"
-        ),
-        Plain(
-            "test_bridge.py::test_a_step_that_is_written_back_late_refuses_no_scan_whose_first_frame_shows_the_clock"
-        ),
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),

@@ -1,9 +1,7 @@
-"""Frames that a detector does not label pass for others, or are set aside although they are sound."""
+"""Frames that a detector does not label pass for others."""
 
-from slicefarm.bridges.pva.timeline import Timeline
-from tests.bridges.test_sequence import ANGLES, Beamline, after_a_reset, projections, with_tomoscan
+from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
 from tests.bridges.test_series import LEVELS, Detector
-from tests.bridges.test_timeline import at, plan
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -60,45 +58,8 @@ def test_very_slow_live_view_does_not_complete_a_step_scan():
 
 
 @open_bug
-def test_a_first_scan_that_ends_early_after_a_reset_of_the_ids_keeps_its_projections():
-    beamline = after_a_reset()
-    beamline.begin(7, [0.01])
-    beamline.pause()
-    lacking = beamline.stop()
-    with the_bug():
-        assert lacking == {0: projections(7, 8, 9)}
-
-
-@open_bug
-def test_a_single_closing_flat_is_used_if_the_next_scan_starts_after_one_frame_of_live_view():
-    beamline = with_tomoscan("Both", first_id=500, NumFlatFields=1)
-    beamline.begin(ANGLES, [0.02])
-    beamline.pause()
-    beamline.frames("flats", [1], 0)
-    beamline.frames("flats", [0], steps_s=[0.3])
-    beamline.tomoscan_says(running=True)
-    beamline.pause()
-    beamline.frames("darks", range(2), 1)
-    lacking = beamline.stop()
-    with the_bug():
-        assert lacking == {0: []}
-
-
-@open_bug
-def test_a_step_that_is_written_back_late_refuses_no_scan_whose_first_frame_shows_the_clock():
-    timeline = Timeline({}, {"StartScan": "StartScan"})
-    for name, value in {"NumAngles": 60, "RotationStep": 3.0, "StartScan": "Done"}.items():
-        timeline.hear(name, value, at(0))
-    timeline.hear("StartScan", "Acquire", at(10))
-    timeline.hear("RotationStep", 3.001, at(12.5))
-    first_projection = plan(timeline, 14.5)
-    with the_bug():
-        assert first_projection.refusal is None
-
-
-@open_bug
-def test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats():
-    detector = Detector("dfp").take("dd fff s", marked=None, goniometer={}, levels=LEVELS)
+def test_unmarked_still_images_of_the_sample_do_not_replace_as_many_flats():
+    detector = Detector("dfp").take("dd fff sss", marked=None, goniometer={}, levels=LEVELS)
     (scan,) = detector.take("pppp", marked=None, levels=LEVELS).assembly.scans
     with the_bug():
         assert [detector.truth[serial][0] for serial in scan.placed["flats"].values()] == list("fff")

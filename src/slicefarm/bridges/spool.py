@@ -101,7 +101,7 @@ class Spool:
         except OSError:
             seal.unlink(missing_ok=True)
             raise
-        if not seal.exists():
+        if not exists(seal):
             seal.touch()
             sync_directory(self.folder)
 

@@ -17,7 +17,7 @@ Stores report that time, and `Starvation` then takes what they got as their core
 A frame took 4 to 7 ms there, against the model's 0.25, since batches shrink to one frame. So that cost is learned too, and is forgotten once the stores have their cores.
 A probe of 0.25 s finds a quota before the first scan, and renews the reading every 20 s while the cluster is idle.
 
-The rule that 0.6.0 had dropped is back in a narrower form: frames may not wait over 2 s for the stores' CPU or disks beside a scan that is still sending, unless all the work takes under 6 s, which must be accepted.
+The rule that 0.6.0 had dropped is back in a narrower form: frames may not wait over 2 s for the stores' CPU beside a scan that is still sending, unless all the work takes under 6 s, which must be accepted.
 
 | The check, one run each | Worst tail | Broken |
 |---|---|---|
@@ -29,6 +29,8 @@ For the second row, a refused scan of the check's batch of nine was offered agai
 **Wrong guess.** I first scaled what they got up to being ready all the time. Under a quota that gave 0.18 to 0.24 cores for a true 0.15, and two slow scans were accepted where one fits. A model that worked on the stores found that.
 
 **Weighed and not built.** Learning the stores' general speed faster while they starve would refuse large scans long after the cores came back. Taking every unmeasured store to be slow would refuse the Kestrel scan.
+
+**Undone.** The same rule for disks refused part of the batch of nine in `overload --scarce disk`, which keeps every promise without it. Earlier scans were delayed by 1.6 s in that run.
 
 **Left.** A limit that is put on running stores is unknown until they have had four seconds of traffic, or are probed. Scans that are accepted before then can be late, as after any other fault.
 

@@ -260,16 +260,6 @@ def test_a_scan_is_forecast_behind_all_the_work_of_an_earlier_one_whose_worker_i
     assert refusal(stage, "h/short", settings(6, 256, 200, fps=200, deadline_s=15))["resource"] == "compute"
 
 
-def test_frames_do_not_queue_for_slow_disks_beside_a_scan_that_is_still_sending():
-    stage, burst = Stage(workers=8), settings(rows=256, columns=256, angles=1000, fps=3000)
-    stage.farm.fleet.meters.disks_probed(15e6)
-    live = stage.accept("g/live", settings(rows=256, columns=256, angles=300, fps=40))
-    assert refusal(stage, "g/burst", burst)["resource"] == "disk"
-    stage.save(live)
-    stage.wait(0.2)
-    assert stage.accept("g/burst", burst)
-
-
 @pytest.mark.parametrize(("workers", "rows", "angles"), [(3, 36, 505), (2, 20, 455), (2, 4, 2270), (8, 40, 1590)])
 @pytest.mark.parametrize("flats_last", [False, True])
 def test_the_slack_for_bad_luck_refuses_no_work_of_under_30_s_with_a_machine_lost(workers, rows, angles, flats_last):

@@ -38,10 +38,9 @@ _SAMPLED_SPEEDS = 8
 _SEARCH_S = 2.0
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
-_SAVING_TAKES: tuple[Supply, ...] = "stores", "disk"
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
-"""A store's CPU and disk are shared by all that is in service, in no order. So beside a scan that is still sending,
-frames may wait only so long, unless all the work for either takes no more than the second time."""
+"""A store's CPU is shared by all that is in service, in no order. So beside a scan that is still sending,
+frames may wait for it only so long, unless all the stores' work takes no more than the second time."""
 
 
 class Outlook:
@@ -96,14 +95,14 @@ class Outlook:
         forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
         waiting_s = min(1e9, sum(forecast.saving_waits_s.values()))
-        if self.bad_data and waiting_s > _BESIDE_OTHERS_S and self._crowds_stores(scans):
+        if self.bad_data and forecast.saving_waits_s.get("stores", 0) > _BESIDE_OTHERS_S and self._crowds_stores(scans):
             saving_s = _BESIDE_OTHERS_S
         return (forecast.tail_s, self.usable * deadline_s), (waiting_s, saving_s)
 
     def _crowds_stores(self, scans: list[Scan]) -> bool:
         if not any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1]):
             return False
-        return any(sum(self.demand(scan).work_of(each) for scan in scans) > _SURELY_SAVED_S for each in _SAVING_TAKES)
+        return sum(self.demand(scan).work_of("stores") for scan in scans) > _SURELY_SAVED_S
 
     def evicted_s(self, new: Scan, queue: list[Scan], passed: Collection[Scan]) -> NDArray[np.float64]:
         """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""

@@ -102,7 +102,7 @@ def overload(
 
     async def rush(connection: contextlib.AbstractAsyncContextManager[Client]) -> float:
         async with connection as client:
-            return await run_overload(client, gups if scarce is Scarce.compute else None)
+            return await run_overload(client, gups if scarce is Scarce.compute else None, scarce is Scarce.stores)
 
     with _recording(out) as history:
         if scarce is Scarce.compute:

@@ -21,6 +21,23 @@ A model that read the history of 0.7.0 listed them as K1 to K16. Another, which 
 | K15 | `overload --scarce memory` hardly overloads | **Still a gap.** A run that refuses nothing fails, so it cannot pass without any overload. Separate machines were not available |
 | K16 | Tests skip without root or a tool | **Not silent.** pytest runs with `-ra`, so each run ends with every skip and its reason |
 
+## The overload check's batch of nine
+
+`overload` times a batch of nine scans, and stopped with no verdict if one was refused. The model that [changed admission](bug-admission-misjudges-starved-stores.md) held that to be wrong
+for `--scarce stores`. Another model, which wrote none of that change, judged it.
+
+**The check was wrong there.** Those stores save a scan in about 5 s, so the nine take 45 s, or 68 s with a third of the stores lost. O6 obliges admission only under 6 s, and O1 forbids
+what would pass 60 s after such a loss. So the check demanded what one promise does not give and another rules out.
+
+| Proposal | Verdict |
+|---|---|
+| Offer a refused scan again, for every resource | Looser for the others, whose nine fit. It is done **for the stores alone**, and only for the large batch. All nine still run, and each refusal is judged |
+| Time that batch from end to end | A cluster that idled between scans would get a lighter rush, and its refusals would look better founded. After a refusal, **only the time counts in which a frame was being saved**. On a recorded run that gave 46.9 s for 47.3. A batch with no refusal is timed as before |
+| Compare only the lone and early scans that were both accepted | **Refused.** On the recorded run it would have compared one pair of three. A refused early scan still breaks `earlier_scans_undelayed`. A refused lone scan used to drop out unseen, and now breaks it too |
+
+No limit, seed or other workload changed. The three lone scans are also more than O6 obliges those stores to take, so that rule can fail there with no scan delayed. Its message says which it was.
+The tests are `tests/checker/test_overload_batch.py` and `test_every_lone_scan_must_be_compared_with_its_twin`.
+
 ## Probes on new connections
 
 In a first version, every probe opened a new connection, which no earlier rule had asked. At a load of about 110 on 32 cores, seed 8 then broke

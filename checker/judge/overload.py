@@ -1,6 +1,5 @@
 """Promises about admission, for a history of the overload check. A scan's name starts with its phase."""
 
-import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -26,6 +25,8 @@ class Admissions:
     tails_s: dict[str, float]
     delays_s: dict[str, float]
     """How much later each early scan finished in the rush than alone."""
+    uncompared: list[str]
+    """The lone scans that were refused, or whose twins were."""
     backlogs_s: dict[str, float]
     """At each refusal, an upper bound on the work that accepting would have left to do."""
     accepted_after_rush: int
@@ -54,14 +55,13 @@ def measure(history: History, spare_updates_per_s: float) -> Admissions:
         unfinished = [s for s in scans if s.accepted_s < until_s + REFUSAL_S and s.complete_s > from_s]
         return sum(story.declared.updates for story in [refused, *unfinished]) / spare_updates_per_s
 
+    twins = {name: name.replace("/alone-", "/early-") for story in scans if "/alone-" in (name := story.declared.scan)}
+    delays_s = {lone: tails_s[twin] - tails_s[lone] for lone, twin in twins.items() if {lone, twin} <= tails_s.keys()}
     return Admissions(
         refusals_s=[call.end_s - story.asked("open")[0].start_s for story, call in refusals],
         tails_s=tails_s,
-        delays_s={
-            name: tails_s.get(name.replace("/alone-", "/early-"), math.inf) - tail_s
-            for name, tail_s in tails_s.items()
-            if "/alone-" in name
-        },
+        delays_s=delays_s,
+        uncompared=[lone for lone in twins if lone not in delays_s],
         backlogs_s={cite(call): backlog_s(story, call.start_s, call.end_s) for story, call in refusals},
         accepted_after_rush=sum("/after-" in name for name in tails_s),
     )
@@ -89,6 +89,8 @@ def _broken_admissions(figures: Admissions, surely_fits_s: float) -> Iterator[tu
     for name, delay_s in figures.delays_s.items():
         if delay_s > DELAY_S:
             yield "earlier_scans_undelayed", f"the twin of {name} took {delay_s:.2f} s longer in the rush"
+    for name in figures.uncompared:
+        yield "earlier_scans_undelayed", f"{name} or its twin was refused, so they could not be compared"
     for refusal, backlog_s in figures.backlogs_s.items():
         if backlog_s < surely_fits_s:
             yield "fitting_work_accepted", f"{refusal} with at most {backlog_s:.1f} s of work to do"

@@ -67,3 +67,10 @@ def test_a_shorter_backlog_justifies_a_refusal_where_saving_is_short(updates, br
 )
 def test_a_broken_promise_is_named(promise, changes):
     assert list(verdict(**changes)) == [promise]
+
+
+@pytest.mark.parametrize("turned_away", [["alone"], ["early"], ["alone", "early"]])
+def test_every_lone_scan_must_be_compared_with_its_twin(turned_away):
+    pair = {phase: accepted(f"{phase}-1", 12, tail_s=1) for phase in ("alone", "early")}
+    pair |= {phase: refused(f"{phase}-1", 12) for phase in turned_away}
+    assert list(verdict(pair=[*pair["alone"], *pair["early"]])) == ["earlier_scans_undelayed"]

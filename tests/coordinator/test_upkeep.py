@@ -664,3 +664,14 @@ async def test_a_scan_that_has_left_memory_still_says_that_its_archiving_is_held
     stage.farm.archiving_tried(stage.scan.id, "It is full.")
     stage.farm.catalog.in_memory = lambda _: None
     assert "Archiving is held up. It is full." in stage.farm.stored_status(stage.scan.header).warnings
+
+
+@pytest.mark.parametrize("absent", [(["flats/0"], []), ([], ["flats/0"])])
+async def test_a_dead_store_may_have_the_last_copy_of_what_an_archived_scan_lacks(absent):
+    stage = await ended(archive_dir="/archive")
+    stage.farm.scan_archived(stage.scan)
+    stage.give_up_on("s0")
+    stage.farm.draining_requested("s0", True)
+    for slots, relying in ((([], []), []), (absent, ["g/a"]), (([], []), [])):
+        stage.farm.losses.found(stage.scan, *slots)
+        assert list(await stage.auditor._reconciler._relying_on("s0")) == relying

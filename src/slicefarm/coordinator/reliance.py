@@ -34,7 +34,9 @@ class Reliance:
             found = [await self._among(page) async for page in self._pages()]
             self._relying = {name: header for page in found for name, header in page.items()}
             self._look_at_all_at = time.monotonic() + min(_LONGEST_REST_S, _REST_FACTOR * (time.monotonic() - began))
-        return self._relying
+        # Whatever a scan lacks may be there with no record to say so, also if the scan has been archived since.
+        losses = self._farm.losses
+        return self._relying | await self._term.history.headers([*losses.lost, *losses.unreachable])
 
     async def _pages(self) -> AsyncIterator[dict[str, Header]]:
         page = dict[str, Header]()

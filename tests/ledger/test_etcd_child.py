@@ -1,4 +1,5 @@
 import asyncio
+import json
 import uuid
 
 import aiohttp
@@ -8,6 +9,7 @@ from aiohttp import web
 from slicefarm.ledger.etcd.gateway import Gateway
 from slicefarm.ledger.etcd.process import _Connector, member_flags, salvage_flags, version_in
 from slicefarm.model.errors import Problem
+from tests.ledger.rig import running_rig
 
 
 def banner(version):
@@ -52,3 +54,13 @@ async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming(
             while len(runner.server.connections) > 1:
                 await gateway.seats()
     await runner.cleanup()
+
+
+async def test_a_panic_of_etcd_is_logged_as_json(tmp_path):
+    with running_rig(tmp_path, 3, start=False) as rig:
+        for member in rig.members:
+            rig.wrap_etcd(member, '[ "$1" = --version ] && exec $ETCD "$1"; printf "panic: no\\n\\ngoroutine 1\\n" >&2')
+        rig.start(*rig.members)
+        await rig.says(0, "goroutine 1")
+        rig.kill(*rig.members)
+        assert any("panic: no" in each["message"] for each in [*map(json.loads, rig.log(0).splitlines())])

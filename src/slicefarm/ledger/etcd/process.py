@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import logging
 import os
 import re
 import shutil
@@ -24,6 +25,9 @@ from slicefarm.model.paths import exists
 from slicefarm.net.calls import NewestFirst
 from slicefarm.net.tls import memory_file
 
+log = logging.getLogger(__name__)
+
+_MOST_LOGGED_BYTES = 1 << 16
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
 _CLIENT_SOCKET = "client:0"
 _DIRECTORY_PREFIX = "slicefarm-etcd-"
@@ -152,8 +156,11 @@ class Spawner:
                 cwd=directory,
                 pass_fds=descriptors,
                 stdin=asyncio.subprocess.DEVNULL,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.STDOUT,
                 env=self._environment,
             )
+            relay = asyncio.create_task(_log_output(process))
             try:
                 connector = _Connector(socket_path, limit=0)
                 async with aiohttp.ClientSession(connector=connector) as session:
@@ -161,7 +168,14 @@ class Spawner:
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()
-                await process.wait()
+                await asyncio.gather(process.wait(), relay)
+
+
+async def _log_output(process: asyncio.subprocess.Process) -> None:
+    """Its panics are plain text, which would break the node's log of one JSON object a line."""
+    assert process.stdout
+    while output := await process.stdout.read(_MOST_LOGGED_BYTES):
+        log.warning("etcd says: %s", output.decode(errors="replace").strip(), extra={"event": "etcd"})
 
 
 @contextlib.contextmanager

@@ -62,6 +62,12 @@ Putting frames off from a quarter of the patience did worse than from a half. A 
 Scrubbing all but stops. A frame whose sender is more patient than another of its group can be put off for 2.5 s. The bound on connections over all processes can lag by 10 s.
 Stores with CPU to spare were not timed.
 
+**The check still fails.** Its lone scans send 114 frames a second, so admission refuses two of the three, and their pairs cannot be compared. The one pair differed by at most 0.34 s in three runs.
+While admission still took two, they ended 1.9 to 3.5 s later beside the readers. The checker's readers share connections with its detectors, so their requests are parsed before they can be held.
+Accepting all three in time would need stores that take about a third less CPU for a frame. That was not tried.
+
+`python -m benchmarks.shift --seed 22 --scarce store-cpu --load 2` now finishes all its scans. It limits running stores, and its first burst is accepted before that shows. In one run, 5 of 11 scans were late, and 69% of the bytes were sent in vain.
+
 **Left.** A reader's new TLS connection cannot be told from a sender's, so each handshake is paid for. Every request that is given up still costs about 0.5 ms, so enough senders can use up any store. Admission has to prevent that.
 
 **Tests.** `tests/store/test_strain.py`, those with `strained` in their names in `tests/store`, `test_no_frame_is_begun_that_its_sender_is_about_to_give_up`,
@@ -74,4 +80,4 @@ This stays open. In its test 64 connections have 4 MB under way, so a frame take
 
 A second, smaller window for later scans was then built: twice what the path holds when empty, and at least 25 ms of work. It passed the test. On real stores with CPU to spare, nine scans fell
 from 615 to 667 frames a second to 383 to 408, in four runs each, since batches shrank. The first scan ended no sooner in three of them, and later scans' senders timed out. So it was left out.
-Admission now refuses a scan that would queue for the disks beside one that is still sending. A sender can also have more by using more connections.
+Where there is a queue, [later scans now yield](bug-rush-on-slow-disks.md). Otherwise a sender can have more by using more connections.

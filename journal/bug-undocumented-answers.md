@@ -13,4 +13,6 @@ and the connection is closed after its answer.
 
 **Cost.** A client tries a request again if it met an error in a handler, although that may be lasting. A chunked frame with more behind it loses its connection. Nothing was timed.
 
+**Cost.** A program that went by 400, 417 or 431 now gets 422. A request that always hits a bug is retried until its client gives up. Nothing was timed.
+
 **Tests.** `tests/net/test_answers.py` and `test_front.py`. The latter expected 400 and 431, which the manual never listed.

@@ -248,6 +248,26 @@ async def test_a_strained_store_keeps_a_frames_room_from_later_scans_for_a_secon
     assert got == expected and set((await queue.after(0))[6:]) <= {"+"}
 
 
+@pytest.mark.parametrize(("is_slipping", "expected"), [(False, "+++"), (True, "..+")])
+async def test_later_scans_yield_for_a_second_to_one_that_slips_but_its_slices_do_not(is_slipping, expected):
+    queue, frame = Queue(), {"size_bytes": (1 << 19) - REQUEST_BYTES, "has_arrived": True}
+    serving = [await queue.add(is_slipping=is_slipping, **frame) for _ in range(8)]
+    for _ in range(2):
+        (await queue.add(scan_id="late", **frame)).timeout_s = 20
+    await queue.add(BULK, group=None, **frame)
+    for turn in serving[:3]:
+        queue.gate.leave(turn)
+    assert (await queue.after(0.9))[8:] == expected
+    assert (await queue.after(0.2))[8:] == "+++"
+
+
+def test_a_scan_slips_only_while_it_is_a_little_late_and_has_mostly_kept_its_rate():
+    pace = Pace(ScanSettings(rows=1, columns=2, angles_deg=(0.0,), darks=0, flats=1, fps=100))
+    pace.priority("projections", 0, now_s=0)
+    frames = [(100, 1.1), (100, 1.3), (100, 2), (1000, 12), (1000, 14)]
+    assert [pace.is_slipping("projections", *frame) for frame in frames] == [False, True, False, True, False]
+
+
 def test_a_strained_store_does_not_take_its_own_slowness_for_a_long_path():
     def limit_bytes(is_strained):
         window = Window()

@@ -30,7 +30,7 @@ For the second row, a refused scan of the check's batch of nine was offered agai
 
 **Weighed and not built.** Learning the stores' general speed faster while they starve would refuse large scans long after the cores came back. Taking every unmeasured store to be slow would refuse the Kestrel scan.
 
-**Undone.** The same rule for disks refused part of the batch of nine in `overload --scarce disk`, which keeps every promise without it. Earlier scans were delayed by 1.6 s in that run.
+**Undone.** The same rule for disks refused part of the batch of nine in `overload --scarce disk`, which must be accepted. Without it, two runs on a busy machine delayed earlier scans by 1.58 and 2.01 s, against a limit of 2. So that stays open, with `test_a_rush_onto_slow_disks_delays_no_earlier_scan`.
 
 **Left.** A limit that is put on running stores is unknown until they have had four seconds of traffic, or are probed. Scans that are accepted before then can be late, as after any other fault.
 

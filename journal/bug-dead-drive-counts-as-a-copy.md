@@ -19,6 +19,6 @@ A drive that takes writes and hangs only on reads is not noticed.
 
 **On btrfs.** A model that read this fix suspected that a cache could answer the trial. On a loop device with btrfs, six of six reads of the stamp never reached the device, since
 so small a file lies among the metadata. The store now keeps a page of noise in the file `pulse`, and reads that directly. Six of six reads of such a file reached the device, with and without compression.
-That costs one file and one write at the first start. ZFS could not be tried. Before 2.3 it has no way to pass its cache, so the manual names the setting that it needs.
+That costs one file and one write at the first start. A test of deletion, which counts a store's bytes, now leaves that file out. ZFS could not be tried. Before 2.3 it has no way to pass its cache, so the manual names the setting that it needs.
 
 **Tests.** `test_the_trial_read_is_of_a_whole_page_that_no_file_system_keeps_with_its_metadata` and `test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads`.

@@ -62,6 +62,10 @@ Putting frames off from a quarter of the patience did worse than from a half. A 
 Scrubbing all but stops. A frame whose sender is more patient than another of its group can be put off for 2.5 s. The bound on connections over all processes can lag by 10 s.
 Stores with CPU to spare were not timed.
 
+**A regression.** A model testing the stores from outside put them beside 16 busy loops on one core (`readers_starve`). They woke late although they were mostly idle, so one trickling scan left readers 3% of almost nothing:
+a slice took 6 to 35 s, against 0.4 to 1.5. Readers now wait only while the loop is also running or ready to run for over half the time, and one that has begun pauses for at most 2 s at a step.
+That slice then took 1.4 to 4.9 s, in one run. The figures for readers above are from before this.
+
 **The check still fails.** Its lone scans send 114 frames a second, so admission refuses two of the three, and their pairs cannot be compared. The one pair differed by at most 0.34 s in three runs.
 While admission still took two, they ended 1.9 to 3.5 s later beside the readers. The checker's readers share connections with its detectors, so their requests are parsed before they can be held.
 Accepting all three in time would need stores that take about a third less CPU for a frame. That was not tried.

@@ -254,9 +254,9 @@ async def test_later_scans_yield_for_a_second_to_one_that_slips_but_its_slices_d
     serving = [await queue.add(is_slipping=is_slipping, **frame) for _ in range(8)]
     for _ in range(2):
         (await queue.add(scan_id="late", **frame)).timeout_s = 20
-    await queue.add(BULK, group=None, **frame)
     for turn in serving[:3]:
         queue.gate.leave(turn)
+    await queue.add(BULK, group=None, **frame)
     assert (await queue.after(0.9))[8:] == expected
     assert (await queue.after(0.2))[8:] == "+++"
 

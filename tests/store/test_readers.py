@@ -7,7 +7,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -68,7 +68,9 @@ async def test_each_size_gets_its_own_picture_also_from_the_cache(read):
 
 
 async def test_a_strained_store_holds_back_both_new_readers_and_the_rest_of_a_large_slice(disk):
-    spare = SpareTime(strain := Strain(), Tally(under_way_bytes=1), cpu_clock=lambda: 0)  # No debt is ever paid.
+    now = Mock(return_value=0)  # It then stands still, so no debt is ever paid.
+    spare = SpareTime(strain := Strain(), Tally(under_way_bytes=1), now, now, now)
+    now.return_value = 1
     path = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links)
     for _ in range(50):
         strain.note(1)

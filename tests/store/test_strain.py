@@ -12,9 +12,12 @@ from slicefarm.store.tally import Tally
 
 
 class Store:
-    def __init__(self, late_s):
+    def __init__(self, late_s, occupied=0.8):
         self.now_s, self.strain, self.tally, self.readers = 0.0, Strain(), Tally(), []
-        self.spare = SpareTime(self.strain, self.tally, lambda: self.now_s, lambda: self.now_s / 10)
+        self.spare = SpareTime(
+            self.strain, self.tally, lambda: self.now_s, lambda: self.now_s / 10, lambda: occupied * self.now_s
+        )
+        self.now_s += 1
         for _ in range(50):
             self.strain.note(late_s)
 
@@ -46,6 +49,20 @@ def test_one_stall_is_no_strain_and_a_strain_ends():
 @pytest.mark.parametrize(("late_s", "frames_a_step"), [(0.002, 1), (0.03, 0)], ids=["CPU to spare", "no scan"])
 async def test_readers_do_not_wait_unless_scans_need_the_cpu(late_s, frames_a_step):
     assert await Store(late_s).play(1, 20, frames_a_step) == "+" * 200
+
+
+async def test_readers_do_not_wait_for_a_store_that_wakes_late_but_is_mostly_idle():
+    assert await Store(late_s=0.03, occupied=0.3).play(1, 20) == "+" * 200
+
+
+async def test_a_reader_that_has_begun_is_never_left_in_silence_for_long():
+    store = Store(late_s=0.03)
+    await store.play(0.1)
+    store.spare.spend(100)
+    going_on = asyncio.create_task(store.spare.go_on())
+    await store.play(2.5)
+    await asyncio.wait_for(going_on, 20)
+    assert store.spare.is_used_up
 
 
 async def test_beside_a_scan_readers_get_three_percent_of_a_strained_store_and_a_late_refusal():

@@ -106,9 +106,11 @@ def test_a_deleted_scan_is_gone_for_every_request_and_from_the_disks(start_farm,
     path = scan_path(scan.name)
 
     def stored_bytes():
+        """Without the page of noise by which each store tries its disk."""
         folders = [Path(node["data_dir"]) for node in farm.nodes.values() if node["role"] == "store"]
         try:
-            return sum(file.stat().st_size for folder in folders for file in folder.rglob("*") if file.is_file())
+            files = (file for folder in folders for file in folder.rglob("*") if file != folder / "pulse")
+            return sum(file.stat().st_size for file in files if file.is_file())
         except FileNotFoundError:  # Removed just now.
             return stored_bytes()
 

@@ -76,7 +76,7 @@ async def keep_reporting(
             total_bytes=int(disk.total_bytes * node.disk_share),
             cores=cores,
             cpu_s=time.process_time() + sum(tally.helpers_cpu_s.values()),
-            runnable_s=(runnable_s := _runnable_s() or runnable_s),
+            runnable_s=(runnable_s := thread_runnable_s() or runnable_s),
             bands=tally.bands,
             band_bytes=tally.band_bytes,
             slice_bytes=tally.slice_bytes,
@@ -103,7 +103,7 @@ async def keep_reporting(
         await wait_until_set(outbox.has_news, HEARTBEAT_S)
 
 
-def _runnable_s() -> float:
+def thread_runnable_s() -> float:
     """Zero if it cannot be read, as when the store is out of file descriptors."""
     try:
         running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()

@@ -13,11 +13,16 @@ from typing import NoReturn
 
 from slicefarm.model.errors import unavailable
 from slicefarm.net.accepting import first_bytes, has_hung_up, most_open_files
+from slicefarm.store.heartbeat import thread_runnable_s
 from slicefarm.store.tally import Tally
 
 _STRAINED_S, _MOST_LATE_S, _LOOKS = 0.007, 0.04, 8
 """Neither a single stall nor the wait for another thread is taken for strain."""
 _SCANS_LINGER_S = 3.0
+_OCCUPIED, _OCCUPIED_OVER_S = 0.5, 0.5
+"""A loop that is running or ready to run for less of the time has some to spare, however late it wakes."""
+_LONGEST_PAUSE_S = 2.0
+"""A reader that has begun cannot be refused, and would take a longer silence for a dead store."""
 _READERS_SHARE = 0.03
 _TICK_S, _SLOW_TICK_S, _LONGEST_WAIT_S = 0.05, 0.25, 20.0
 """A refusal costs a good part of a read, and brings the next request sooner. So it comes late."""
@@ -49,7 +54,9 @@ class SpareTime:
         tally: Tally,
         clock: Callable[[], float] = time.monotonic,
         cpu_clock: Callable[[], float] = time.process_time,
+        runnable_clock: Callable[[], float] = thread_runnable_s,
     ) -> None:
+        self._runnable_clock, self._looked, self._was_occupied = runnable_clock, (clock(), runnable_clock()), False
         self._strain, self._tally, self._clock, self._cpu_clock = strain, tally, clock, cpu_clock
         self._work, self._worked_s, self._paid_at_cpu_s = self._scans_work(), -math.inf, 0.0
         self._waiting: deque[tuple[float, asyncio.Future[bool]]] = deque()
@@ -59,7 +66,7 @@ class SpareTime:
     def is_short(self) -> bool:
         if (work := self._scans_work()) != self._work or self._tally.under_way_bytes:
             self._work, self._worked_s = work, self._clock()
-        return bool(self._strain.late_s) and self._clock() - self._worked_s < _SCANS_LINGER_S
+        return bool(self._strain.late_s) and self._clock() - self._worked_s < _SCANS_LINGER_S and self._is_occupied()
 
     @property
     def is_used_up(self) -> bool:
@@ -75,7 +82,8 @@ class SpareTime:
 
     async def go_on(self) -> None:
         """Before each step of a reader that has begun."""
-        while self.is_used_up:
+        until_s = self._clock() + _LONGEST_PAUSE_S
+        while self.is_used_up and self._clock() < until_s:
             await asyncio.sleep(_SLOW_TICK_S)
 
     def spend(self, cpu_s: float) -> None:
@@ -104,6 +112,13 @@ class SpareTime:
                 turn.set_result(False)
         if not waiting:
             self._someone_waits.clear()
+
+    def _is_occupied(self) -> bool:
+        if (elapsed_s := self._clock() - self._looked[0]) > _OCCUPIED_OVER_S:
+            runnable_s = self._runnable_clock()
+            self._was_occupied = runnable_s - self._looked[1] > _OCCUPIED * elapsed_s
+            self._looked = self._clock(), runnable_s
+        return self._was_occupied
 
     def _scans_work(self) -> tuple[int, ...]:
         return self._tally.frames, self._tally.bands, self._tally.slice_bytes

@@ -15,6 +15,8 @@ UNSEEN = "unseen"
 _HIDE_THE_ARCHIVE = ("unmount", "power", "last_copy")
 _LASTING = ("empty", "old", "flip", "foreign", "bad_sector", "flip_lines")
 _CUTS = ("partition", "one_way", "pair", "unheard")
+_CUT_ONE_LINK = ("pair", "cut_then_kill")
+"""With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
 _LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)
 _LEAVE_A_DISK_ALONE = ("clock", "pause", "slow", *_CUTS)
 
@@ -109,7 +111,9 @@ def _hide_both_copies(faults: list[Fault], holders: list[str]) -> bool:
     if not holders:
         return any(fault.kind in _HIDE_THE_ARCHIVE for fault in faults)
     hit = {node for fault in faults if fault.kind not in _LEAVE_A_STORE_RUNNING for node in fault.nodes}
-    return len(set(holders)) >= 2 and set(holders) <= hit.union(*(fault.unheard for fault in faults))
+    left = set(holders).difference(hit, *(fault.unheard for fault in faults if fault.kind not in _CUT_ONE_LINK))
+    links = [fault.unheard for fault in faults if fault.kind in _CUT_ONE_LINK and left & set(fault.unheard)]
+    return len(set(holders)) >= 2 and not left.difference(*links) and len(links) >= len(left)
 
 
 def _slot(file: str) -> str:

@@ -33,6 +33,9 @@ GOOD = {
         a=MISSING, b=hurt("kill", 32, 34, "store-0"), c=hurt("flip", 5, 6, "store-1")
     ),
     "a manifest's two stores are cut off": good(a=MISSING, b=cut_from("store-0", "store-1")),
+    "a manifest's two stores are each behind a cut link": good(
+        a=MISSING, b=replace(cut_from("store-0"), kind="pair"), c=replace(cut_from("store-1"), kind="pair")
+    ),
     "a manifest's archive is away": good(a=NOT_IN_THE_ARCHIVE, b=hurt("unmount", 32, 34)),
     "a frame is lost until its last copy is found": good(a=LOST, b=hurt("last_copy", 32, 34, "store-0")),
     "plain": good(),
@@ -145,6 +148,8 @@ BAD = [
     ("no_false_alarm", good(a=MISSING, b=cut_from("store-0"), c=hurt("unmount", 32, 34))),
     ("no_false_alarm", good(a=MISSING, b=cut_from("store-0"), c=hurt("flip", 5, 6, "store-1"), d=MENDED)),
     ("no_false_alarm", good(a=NOT_IN_THE_ARCHIVE, b=cut_from("store-0", "store-1"))),
+    ("no_false_alarm", good(a=MISSING, b=replace(cut_from("store-0", "store-1"), kind="pair"))),
+    ("no_false_alarm", good(a=MISSING, b=replace(cut_from("store-0", "store-1"), kind="cut_then_kill"))),
     ("no_false_alarm", good(a=LOST, b=hurt("unseen", 0, 40))),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "ledger-0"), c=hurt("flip", 5, 6, "store-0"))),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 20, 27, "store-0", "store-1"), c=hurt("unmount", 40, 45))),

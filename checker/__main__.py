@@ -24,7 +24,7 @@ from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
 from checker.lab.layout import Layout
 from checker.lab.plan import KINDS, draw_plan
-from checker.lab.scarcity import short_of
+from checker.lab.scarcity import GUPS_BESIDE_MEMORY, short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
 from checker.run import run_against, run_in_lab
@@ -45,6 +45,8 @@ class Ledger(enum.StrEnum):
 class Scarce(enum.StrEnum):
     compute = enum.auto()
     memory = enum.auto()
+    sums = enum.auto()
+    """The cluster of `memory`, with a rush that is reckoned from the workers' caps, so it cannot be too light."""
     link = enum.auto()
     disk = enum.auto()
     stores = enum.auto()
@@ -99,17 +101,18 @@ def overload(
     out: Out = RESULTS / "overload",
 ) -> None:
     """Offer 1.7 times the work that a cluster can do, and judge its admissions. Takes about three minutes."""
+    known_gups = {Scarce.compute: gups, Scarce.sums: GUPS_BESIDE_MEMORY}.get(scarce)
 
     async def rush(connection: contextlib.AbstractAsyncContextManager[Client]) -> float:
         async with connection as client:
-            return await run_overload(client, gups if scarce is Scarce.compute else None, scarce is Scarce.stores)
+            return await run_overload(client, known_gups, starved_stores=scarce is Scarce.stores)
 
     with _recording(out) as history:
         if scarce is Scarce.compute:
             with _on_loopback(overload_layout(gups), out) as cluster:
                 spare_updates_per_s = asyncio.run(rush(cluster.running(history)))
         else:
-            with short_of(scarce, WORKERS, SCRATCH) as file:
+            with short_of(Scarce.memory if scarce is Scarce.sums else scarce, WORKERS, SCRATCH) as file:
                 access = msgspec.json.decode(file.read_bytes(), type=Access)
                 spare_updates_per_s = asyncio.run(rush(connect(access, history)))
     typer.echo(measure(history, spare_updates_per_s))

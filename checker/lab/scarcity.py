@@ -12,7 +12,8 @@ from slicefarm.model.config import WorkerSettings
 
 _STORES = 3
 _LINK_MB_S, _DISK_BYTES_PER_S = 2.5, 8e6
-_MEMORY_MB, _GUPS_BESIDE_MEMORY = 2, 0.05
+GUPS_BESIDE_MEMORY = 0.05
+_MEMORY_MB = 2
 """All workers together have room for the sums of about one scan."""
 _STORES_CORES = 0.15
 
@@ -25,7 +26,7 @@ def short_of(resource: str, workers: int, scratch: Path) -> Iterator[Path]:
         worker_cores=1,
         stores=_STORES,
         link_mb_s=_LINK_MB_S if resource == "link" else None,
-        gups=_GUPS_BESIDE_MEMORY if resource == "memory" else None,
+        gups=GUPS_BESIDE_MEMORY if resource == "memory" else None,
         worker_settings=WorkerSettings(memory_mb=_MEMORY_MB) if resource == "memory" else None,
     )
     with contextlib.ExitStack() as stack:

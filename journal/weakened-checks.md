@@ -12,13 +12,13 @@ A model that read the history of 0.7.0 listed them as K1 to K16. Another, which 
 | K6 | A re-run's count of frames goes to 0 with its original | **The old rule was wrong**, since it demanded a count of frames that are gone. The rule allows only 0, only after the deletion was asked for, and demands it after the deletion |
 | K7 | A day reads back 64 scans at a time | **Kept.** Every scan is still read, in the same time, and the usual day never reaches 64. Hundreds at once timed the checker's handshakes. That was not measured again |
 | K8 | Workers get one BLAS thread, and forced cuts | **Not weaker** for BLAS: the `slicefarm` command sets the same. The worker's own choice of cuts now runs again, after the forced ones. These scans are too small for it to cut any, so its cuts meet faults only in `tests/system/test_layers.py` |
-| K9 | Admission lost its rule on the stores' CPU | **Still weaker.** `overload --scarce stores` failed with the rule as it does without, so bringing it back would mend nothing. That is a known issue, with its test in `tests/known_issues/test_long_runs.py` |
+| K9 | Admission lost its rule on the stores' CPU | **Back, in a narrower form.** Beside a scan that is still sending, frames may not wait over 2 s for the stores' CPU, unless all the work takes under 6 s, which must be accepted. Its test is `test_frames_queue_for_the_stores_cpu_beside_a_live_scan_only_if_all_is_soon_done`. `overload --scarce stores` now meets every deadline, with a worst tail of 10 s. It [still fails](#the-overload-checks-batch-of-nine), since only one of its three pairs can be compared |
 | K10 | Bounds in the scheduler's tests | The 36 rows are **stricter** than the 40 of 0.5.0. The bound of 64 workers was never released: a team has 92 since layers. The short scan's tail of 1.2 s is **still weaker** than 0.3. It is [the cost of one order for all scans](teams.md#what-it-cost), and only a change to the scheduler could restore it. The stores' deleted rule [gained nothing](store-gate.md) |
 | K11 | Two bridge cases stall, the window for the first cut moved, and 200 bytes became 480 | The bridge cases **were wrong**: a scan that lacks a projection gives the same stream. The window kept its width, and its end got an upper bound too. It records the code's choice, and proves no promise. The 480 is the range of bytes that a fuzzer changes, so it covers **more** |
 | K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of 16 slices. It peaks at about six. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` is said to reach no other native code, which was not checked |
-| K13 | Four promises got weaker after 0.5.0 | The miss for a full link is **gone** from the promises. The exception is K6. The need for spare processors is **still there**, since no limit in seconds holds without them. That readers can delay scans is **still weaker**, and a known issue |
-| K14 | Promises that got weaker before 0.5.0 | The condition on clock rates is **gone**. The 6 s are for disks and stores, which the older promise's check never made short. The ten minutes of grace, the longer wait for a stall under overload, the 503 for a manifest out of reach and the misses on slow stores and disks are **still weaker**. They are the product's behaviour, which no check can undo |
-| K15 | `overload --scarce memory` hardly overloads | **Still a gap.** A run that refuses nothing fails, so it cannot pass without any overload. Separate machines were not available |
+| K13 | Four promises got weaker after 0.5.0 | The miss for a full link is **gone** from the promises. The exception is K6. The need for spare processors is **still there**, since no limit in seconds holds without them. Readers now give way to scans. That they can still delay one on stores with far less than a core is **still weaker**, and a known issue |
+| K14 | Promises that got weaker before 0.5.0 | The condition on clock rates is **gone**. The 6 s are for disks and stores, which the older promise's check never made short. The ten minutes of grace, the longer wait for a stall under overload, the 503 for a manifest out of reach and the misses on slow stores and disks are **still weaker**. The miss on slow stores has shrunk from any first burst to one in the first seconds after a limit is set. They are the product's behaviour, which no check can undo |
+| K15 | `overload --scarce memory` hardly overloads | **Closed for memory.** That rush is reckoned from a timed batch, which can make it too light. It stays as it was. The new `--scarce sums` has the same cluster, and takes its rush from the workers' caps, so accepting all of it must miss deadlines. Its first run refused 77 of 162 scans, and [found a bug](bug-short-memory-makes-a-rush-late.md). Faults on separate machines are **still a gap**: none were available |
 | K16 | Tests skip without root or a tool | **Not silent.** pytest runs with `-ra`, so each run ends with every skip and its reason |
 
 ## The overload check's batch of nine
@@ -36,7 +36,15 @@ what would pass 60 s after such a loss. So the check demanded what one promise d
 | Compare only the lone and early scans that were both accepted | **Refused.** On the recorded run it would have compared one pair of three. A refused early scan still breaks `earlier_scans_undelayed`. A refused lone scan used to drop out unseen, and now breaks it too |
 
 No limit, seed or other workload changed. The three lone scans are also more than O6 obliges those stores to take, so that rule can fail there with no scan delayed. Its message says which it was.
+On today's admission two pairs are refused, so the expected failure of that run shows that O5 is unproven there, and not that it is broken.
 The tests are `tests/checker/test_overload_batch.py` and `test_every_lone_scan_must_be_compared_with_its_twin`.
+
+## The checker against that of 0.7.0
+
+A model that wrote none of it read every change to the checker since 0.7.0. Each broken history in that release's `test_judge.py` is still found broken, and its `draw_plan` gives the digest that pins seeds 0 to 199.
+
+One rule had become looser. On shared machines, one cut link counted the stores at both its ends as unheard, and so excused `manifest_missing`, although the leader can lose only one of them. Such a cut now excuses one copy.
+Two things are allowed that 0.7.0 did not allow, both rightly: a link's 410 once its scan's deletion was asked for, and `manifest_missing` while one holder is behind a cut link and the other is hit too.
 
 ## Probes on new connections
 

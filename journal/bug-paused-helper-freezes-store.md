@@ -11,7 +11,7 @@ the one before. A claim is posted before it is judged, so two processes cannot b
 
 **The same kind.** All other ways in which these processes wait for each other were read through. Calls to the owner end after 5 s of silence, the channels never block, and the
 ring of recent frames has no lock. One was wrong: a busy owner went on handing new connections to a paused helper, whose last report showed it idle. A helper that owes a report
-for a second is now passed over, and no longer counts as holding frames back.
+for a second is now passed over, and no longer counts as holding frames back. A model that read this saw that a resting helper with no descriptor for its connection would never report again. It now wakes for that too.
 
 **Counted twice.** A TLS connection that a helper decrypts for the owner counted in the census at both ends, so a store kept as few as 5,000 readers. Only the owner counts it now.
 

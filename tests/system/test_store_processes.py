@@ -8,6 +8,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import psutil
@@ -20,7 +21,8 @@ from slicefarm import Client
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.front import Front, route
-from slicefarm.store.processes import Loads, _pass, _passed, load_of
+from slicefarm.store.processes import Loads, Owner, _loads, _pass, _passed, load_of
+from slicefarm.store.tally import Tally
 from tests.access.test_groups import member
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
@@ -116,6 +118,32 @@ def test_a_helper_is_passed_over_only_while_it_owes_a_report():
     assert (loads.pass_over_silent(0.6), loads.choose()) == ([1], 0)
     loads.hear(1, None)
     assert (loads.pass_over_silent(60), loads.choose()) == ([], 1)
+
+
+async def test_a_resting_helper_that_had_no_descriptor_for_a_connection_reports_all_the_same():
+    near, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    near.setblocking(False)
+    owner, reports = Owner(Mock(), Mock(), 1, near), asyncio.Queue()
+    owner._call = AsyncMock(side_effect=lambda _, report, __: reports.put_nowait(report.load) or (None, False))
+    intake = Mock(tally=Tally(), meter=Mock(totals={}), writer=Mock(packed=[]))
+    with near, far:
+        running = asyncio.create_task(owner.run(intake, Mock(has_connections=False)))
+        try:
+            async with asyncio.timeout(20):
+                assert await reports.get() is None
+                far.send(b"a")
+                assert [await reports.get() for _ in range(2)] == [0, None]
+        finally:
+            running.cancel()
+            await asyncio.wait([running])
+
+
+async def test_lateness_is_not_looked_at_in_step_with_a_quotas_period(monkeypatch):
+    monkeypatch.setattr("slicefarm.store.processes.asyncio", Mock(sleep=(sleep := AsyncMock())))
+    async with contextlib.aclosing(_loads(Mock())) as loads:
+        for _ in range(200):
+            await anext(loads)
+    assert len({int(call.args[0] * 100) % 10 for call in sleep.await_args_list}) > 6
 
 
 def test_connections_go_to_the_first_process_that_is_not_busy_and_move_only_for_a_clear_gain():

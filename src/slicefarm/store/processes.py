@@ -14,6 +14,7 @@ import itertools
 import logging
 import math
 import os
+import random
 import signal
 import socket
 import time
@@ -260,9 +261,8 @@ class Owner(Writer):
         is_needed = asyncio.Event()
 
         async def listen() -> NoReturn:
-            while passed := await _passed(self._channel):
+            while passed := await _passed(self._channel, is_needed.set):  # Even for a lost one, it owes a report.
                 front.adopt(passed[1], intake.context, passed[2])
-                is_needed.set()
             os._exit(0)  # Nothing that it holds was acknowledged.
 
         async def report(load: float | None) -> bool:
@@ -306,7 +306,7 @@ async def _loads(strain: Strain) -> AsyncIterator[float]:
     """Several times a second, how full this process is."""
     load = 0.0
     while True:
-        pause_s = _pause_s(load)
+        pause_s = _pause_s(load) * random.uniform(0.5, 1.5)  # Or it could fall in step with the period of a quota.
         began_s, had_s = time.monotonic(), time.process_time()
         await asyncio.sleep(pause_s)
         took_s = time.monotonic() - began_s
@@ -332,7 +332,9 @@ def _pass(channel: socket.socket, message: bytes, connection: socket.socket) -> 
     socket.send_fds(channel, [message], [connection.fileno()])
 
 
-async def _passed(channel: socket.socket) -> tuple[bytes, socket.socket, bytes] | None:
+async def _passed(
+    channel: socket.socket, on_message: Callable[[], None] = lambda: None
+) -> tuple[bytes, socket.socket, bytes] | None:
     """The next connection, with what it is and what was read from it. None once the other process has ended."""
     loop = asyncio.get_running_loop()
     while True:
@@ -349,5 +351,6 @@ async def _passed(channel: socket.socket) -> tuple[bytes, socket.socket, bytes] 
             continue
         if not message:
             return None
+        on_message()
         if descriptors:  # Otherwise this process has too many open files.
             return message[:1], socket.socket(fileno=descriptors[0]), message[1:]

@@ -7,6 +7,7 @@
 | Run | A scan's computing | Time a scan in the rush | Worst tail | Broken |
 |---|---|---|---|---|
 | The scenario | 1.05 s | 1.75 s | 62.8 s | `deadline_met`, by 27 of 102 scans |
+| Again, with a lint on the same cores for part of it | 1.05 s | Not measured | 67.3 s | `deadline_met`, by 18 of 87, and `earlier_scans_undelayed` with 2.07 s |
 | With 500 MB a worker | 1.05 s | 1.2 s | 42.0 s | `quick_refusal` with 3.0 s, and `earlier_scans_undelayed` with 2.2 s |
 | With caps of 0.015, for 0.05 | 3.5 s | 4.0 s | 41.1 s | Nothing |
 

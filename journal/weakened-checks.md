@@ -74,6 +74,20 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 
 - O9 was narrowed to scans that keep to their declared rate, and has been [restored](bug-fast-sender-loses-its-place.md).
 - D5 and D16: after an upgrade or a restore, deleted scans stay in the archive until the operator confirms, since a copy of the cluster may need them.
+- A bridge's stop no longer ends after `--drain-s` during a fast Dectris series. That is [the cost of losing no image](bug-dectris-stop-on-a-busy-link.md). A second signal still ends it.
+- `expected_tail_s` and `time_left_s` are still "on the long side", but the manual adds that only the deadline is a bound. None was stated before, so this narrows only a generous reading.
+
+## Expected failures that were removed or swapped
+
+Thirteen were run again as they had been, on the fixed code. Six pass. These do not.
+
+| Its subject | Verdict |
+|---|---|
+| A ledger that has lost a write | It now waits for the absent node, as its replacement demands, so the old test gets no answer. The case of a snapshot keeps an expected failure |
+| The drain of a store that is down; a manifest at completion | They looked too early, or at the core alone. Their replacements pass on real clusters |
+| A paused helper | The lock that it held is gone. Its replacement pauses a process at 200 moments |
+| A late write-back | It gave one frame, and the fix needs later ones. Its replacements add them |
+| A first scan after a reset of the ids; a single closing flat | **The behaviour is unchanged.** Each has [a twin](bug-pva-streams-with-two-readings.md) with the same input, for which what the test demanded is a wrong slice. Setting such frames aside is what the manual promises, so they stay removed |
 
 ## Found on the way
 

@@ -1,9 +1,13 @@
 """Another scan's frames never pass for this one's flats or darks."""
 
+from datetime import datetime, timedelta
+
 import numpy as np
 import pytest
+import tifffile
 
 from slicefarm.model.errors import Problem
+from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.sources.scan_files import ANGLES, DARKS, FLATS, PROJECTIONS, Read, dxchange, tiff_folder, tiffs
 
@@ -109,3 +113,66 @@ def test_a_pattern_that_matches_here_and_in_the_scans_folder_is_refused(tmp_path
     assert Read(scan, flats=f"{scan}/flat_*.tif").is_the_scan()
     monkeypatch.chdir(scan)
     assert Read(scan, flats="flat_*.tif").is_the_scan()
+
+
+@pytest.mark.parametrize("names", [("rod", "rod2"), ("rod", "rod_wet"), ("rod", "rod_2")])
+@pytest.mark.parametrize("form", ["{}_{}", "{}/{}"])
+@pytest.mark.parametrize("part", ["", "proj"])
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_scan_whose_name_extends_anothers_is_another_scan(tmp_path, names, form, part, way):
+    own, other = ([form.format(name, kind).rstrip("_") for kind in (part, "flat")] for name in names[::way])
+    _scan(tmp_path, (own[0], None, "dark"))
+    _scan(tmp_path, (*other, None), 1)
+    for file in list(tmp_path.glob(f"{own[0]}_1[01].tif")):  # So that one `?` matches them all.
+        file.unlink()
+    flags = {"projections": f"{own[0]}_?.tif", "angle_range": (0, 135)}
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, **flags)
+    _scan(tmp_path, (None, own[1], None))
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, **flags)
+    flags["flats"] = f"{own[1]}_*"
+    assert Read(tmp_path, **flags).is_the_scan(slice(10))
+    np.savetxt(tmp_path / other[1].replace("flat", "angles.txt"), ANGLES[:10])
+    with pytest.raises(Problem, match="may be another scan's"):
+        Read(tmp_path, **flags | {"angle_range": None})
+    for file in tmp_path.glob(f"{other[1]}_*"):
+        file.unlink()
+    assert Read(tmp_path, **flags | {"flats": None}).is_the_scan(slice(10))
+
+
+@pytest.mark.parametrize("style", ["%Y-%m-%dT%H-%M-%S", "%Y%m%d_%H%M%S", "%Hh%Mm%Ss"])
+@pytest.mark.parametrize("start", ["2027-01-07T10:20:55", "2027-01-07T23:59:55"])
+def test_a_clock_in_the_names_numbers_no_scans(tmp_path, style, start):
+    for word, frames, at_s in ("dark", DARKS, 0), ("flat", np.tile(FLATS, (2, 1, 1)), 3), ("proj", PROJECTIONS, 9):
+        times = [datetime.fromisoformat(start) + timedelta(seconds=at_s + k) for k in range(len(frames))]
+        tiffs(tmp_path, f"{word}_{{}}.tif", frames, [f"{k:04}_t{time:{style}}" for k, time in enumerate(times)])
+    read = Read(tmp_path, angle_range=(0, 165))
+    assert np.array_equal(read.projections, PROJECTIONS)
+    assert len(read.flats) == 4
+
+
+def test_flats_with_a_gap_in_their_numbers_may_be_two_scans(tmp_path):
+    _scan(tmp_path, ("s1_proj", "flat", "dark"))
+    _scan(tmp_path, ("s2_proj", None, None), 1)
+    tiffs(tmp_path, "flat_{}.tif", FLATS + 1, [100, 101])
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, projections="s1_*", angle_range=(0, 165))
+    assert Read(tmp_path, projections="s1_*", flats="flat_?.tif", angle_range=(0, 165)).is_the_scan()
+
+
+def test_darks_with_an_afterglow_that_fades_do_not_pass_for_a_sample(tmp_path):
+    glow = 100 * np.exp(-np.arange(20) / 6)[:, None, None] * np.hanning(7) * np.ones((5, 1))
+    tiffs(tmp_path / "b", "dark_{}.tif", darks := (100 + glow).astype("u2"))
+    assert np.array_equal(Read(tiff_folder(tmp_path / "a"), darks=str(tmp_path / "b")).darks, darks)
+
+
+@pytest.mark.parametrize("kind", ["flats", "darks"])
+def test_a_tiff_stack_of_projections_is_refused_too(tmp_path, kind):
+    source = SyntheticScan(synthetic_settings(16, 64, 90))
+    frames = source.read_band("projections", range(90), range(16)) * np.linspace(1, 0.9, 90)[:, None, None]
+    tifffile.imwrite(stack := tmp_path / "other.tif", frames.astype("u2"))
+    write_dxchange(source, scan := tmp_path / "scan.h5")
+    with pytest.raises(Problem, match=r"seem to be projections.*other\.tif\*'"):
+        Read(scan, **{kind: str(stack)})
+    assert len(getattr(Read(scan, **{kind: f"{stack}*"}), kind)) == 90

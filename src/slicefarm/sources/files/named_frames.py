@@ -11,7 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
-from slicefarm.sources.files.neighbours import Neighbours
+from slicefarm.sources.files.neighbours import SHARED, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files
 
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
@@ -70,9 +70,7 @@ class NamedFrames(Contents):
                     f"this one's. Name only those that are, with --{kind} 'PATTERN'."
                 )
             if others := self._neighbours.projections:
-                self.notes.append(
-                    f"All {kind} are taken as this scan's, though there are also images like {others[0]}."
-                )
+                self.notes.append(f"All {kind} {SHARED} {others[0]}.")
         if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
             self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]

@@ -3,7 +3,9 @@
 A name's *marks* are its words, and its numbers with the word before them: `scan2_flat_7` has `scan 2` and `flat 7`.
 """
 
+import itertools
 import re
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import PurePath
 
@@ -12,6 +14,9 @@ from slicefarm.sources.files import names
 _Mark = tuple[str, int, int | None]
 """A word, which of the numbers after it this is, and that number."""
 _PARTS = re.compile(r"[0-9]+|[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_A-Za-z]+")
+_CLOCK = re.compile(r"(?<!\d)(?:20\d\d(?:\D?\d\d){2}\D\d\d(?:\D?\d\d){2}|\d\d(?:\D\d\d){2})(?!\d)")
+SHARED = "are taken as this scan's, though there are also images like"
+"""The note about one set of flats or darks for several scans is known by this."""
 
 
 class Neighbours:
@@ -20,16 +25,21 @@ class Neighbours:
     def __init__(
         self, own: Sequence[PurePath], others: Sequence[PurePath], is_stack: Callable[[PurePath], bool]
     ) -> None:
-        each = list(map(_marks, own))
-        self._common, self._is_stack = frozenset.intersection(*each or [frozenset()]), is_stack
-        unlike = names.by_series([name for name in others if not self._common <= _marks(name)]).values()
-        self.projections = [name for some in unlike if len(some) > 1 or is_stack(some[0]) for name in some]
-        """Of other scans. Neither a stray image is one, nor a part of this scan that was not chosen."""
-        self._theirs = frozenset().union(*map(_marks, self.projections)).difference(*each)
+        self._own, self._common, self._is_stack = own, _common(own), is_stack
+        alike = {name for some in names.by_series([*own, *others]).values() if set(own) & set(some) for name in some}
+        unlike = names.by_series([name for name in others if name not in alike or not self._common <= _marks(name)])
+        scans = [some for some in unlike.values() if len(some) > 1 or is_stack(some[0])]
+        self.projections = [name for some in scans for name in some]
+        """Of other scans. Neither a stray image is one, nor a part of this scan's series that was not chosen."""
+        self._theirs = frozenset().union(*map(_marks, self.projections)).difference(*map(_marks, own))
+        self._theirs |= frozenset().union(*map(_naming, scans)) - _naming(own)  # `rod2_7` is no `rod_2`.
+        self._shorter = [marks for some in scans if some[0] not in alike and (marks := _common(some)) < self._common]
+        """Of scans such as `rod` beside `rod2`, which have no mark of their own."""
 
     def claim(self, name: PurePath) -> bool:
         """Whether it is named like another scan's projections, and unlike this one's."""
-        return bool(_marks(name) & self._theirs)
+        shared = (marks := _marks(name)) & self._common
+        return bool(marks & self._theirs) or any(shared and shared <= theirs for theirs in self._shorter)
 
     def may_own_some(self, found: Sequence[PurePath]) -> bool:
         """Of these flats or darks. One set that is named for no scan serves them all."""
@@ -45,12 +55,31 @@ class Neighbours:
         """Whether some of its names have this scan's number, and the rest another in its place."""
         each = list(map(_marks, series))
         has_counter = len(names.changing_numbers(series)) > 1
-        own = [mark for mark in self._common if mark[0] and mark[2] is not None]
+        own = [mark for mark in self._common & _beside_a_clock(self._own) if mark[0] and mark[2] is not None]
         return has_counter and any(1 < sum(mark in marks for marks in each) < len(each) for mark in own)
 
     def _is_several_sets(self, series: Sequence[PurePath]) -> bool:
-        repeats = any(len(set(field)) < len(series) for field in names.changing_numbers(series))
-        return repeats or (len(series) > 1 and self._is_stack(series[0]))
+        fields = names.changing_numbers(series)
+        repeats = any(len(set(field)) < len(series) for field in fields)
+        has_gap = all(len({b - a for a, b in itertools.pairwise(sorted(field))}) > 1 for field in fields)
+        return len(series) > 1 and (repeats or has_gap or self._is_stack(series[0]))
+
+
+def _common(series: Sequence[PurePath]) -> frozenset[_Mark]:
+    return frozenset.intersection(*map(_marks, series)) if series else frozenset()
+
+
+def _naming(series: Sequence[PurePath]) -> frozenset[_Mark]:
+    """The marks that do not just count its frames."""
+    counts = Counter(mark for name in series for mark in _marks(name))
+    return frozenset(mark for mark, count in counts.items() if count >= min(2, len(series)))
+
+
+def _beside_a_clock(series: Sequence[PurePath]) -> frozenset[_Mark]:
+    """The common marks, but for the day, hour and minute of a clock that runs. One that stands names the scan."""
+    if len({tuple(_CLOCK.findall(str(name))) for name in series}) < 2:
+        return _common(series)
+    return _common([PurePath(_CLOCK.sub(lambda clock: re.sub(r"\d", "9", clock[0]), str(name))) for name in series])
 
 
 def _marks(name: PurePath) -> frozenset[_Mark]:

@@ -153,11 +153,12 @@ class _Opening:
         # Flats and darks are often recorded as a scan of their own, in which the stage stands still.
         if not (unlabelled := other.frames("projections")):
             raise invalid(f"{path} has no {kind}. Name a dataset of them as {path}::/DATASET, or TIFFs by a pattern.")
-        if not isinstance(other, tiff.TiffFile) and (sign := sign_of_turning(other)):
+        if sign := sign_of_turning(other, kind):
+            pattern = "by a pattern." if is_dir(path) else f"by the pattern '{path}*'."
             raise invalid(
                 f"{path} has no {kind}, and its {len(unlabelled)} frames seem to be projections: {sign}. Give a file "
                 f"that has {kind}. Only if these frames were all taken without {_ABSENT[kind]}, name them "
-                + ("by a pattern." if is_dir(path) else f"as {path}::/DATASET.")
+                + (pattern if is_dir(path) or isinstance(other, tiff.TiffFile) else f"as {path}::/DATASET.")
             )
         return _flipped_like(flips, other, unlabelled)
 

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files.contents import Contents, Frame
 
 _STILL_DEG = 1
@@ -11,7 +12,7 @@ _CHANGE, _OVER_NOISE = 0.05, 2
 """A sample that turns changes some block by this share of the mean, and all by this many times what one step does."""
 
 
-def sign_of_turning(contents: Contents) -> str | None:
+def sign_of_turning(contents: Contents, kind: FrameKind) -> str | None:
     """As a clause, for a refusal. The angles go before the settings, which may be left from an earlier scan."""
     frames = list(filter(None, contents.frames("projections")))
     angles = contents.angles()
@@ -21,10 +22,10 @@ def sign_of_turning(contents: Contents) -> str | None:
             return "its angles change"
     elif (rotation := contents.rotation()) and abs(rotation.step_deg) * (len(frames) - 1) > _STILL_DEG:
         return "its stage was set to turn"
-    return "they change as a sample does that turns" if _changes_steadily(frames) else None
+    return "they change as a sample does that turns" if _changes_steadily(frames, kind == "darks") else None
 
 
-def _changes_steadily(frames: list[Frame]) -> bool:
+def _changes_steadily(frames: list[Frame], may_fade: bool) -> bool:
     """Noise and a beam that flickers differ as much from one frame to the next as from the first to the last."""
     if len(frames) < 2 * _FRAMES or len({frame.stack.frame_shape for frame in frames}) > 1:
         return False
@@ -32,12 +33,18 @@ def _changes_steadily(frames: list[Frame]) -> bool:
     with np.errstate(all="ignore"):
         pairs = np.array([[_blocks(frames[k]), _blocks(frames[k + 1])] for k in firsts])
         pairs = pairs[:, :, (pairs > 0).all(axis=(0, 1)).mean(axis=1) > 0.5]  # Not gaps, nor darks of stray counts.
-        if not pairs.size:
+        if not pairs.size or (may_fade and _only_fades(pairs.mean(axis=(1, 2)))):
             return False
         pairs /= pairs.mean(axis=3, keepdims=True)  # A row's brightness follows the beam's strength and height.
         steps, changes = pairs[:, 0] - pairs[:, 1], pairs[:, 0] - np.median(pairs[:, 0], axis=0)
         step, change = (np.median(some.std(axis=(1, 2))) for some in (steps, changes))
         return bool(np.median(np.abs(changes).max(axis=(1, 2))) > _CHANGE and change > _OVER_NOISE * step)
+
+
+def _only_fades(blocks: NDArray[np.float64]) -> bool:
+    """As an afterglow does. Where a sample turns away, it gets brighter. `blocks` is (time, block)."""
+    rise, fall = blocks - np.minimum.accumulate(blocks), blocks[0] - blocks[-1]
+    return bool(rise.max() < fall.max() / 10)
 
 
 def _blocks(frame: Frame) -> NDArray[np.float64]:

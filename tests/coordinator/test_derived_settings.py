@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import settings as hypothesis
@@ -150,3 +151,17 @@ def test_a_rerun_refuses_numbers_that_json_would_drop(name, value):
 def test_the_first_warning_says_that_frames_were_lost(notes):
     warnings = saved("g/a", replace(TURN, lost_frames=3, notes=notes)).status().warnings
     assert [warning.upper().startswith("INCOMPLETE: 3 OF") for warning in warnings] == [True, False][: len(notes) or 1]
+
+
+@pytest.mark.parametrize("sweep", [Sweep(row=0, centers=(30, 31)), Sweep(row=0, setting="tilt_deg", values=(0, 2))])
+def test_a_found_centre_outlasts_sweeps_that_try_others(sweep):
+    source, asked, doubt = saved("g/a", replace(TURN, center=None)), Rerun(tilt_deg=1), f"Faint. {CHECK_THE_CENTER}"
+    settings, origin = plan_rerun(source, asked)
+    earlier = Scan("g/b", source.header, replace(settings, center=41), {}, origin)
+    earlier.search = CenterSearch(center=41, spread=0, doubt=doubt)
+    for later in Rerun(sweep=sweep), Rerun(filter="hann"), Rerun(row_range=(0, 1)):
+        centered = earlier if keeps_center(earlier, later) else None
+        settings, origin = plan_rerun(source, asked := asked.then(later), centered=centered)
+        assert (settings.center == 41, doubt in settings.notes) == (not asked.sweep,) * 2
+        stored = msgspec.json.decode(msgspec.json.encode(origin), type=type(origin))
+        earlier = Scan("g/c", source.header, settings, {}, stored)

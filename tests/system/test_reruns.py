@@ -10,6 +10,7 @@ import pytest
 
 from slicefarm import Client, Problem, Rerun, Reuse, ScanSettings, engine
 from slicefarm.blobs.pictures import reduced
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.system.commands import slicefarm
@@ -140,8 +141,11 @@ def test_a_rerun_of_a_rerun_keeps_the_centre_that_that_one_found(farm):
         client.wait(first)
         client.rerun(first, (second := f"{scan.name}-2").partition("/")[2], Rerun(pick_projections=tuple(range(70))))
         client.wait(second)
-        found, kept = client.recipe(first), client.recipe(second)
-    assert (kept.settings.center, kept.search) == (found.search.center, None)
+        client.rerun(second, (swept := f"{scan.name}-3").partition("/")[2], Rerun(sweep=Sweep(row=0, centers=(40, 41))))
+        client.rerun(swept, (ended := f"{scan.name}-4").partition("/")[2], Rerun(row_range=(0, 1)))
+        client.wait(ended)
+        found, *kept = map(client.recipe, (first, second, ended))
+    assert [(one.settings.center, one.search) for one in kept] == [(found.search.center, None)] * 2
 
 
 def test_a_half_acquisition_with_no_overlap_is_refused_by_name_whether_the_centre_is_given_or_searched_for(farm):

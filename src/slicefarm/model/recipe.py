@@ -185,6 +185,11 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         )
 
 
+class KeptCenter(msgspec.Struct, frozen=True):
+    center: float
+    doubts: tuple[str, ...]
+
+
 class Origin(msgspec.Struct, frozen=True, kw_only=True):
     """Where a re-run's frames are."""
 
@@ -197,6 +202,8 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     """Indexes in that scan which this reconstruction does without. Any makes it incomplete."""
     lender_id: str = ""
     """The id of `asked.flats_from`, if that is another scan."""
+    before_sweep: KeptCenter | msgspec.UnsetType = msgspec.UNSET
+    """An earlier re-run's centre, if this sweep tries others. A re-run that ends the sweep goes back to it."""
 
     @property
     def lender(self) -> str | None:

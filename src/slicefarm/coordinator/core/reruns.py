@@ -2,13 +2,14 @@
 
 from collections.abc import Collection
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import QUANTITIES, given
-from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, Origin, Rerun, without_center_doubts
+from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
@@ -23,8 +24,11 @@ def plan_rerun(
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.declared, source.blanks)
     # A centre that was found with other angles or flats, or another tilt, is searched for again.
-    if centered or not _moves_center(asked, lender is not None):
-        settings = replace(settings, center=(centered or source).settings.center)
+    kept = _center_of(centered) if centered else None
+    if kept and not (asked.sweep and asked.sweep.moves_center):
+        settings = replace(settings, center=kept.center)
+    elif not _moves_center(asked, lender is not None):
+        settings = replace(settings, center=source.settings.center)
     changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
     if asked.angles_deg is not None:
@@ -53,7 +57,7 @@ def plan_rerun(
     if asked.center is not None or (sweep and sweep.centers):
         settings = replace(settings, notes=without_center_doubts(settings.notes))
     elif settings.center is not None:
-        for doubt in _center_doubts(centered or source):
+        for doubt in kept.doubts if kept else _center_doubts(source):
             settings = settings if doubt in settings.notes else _noting(settings, doubt)
     origin = Origin(
         scan=source.name,
@@ -62,15 +66,26 @@ def plan_rerun(
         asked=asked,
         missing_frames=missing,
         lender_id=lender.id if lender else "",
+        before_sweep=kept if kept and _tries_centers(asked) else UNSET,
     )
     return settings, origin
 
 
 def keeps_center(earlier: Scan, later: Rerun) -> bool:
     """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
-    sweep = earlier.origin.asked.sweep if earlier.origin else None
-    has_one = earlier.settings.center is not None and not (sweep and (sweep.centers or sweep.moves_center))
-    return has_one and not _moves_center(later, later.flats_from not in (None, earlier.header.flats_from))
+    has_other_flats = later.flats_from not in (None, earlier.header.flats_from)
+    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), has_other_flats)
+
+
+def _center_of(rerun: Scan) -> KeptCenter | None:
+    if rerun.origin and _tries_centers(rerun.origin.asked):
+        return rerun.origin.before_sweep or None
+    center = rerun.settings.center
+    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)))
+
+
+def _tries_centers(asked: Rerun) -> bool:
+    return bool(asked.sweep and (asked.sweep.centers or asked.sweep.moves_center))
 
 
 def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import time
 import uuid
 
 import pytest
+import tifffile
 from msgspec.structs import replace
 
 from slicefarm import AsyncClient, Problem
@@ -126,6 +128,24 @@ async def test_a_lender_that_lacks_a_flat_is_refused_before_the_name_is_taken(cl
     with pytest.raises(Problem) as caught:
         await client.status(scan)
     assert caught.value.code == "unknown_scan"
+
+
+async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, scan, cluster_file, tmp_path):
+    for (kind, index), name in itertools.product(FRAMES, ("oak", "elm")):
+        stem = name if kind == "projections" else kind
+        tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
+    with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
+        settings = await submission.declared_settings(client, source, Reuse())
+    notes = tuple(note for note in settings.notes if "elm" not in note)
+    assert len(notes) == len(settings.notes) - 2
+    await interrupted(client, scan, FRAMES[:20], replace(settings, notes=notes))
+    submit = "submit", tmp_path, "--cluster", cluster_file, "--projections", "oak_*", "--angle-range", 0, 178.8
+    assert "other settings" in refusal(*submit, "--scan", scan, "--center", 8)
+    succeeds(*submit, "--scan", scan, "--center", 7.5, "--dry-run")
+    for name in scan, f"{scan}-new", f"{scan}-new":
+        succeeds(*submit, "--scan", name, "--center", 7.5)
+        assert await held(client, name) == File().pixels()
+    assert (await client.recipe(f"{scan}-new")).settings.notes == settings.notes
 
 
 async def test_a_scan_with_only_shared_frames_goes_to_either_file(client, scan):

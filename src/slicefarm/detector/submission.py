@@ -28,6 +28,7 @@ from slicefarm.detector.stream import stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
+from slicefarm.sources.files.neighbours import SHARED
 from slicefarm.sources.source import Pixels, Source, read_frame
 
 log = logging.getLogger(__name__)
@@ -83,7 +84,7 @@ async def send_file(
     reuse: Reuse = _NOTHING,
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan."""
-    settings = await declared_settings(client, source, reuse)
+    settings = await as_begun(client, scan, await declared_settings(client, source, reuse))
     saved: list[Frame] = []
     if not await when_there_is_room(lambda: client.open(scan, settings)):
         await until_quiet(client, scan)
@@ -97,6 +98,19 @@ async def send_file(
 
 async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -> ScanSettings:
     return msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
+
+
+async def as_begun(client: AsyncClient, scan: str, settings: ScanSettings) -> ScanSettings:
+    """Without the notes about shared flats and darks, if `scan` was opened without them, as 0.7.0 did."""
+    if (notes := tuple(note for note in settings.notes if SHARED not in note)) == settings.notes:
+        return settings
+    try:
+        begun = (await client.recipe(scan)).settings
+    except Problem as problem:
+        if problem.code != "unknown_scan":
+            raise
+        return settings
+    return settings if any(SHARED in note for note in begun.notes) else msgspec.structs.replace(settings, notes=notes)
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:

@@ -24,11 +24,11 @@ file, with the skips to give. No slice changes its bytes. That also names the ri
 **Wrong guesses.** The first version went by lines without their outliers, which moved the run's end by up to three projections. It also refused 4 of 25
 tiny samples that swing into view, so the sample must now appear away from the edges.
 
-**Counts** are in [the manual](../docs/bad-frames.md#frames-that-look-like-another-kind). Before, none of those 200 scans was refused.
+**Counts** are in [the manual](../docs/bad-frames.md#frames-that-look-like-another-kind). Before, none of 200 such scans was refused.
 
 **Cost.** One of 100 sound scans of a tiny sample that swings into view is refused, until `--keep-bad-frames` is given. `submit --trust-angles` now reads the checked rows too.
 
 **Still open.** A stream's frames are summed before the check has seen them, and it has only the warning. Leaving them out in hindsight would change the bytes of
 scans that 0.7.0 began. Failing the scan was not tried: its slices are published by the time that the report is whole.
 
-**Tests.** `tests/engine/test_mixups.py`, and `test_a_file_with_mixed_up_frames_is_refused_until_they_are_skipped_and_a_stream_is_told` in `tests/system/test_report.py`.
+**Tests.** `tests/engine/test_mixups.py`, and `test_mixed_up_frames_are_named_until_they_are_skipped_and_a_stream_is_told` in `tests/system/test_report.py`.

@@ -8,6 +8,8 @@ Found by a model testing the file readers from outside. Its script was `chosen_s
 
 **Fix.** `sources/files/neighbours.py` tells from the names whether flats, darks or angles may be another scan's. Then the folder is refused, with the flag to give. The message suggests no pattern, since the series' own would match both scans again. One shared set is still used, with a note. Picking the set with the most similar name was rejected as a guess: `flat_before` need not belong to a sample called `before`. A pattern that matches in both places is refused.
 
-**Cost.** Such folders need `--flats` and `--darks`. The new note is part of the settings, so a `submit` from a folder with a shared set that 0.7.0 began must take a new name. Two scans' flats that are numbered as one series are still averaged, with that note.
+**Cost.** Such folders need `--flats` and `--darks`. The note is part of the settings, so `submit` leaves it out for a scan that was opened without it, as by 0.7.0. That takes one more request.
 
-**Tests.** The last four in `tests/sources/test_other_scans.py`.
+**Still open.** A gap in the flats' numbers is refused, but two scans' flats that are numbered straight through are averaged, with the note. Their names are just those of one shared set. Refusing every shared set would stop folders that 0.7.0 read rightly.
+
+**Tests.** In `tests/sources/test_other_scans.py`, the four from `test_a_scan_among_others_is_refused_until_its_flats_and_darks_are_named` on, and `test_flats_with_a_gap_in_their_numbers_may_be_two_scans`. In `tests/detector/test_one_name.py`, `test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes`. The open case is in `tests/known_issues/test_files.py`.

@@ -10,6 +10,8 @@ Found by a model testing the file readers from outside. Its script was `projecti
 
 The first check of the frames compared only the largest changes. Of 1,000 random simulated series of each kind, with 10 to 30,000 counts in the beam, it refused 642 of projections, no flats and 14 of darks with stray counts. Comparing the spread of all blocks, and leaving out rows that are mostly zeros, refuses 822, none and none.
 
-**Cost.** Sixteen more frames are read. Unlabelled flats whose pattern drifts steadily by over 5% must be named by a pattern or as a dataset. A faint, noisy or round sample in a file with neither angles nor settings still passes for flats, as does a single TIFF stack, which names its frames outright.
+**Cost.** Sixteen more frames are read. Unlabelled flats whose pattern drifts steadily by over 5% must be named by a pattern or as a dataset. That holds for a single TIFF stack too.
 
-**Tests.** The first four in `tests/sources/test_other_scans.py`.
+**Still open.** A faint, noisy or round sample in a file with neither angles nor settings passes for flats. A round one's frames are those of a beam with another profile, and a lower limit for faint ones would refuse drifting flats. See `tests/known_issues/test_files.py`.
+
+**Tests.** `test_a_tiff_stack_of_projections_is_refused_too` and the first four in `tests/sources/test_other_scans.py`.

@@ -29,6 +29,16 @@ def centred_in_a_drifting_beam(scan: Made) -> Made:
     return _centred(scan).but(rise_of_stripes=np.random.default_rng([scan.seed, 5]).uniform(0.05, 0.3))
 
 
+def dense_in_a_swaying_beam(scan: Made) -> Made:
+    """A round rod on the axis, in four interlaced passes. The beam's stripes go to and fro several times."""
+    rng, count = np.random.default_rng([scan.seed, 6]), len(scan.angles)
+    across = np.linspace(-1, 1, scan.columns) + 0.04 * np.sin(np.linspace(0, rng.uniform(20, 40), count))[:, None]
+    stripes = 1 + sum(0.04 * np.sin(f * across + rng.uniform(0, 6)) for f in (9, 17, 23, 31, 38))
+    angles = np.concatenate([scan.angles[k::4] for k in range(4)])
+    rod = scan.but(size=0.8, flatness=1, off_axis=0, grains=0, attenuation=rng.uniform(3, 6), angles=angles)
+    return rod.but(spoil=lambda transmission: transmission * stripes)
+
+
 @dataclass(frozen=True)
 class Regular(Made):
     """The rods of `experiments.centers.periodic`."""

@@ -1,4 +1,4 @@
-"""Counts the refusals of scans with flats that show the sample or flats among the projections, and of sound ones.
+"""Counts how often flats that show the sample or flats among the projections are named, and sound frames.
 
 python -m experiments.checks.mixups [--seeds 20] [--first-seed 0] [--only PATTERN]
 """
@@ -15,10 +15,12 @@ import numpy as np
 from benchmarks.good_scans import GOOD_SCANS, good_scan
 from experiments.checks.scans import GOOD, Made, random_scan
 from slicefarm.engine import Threads, reconstruct
-from slicefarm.engine.check import check_scan, refuse_mixed_up_frames
+from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws
+from slicefarm.model.report import Runs
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.selection import numbers_of
 
 
 @dataclass
@@ -43,6 +45,13 @@ class Case:
         except Problem as problem:
             return str(problem)
         return ""
+
+    def named(self) -> Runs:
+        """The projections that are refused, or else the flats that the report has doubts about."""
+        if refused := re.search(r"--skip-projections ([\d,-]+)", self.refusal()):
+            return tuple((int(run.split("-")[0]), int(run.split("-")[-1])) for run in refused[1].split(","))
+        findings = report_of(check_scan(self.settings, self.read_band), self.settings).findings
+        return next((finding.flats for finding in findings if finding.flats), ())
 
 
 def _rng(seed: int) -> np.random.Generator:
@@ -102,6 +111,18 @@ def _changed_beam(scan: Made) -> Case:
     return case
 
 
+def _settled_beam(scan: Made) -> Case:
+    """Its stripes move aside and it falls, between the first flats and the first projection of a faint sample."""
+    rng = _rng(scan.seed)
+    case = Case.of(scan.but(attenuation=rng.uniform(0.01, 0.05), counts=rng.choice([5000, 20_000])))
+    across, aside = np.linspace(-1, 1, scan.columns), rng.uniform(0.005, 0.04)
+    waves = rng.uniform(8, 40, (5, 1)) * np.stack([across + aside, across])[:, None] + rng.uniform(0, 6, (5, 1))
+    cold, warm = 1 + 0.04 * np.sin(waves).sum(axis=1)
+    flats = case.frames["flats"]
+    flats[:5] = 100 + (flats[:5] - 100.0) * cold / warm * rng.uniform(1.02, 1.12)
+    return case
+
+
 MIXED_UP: dict[str, Callable[[int], Case]] = {
     "flats with a faint, wide sample": lambda seed: shaded_flats(_faint(seed)),
     "leading flats": lambda seed: leading_flats(random_scan(seed)),
@@ -115,6 +136,7 @@ SOUND: dict[str, Callable[[int], Case]] = {
     "faint and wide, with moving stripes": lambda seed: dimmer_flats(_faint(seed).but(rise_of_stripes=0.1)),
     "faint and wide, flickering": lambda seed: Case.of(_faint(seed).but(flicker=0.02, drift=0.05)),
     "a beam that changed": lambda seed: _changed_beam(random_scan(seed)),
+    "a beam that settled": lambda seed: _settled_beam(random_scan(seed)),
     "a post": lambda seed: post(random_scan(seed)),
     "swinging into view": lambda seed: Case.of(_far_out(seed)),
     "swinging into view, golden steps": lambda seed: Case.of(GOOD["golden steps"](_far_out(seed))),
@@ -123,9 +145,9 @@ SOUND: dict[str, Callable[[int], Case]] = {
 
 def trial(name: str, seed: int) -> str:
     case = (MIXED_UP | SOUND)[name](seed)
-    if named := re.search(r"--skip-\w+ (\d+)-?(\d*)(,?)", case.refusal()):
-        is_right = not named[3] and range(int(named[1]), int(named[2] or named[1]) + 1) == case.bad
-        return "refused, naming them" if is_right else "REFUSED, naming others"
+    if named := case.named():
+        is_right = numbers_of(named) == list(case.bad)
+        return "named" if is_right else "REFUSED for others" if case.refusal() else "DOUBTED others"
     if not case.bad:
         return "passed"
     flaws = list[Flaws]()

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from experiments.checks.awkward import AWKWARD, porous
+from experiments.checks.awkward import AWKWARD, dense_in_a_swaying_beam, porous
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
 from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
@@ -395,3 +395,13 @@ def test_wrong_angles_are_refused_behind_a_wide_sample_that_lets_few_counts_thro
 def test_a_drifting_beam_behind_a_starved_sample_does_not_make_golden_steps_look_shuffled(seed):
     scan = GOOD["golden steps"](AWKWARD["starved, centred"](random_scan(seed)))
     assert report(scan.but(drift=0.4, flicker=0.01, rise_of_stripes=0.3)).findings == []
+
+
+@pytest.mark.parametrize(("seed", "size"), [(0, 0.8), (10, 0.8), (5, 1.3)])
+def test_stripes_that_sway_behind_a_dense_rod_do_not_make_interlaced_angles_look_shuffled(seed, size):
+    assert "wrong_angles" not in codes(report(dense_in_a_swaying_beam(random_scan(seed)).but(size=size, rows=6)))
+
+
+@pytest.mark.parametrize("seed", [205, 210])
+def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored(seed):
+    assert report(porous(random_scan(seed), size=1.5).but(drift=0.2)).findings == []

@@ -1,4 +1,4 @@
-"""Frames that look like another kind, and that the engine would use, are named and refused. Sound scans pass."""
+"""Frames that look like another kind, and that the engine would use, are named. Sound scans pass."""
 
 import pytest
 from msgspec.structs import replace
@@ -26,16 +26,25 @@ def changed(case, **changes):
     return Case(replace(case.settings, **changes), case.frames)
 
 
-def test_flats_that_show_a_faint_wide_sample_are_refused_until_they_are_skipped_or_kept():
+def test_flats_that_show_a_faint_wide_sample_are_a_finding_until_they_are_skipped():
     case = shaded()
-    assert "--skip-flats 7-9" in case.refusal()
     assert [(one.code, one.flats) for one in report(case).findings] == [("not_transmission", ((7, 9),))]
-    assert (changed(case, skip_flats=(7, 8, 9)).refusal(), report(case, skip_flats=(7, 8, 9)).findings) == ("", [])
-    assert changed(case, keep_bad_frames=True).refusal() == ""
+    assert report(case, skip_flats=(7, 8, 9)).findings == []
+
+
+def test_flats_in_a_beam_that_has_settled_are_not_refused_nor_is_their_skip_advised_outright():
+    case = SOUND["a beam that settled"](1002)
+    assert case.refusal() == ""
+    assert all("or the beam changed" in one.detail and "only if" in one.detail for one in report(case).findings)
+
+
+@pytest.mark.parametrize(("name", "seed"), [("a beam that settled", 1000), ("swinging into view", 1016)])
+def test_one_sign_of_a_mix_up_is_not_enough(name, seed):
+    assert trial(name, seed) == "passed"
 
 
 def test_such_flats_have_the_numbers_that_the_user_knows():
-    assert "--skip-flats 0,7-9" in changed(shaded(), skip_flats=(0,)).refusal()
+    assert [one.flats for one in report(shaded(), skip_flats=(0,)).findings] == [((7, 9),)]
     origin = Origin(scan="g/s", scan_id="1", rows=1, asked=Rerun(), missing_frames={"flats": [2]})
     [finding] = listing_frames(report(shaded()), Flaws(), 1, origin).findings
     assert (finding.flats, "flats 8 to 10" in finding.detail) == (((8, 10),), True)
@@ -53,13 +62,13 @@ def test_a_long_run_of_flats_among_the_first_projections_is_refused_until_it_is_
 def test_what_the_engine_leaves_out_is_not_refused():
     settings, frames = scan()
     spoil(frames, "flats", [7, 8, 9], "sample")
-    assert (Case(settings, frames).refusal(), leading(32).refusal()) == ("", "")
+    assert (Case(settings, frames).named(), leading(32).refusal()) == ((), "")
 
 
 @pytest.mark.parametrize("seed", [1, 6])
 @pytest.mark.parametrize("name", MIXED_UP)
-def test_a_refusal_names_just_the_frames_that_are_mixed_up(name, seed):
-    assert trial(name, seed) == "refused, naming them"
+def test_just_the_frames_that_are_mixed_up_are_named(name, seed):
+    assert trial(name, seed) == "named"
 
 
 @pytest.mark.parametrize("name", SOUND)

@@ -30,6 +30,8 @@ OPEN_BUGS = {
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
+        Plain("test_files.py::test_a_round_samples_projections_without_angles_do_not_pass_for_flats"),
+        Plain("test_files.py::test_two_scans_flats_that_are_numbered_straight_through_are_not_averaged"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [
@@ -38,6 +40,9 @@ OPEN_BUGS = {
         ),
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
         Plain("test_science.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
+        Plain("test_science.py::test_a_sound_wide_laminate_has_no_finding"),
+        Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
+        Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
     ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),

@@ -3,7 +3,8 @@
 import pytest
 
 from experiments.centers import periodic
-from experiments.checks.awkward import porous
+from experiments.checks.awkward import AWKWARD, dense_in_a_swaying_beam, porous
+from experiments.checks.mixups import SOUND
 from experiments.checks.scans import FAULTY, GOOD, random_scan
 from slicefarm import engine
 from tests.engine.test_bad_frames import listed, scan, spoil
@@ -54,3 +55,24 @@ def test_frames_out_of_order_are_a_finding_behind_a_wide_sample_that_lets_a_few_
     found = report(FAULTY["sorted by name"][0](scan))
     with the_bug():
         assert codes(found)
+
+
+@open_bug
+def test_a_sound_wide_laminate_has_no_finding():
+    found = report(AWKWARD["wide plates"](random_scan(223)))
+    with the_bug():
+        assert codes(found) == []
+
+
+@open_bug
+def test_sound_flats_in_a_beam_that_has_settled_are_not_doubted():
+    found = report(SOUND["a beam that settled"](1002))
+    with the_bug():
+        assert codes(found) == []
+
+
+@open_bug
+def test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed():
+    found = report(dense_in_a_swaying_beam(random_scan(2)).but(rows=6))
+    with the_bug():
+        assert "wrong_angles" not in codes(found)

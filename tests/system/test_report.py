@@ -120,7 +120,7 @@ def test_a_file_whose_frames_contradict_its_angles_is_refused_unless_trusted(far
 
 
 @pytest.mark.parametrize("kind", ["flats", "projections"])
-def test_a_file_with_mixed_up_frames_is_refused_until_they_are_skipped_and_a_stream_is_told(farm, tmp_path, kind):
+def test_mixed_up_frames_are_named_until_they_are_skipped_and_a_stream_is_told(farm, tmp_path, kind):
     faint = SMALL.but(size=1.6, grains=60, attenuation=0.04, counts=50_000)
     held = Held(faint if kind == "flats" else SMALL)
     if kind == "flats":
@@ -130,8 +130,15 @@ def test_a_file_with_mixed_up_frames_is_refused_until_they_are_skipped_and_a_str
     write_dxchange(held, file := tmp_path / "scan.h5")
     name, out = random_scan().name, tmp_path / "out.npy"
     commands = ["reconstruct", file, "--out", out], ["submit", file, "--cluster", farm.file, "--scan", name]
-    for command in commands:
-        assert f"--skip-{kind} {bad}." in refusal(*command, "--trust-angles")
+    if kind == "flats":  # A beam that has changed can look just the same.
+        for command in ["reconstruct", file, "--out", tmp_path / "all.npy"], [*commands[1][:-1], f"{name}-all"]:
+            done = slicefarm(*command)
+            assert (done.returncode, "flats 7 to 9 look like" in " ".join(done.stderr.split())) == (0, True)
+        lent = slicefarm(*commands[1][:-1], f"{name}-lent", "--flats-from", f"{name}-all")
+        assert (lent.returncode, "flats 7 to 9 look like" in " ".join(lent.stderr.split())) == (0, True)
+    else:
+        for command in commands:
+            assert f"--skip-{kind} {bad}." in refusal(*command, "--trust-angles")
     assert (out.exists(), farm.ask("GET", scan_path(name)).status_code) == (False, 404)
     for command in commands:
         succeeds(*command, f"--skip-{kind}", bad)

@@ -22,6 +22,8 @@ _WIDEST_STEP_DEG = 4.5
 _LEAST_PAIRS, _NEAREST, _LEAST_OVER_STEPS = 12, 4, 3
 _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST, _LEAST_OVER_CHANGES = 0.01**2, 1.3
+_LEAST_STARVED_VARIATION = 0.07**2
+"""Stripes that sway change the light by less, and as smoothly as a sample does that turns."""
 _DENSE, _PATCHY = 2, 8
 """Beyond this p, noise is measured by its mean. Under one count, pixels are mended and clamped in patches, which makes
 their noise so many times what the finest detail shows."""
@@ -179,10 +181,14 @@ class Views:
         ends = self.angles_deg[[0, self.opposite], None]
         apart = np.abs(np.mod(self.angles_deg[steps.later] - ends + 180, 360) - 180)
         usual = float(steps.whole[np.argsort(apart)[:, :_NEAREST]].mean(axis=1).max())
-        dimmed = float(self.lines[self.opposite].mean() - self.lines[0].mean())  # That may come with other stripes.
-        if self.variation < _LEAST_OVER_STEPS * usual or max(2 * self._moved_stripes, (dimmed / 8) ** 2) > usual:
+        other_stripes = max(2 * self._moved_stripes, self.of_dimming(self.opposite))
+        if self.variation < _LEAST_OVER_STEPS * usual or other_stripes > usual:
             return None
         return bool(self.mirror_misfits([self.opposite], least_overlap)[0] < 1.5 * usual + self.variation / 20)
+
+    def of_dimming(self, other: int) -> float:
+        """The difference from the first view that other stripes may make, if the beam's strength has changed too."""
+        return float((self.lines[other].mean() - self.lines[0].mean()) / 8) ** 2
 
     def mirror_misfits(self, others: Sequence[int], least_overlap: float) -> np.ndarray:
         """How much each of these projections differs from the first's mirror image, about the axis that suits best."""
@@ -218,7 +224,7 @@ def starved_views(angles_deg: np.ndarray, lines: np.ndarray) -> Views | None:
     slow = np.linalg.qr(np.vander(np.linspace(-1, 1, len(lines)), 4))[0]  # A drifting beam also changes by small steps.
     turning = levelled(views.lines - slow @ (slow.T @ views.lines))
     turns = 2 * turning.var() > _LEAST_OVER_CHANGES * np.diff(turning, axis=0).var()
-    return views if turns and views.variation > _LEAST_VARIATION else None
+    return views if turns and views.variation > _LEAST_STARVED_VARIATION else None
 
 
 def full_turns(angles_deg: Sequence[float]) -> list[range]:

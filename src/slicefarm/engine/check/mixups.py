@@ -18,7 +18,7 @@ from slicefarm.model.report import Mixups, RowCheck, Runs
 from slicefarm.model.selection import numbers_of, runs_of
 
 _PARTS, _END_VIEWS = 24, 8
-_LEAST_SHADOW, _SIGMAS, _GROWTH = 0.005, 4, 3
+_LEAST_SHADOW, _SIGMAS, _GROWTH, _FURTHER = 0.005, 4, 3, 1.5
 _PLAINER, _NO_BEAM = 16, 2
 """A view with the sample has so many times the variance of one without. Beyond this p, a part has no beam."""
 _LEAST_SHOWING, _FEW_RUNS, _MOST_RUNS = 0.1, 3, 100
@@ -54,12 +54,17 @@ def flats_with_the_sample(checks: Collection[RowCheck]) -> Runs:
 
 
 def flats_in_the_opening(checks: Collection[RowCheck]) -> Runs:
-    """The projections that show nothing in any row, if they are most of the opening."""
-    rows = [check.mixups.empty for check in checks if check.mixups]
-    if None in rows or any("leaves" in check.symptoms for check in checks):
+    """The projections that show nothing in any row, if they are most of the opening.
+
+    Of the rows that show about as much, half must see the sample come suddenly."""
+    rows = [check.mixups for check in checks if check.mixups]
+    if any(row.empty is None for row in rows) or any("leaves" in check.symptoms for check in checks):
         return ()
-    named = [set(numbers_of(some)) for some in rows if some]
-    return runs_of(set.intersection(*named)) if named else ()
+    named = [set(numbers_of(row.empty)) for row in rows if row.empty]
+    most = max((row.contrast for row in rows if row.empty), default=0)
+    if not named or len(named) < sum(not row.empty and 2 * row.contrast > most for row in rows):
+        return ()
+    return runs_of(set.intersection(*named))
 
 
 def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> np.ndarray:
@@ -83,7 +88,19 @@ def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> n
     # The stage may have gone back for the last flats. The mean view has no noise, and serves in a steady beam.
     choices = [(like_first, views[:1]), *itertools.product([like_last], (views[:1], views[-1:]))]
     choices.append((like_first & like_last, views))
-    return next((dim for dim, seen in choices if dim.any() and _has_pattern(flats, dim, bright, seen, noise)), none)
+    showing = (dim for dim, seen in choices if dim.any() and _has_pattern(flats, dim, bright, seen, noise))
+    return next((dim for dim in showing if _is_like_a_view(flats[dim], views, noise)), none)
+
+
+def _is_like_a_view(flats: np.ndarray, views: np.ndarray, noise: float) -> bool:
+    """Whether they are no further from the mean view than views are.
+
+    Flats in a beam that has changed hold its new pattern, as all views do, but they lack the sample's shadow.
+    """
+    mean, free = views.mean(axis=0), views.shape[1] - 2
+    turning = max(0, np.quantile((levelled(views - mean) ** 2).sum(axis=1), 0.95) - free * noise)
+    apart = levelled(flats - mean).mean(axis=0)
+    return bool(apart @ apart < _FURTHER * turning + 2 * free * noise * (1 / len(flats) + 1 / len(views)))
 
 
 def _has_pattern(flats: np.ndarray, dim: np.ndarray, bright: np.ndarray, seen: np.ndarray, noise: float) -> bool:

@@ -99,7 +99,11 @@ _BLENDED_STRETCHES = (
     "The sample moved or changed during the scan, so the slices blend several time steps. One turn has too few "
     "projections for a slice, so choose a stretch of time with --pick-projections."
 )
-_SHADED = "Counting from 0, flats {} show the sample: they look like projections, and the other flats do not."
+_SHADED = (
+    "Counting from 0, flats {} look like projections, and the other flats do not. Either they show the sample, or the "
+    "beam changed after the others were taken. Values may be wrong. Look at these flats, and leave them out with "
+    "--skip-flats only if the sample is in them."
+)
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
 
 
@@ -188,18 +192,14 @@ def refuse_wrong_angles(report: Report) -> None:
 
 
 def refuse_mixed_up_frames(checks: Collection[RowCheck], settings: ScanSettings) -> None:
-    """Those that the engine would use, although they look like frames of another kind."""
-    if settings.keep_bad_frames:
-        return
-    if empty := flats_in_the_opening(_lit(checks)):
+    """Projections that the engine would use, although they look like flats.
+
+    Flats that look like projections are only a finding, since sound ones can, in a beam that has changed.
+    """
+    if not settings.keep_bad_frames and (empty := flats_in_the_opening(_lit(checks))):
         told = f"Counting from 0, projections {runs(numbers_of(empty))} show nothing, and the others suddenly do."
         advice = f"If they are flats, add --skip-projections {_flag(empty, settings.skip_projections)}."
-    elif shaded := flats_with_the_sample(_lit(checks)):
-        told = _SHADED.format(runs(numbers_of(shaded)))
-        advice = f"Add --skip-flats {_flag(shaded, settings.skip_flats)}."
-    else:
-        return
-    raise Problem(422, "mixed_up_frames", f"{told} {advice} To use them all the same, add --keep-bad-frames.")
+        raise Problem(422, "mixed_up_frames", f"{told} {advice} To use them all the same, add --keep-bad-frames.")
 
 
 def _flag(some: Runs, skipped: Collection[int]) -> str:
@@ -213,8 +213,7 @@ def _lit(checks: Collection[RowCheck]) -> list[RowCheck]:
 
 
 def _shaded(some: Runs) -> Finding:
-    advice = "Expect wrong values, unless you leave them out with --skip-flats."
-    return Finding("not_transmission", f"{_SHADED.format(runs(numbers_of(some)))} {advice}", flats=some)
+    return Finding("not_transmission", _SHADED.format(runs(numbers_of(some))), flats=some)
 
 
 def _notes(checks: Collection[RowCheck], sound: bool) -> Iterator[str]:

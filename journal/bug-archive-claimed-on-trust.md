@@ -43,3 +43,10 @@ addresses that starts before its original has renewed the mark is, byte for byte
 after most upgrades, or after the identity file was emptied. Each store reads the ledger once more every 10 s, and rewrites the identity file at most that often. An archive on the root file system of a machine with a data disk, or under `/mnt`, needs its identity file made by hand, if its folder is there and empty.
 
 **Tests.** `tests/ledger/test_{archive_owner,mounts}.py`, `tests/store/test_archive.py` and `tests/system/test_kept_data.py`.
+
+**The stores' seals let a plain copy erase.** A model testing the fixes from outside copied a stopped cluster with `cp -a` to new disks, and ran it in a like container
+(`file_copy_erases_originals_archive`). It erased all 51 frames and slices of the original's scan. Each `data_dir` was a mount point, the root of every ext4 is inode 2,
+and one seal in common is enough. A seal now names the file system too, by the id that `statvfs` gives. A birth time would not do: `mkfs` sets it to the second.
+The test is `test_a_copy_with_the_same_inode_on_another_file_system_erases_nothing`, and the script now keeps the scan.
+The cost is that XFS takes its id from the device's number, so if all of a cluster's disks are renumbered, deletions wait for `sole-owner`.
+For the same reason a copy on XFS can still pass, if a folder has the same inode, device number and cards as the original's. XFS was not tried.

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -121,6 +122,13 @@ def test_a_clone_of_the_whole_disk_is_known_by_its_network_cards(archive, ledger
     for cards, is_owner in (("ab", True), ("x", False), ("bc", True)):
         machine(*cards)
         assert may_erase(archive, ledger) == is_owner
+
+
+def test_a_copy_with_the_same_inode_on_another_file_system_erases_nothing(archive, ledger, monkeypatch):
+    with monkeypatch.context() as patched:
+        patched.setattr("os.statvfs", lambda _: SimpleNamespace(f_fsid=0xC0FFEE))
+        assert not may_erase(archive, ledger)
+    assert may_erase(archive, ledger)
 
 
 def test_the_operators_word_counts_once(archive, ledger):

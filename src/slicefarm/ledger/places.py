@@ -32,9 +32,10 @@ def places_of(node: LedgerNode) -> Places:
 
 
 def _seals_of(folder: Path) -> set[str]:
-    """A copy of the files has another inode, and a clone of the machine other network cards. One card may change."""
+    """A copy of the files has another inode or file system, and a clone of the machine other cards. One may change."""
     with contextlib.suppress(OSError):  # It may not exist yet.
-        return {f"inode {folder.stat().st_ino} with {card}" for card in _network_cards() or ["no card"]}
+        place = f"inode {folder.stat().st_ino} of {os.statvfs(folder).f_fsid:x}"
+        return {f"{place} with {card}" for card in _network_cards() or ["no card"]}
     return set()
 
 

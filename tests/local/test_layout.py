@@ -2,6 +2,7 @@ import math
 import os
 import socket
 
+import msgspec
 import psutil
 import pytest
 
@@ -105,3 +106,14 @@ def test_reopening_is_refused_where_it_would_lose_data(configure, before, after,
 def test_a_senseless_plan_is_refused_by_the_name_of_its_flag(plan):
     with pytest.raises(Problem, match=f"--{next(iter(plan)).replace('_', '-')} is"):
         LocalPlan(**plan)
+
+
+@pytest.mark.parametrize("left", ["nothing", "another cluster", "the original"])
+def test_a_copy_leaves_the_ports_to_its_stopped_original_and_a_moved_folder_keeps_them(configure, tmp_path, left):
+    first = configure()
+    if left != "nothing":
+        (tmp_path / "config.toml").write_bytes(msgspec.toml.encode(first if left == "the original" else configure()))
+    with Ports() as ports:
+        second = lay_out(tmp_path / "elsewhere", LocalPlan(), first, ports)
+    shared = {node.port for node in first.nodes} & {node.port for node in second.nodes}
+    assert bool(shared) == (left != "the original")

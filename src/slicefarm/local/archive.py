@@ -1,7 +1,5 @@
 """Which archive a folder is reopened with. Its scans are nowhere else, so it is not left behind or shared."""
 
-import contextlib
-import os
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -18,7 +16,7 @@ from slicefarm.ledger.archive_owner import (
 )
 from slicefarm.ledger.mounts import why_unmounted
 from slicefarm.ledger.places import LedgerPlaces
-from slicefarm.local.folder import Folder
+from slicefarm.local.folder import Folder, home_of, same_folder
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists, is_dir
@@ -39,7 +37,7 @@ def create_archive(config: ClusterConfig, identity_name: str) -> None:
     archive = Path(config.archive_dir or "")
     try:
         if not exists(identity := archive / identity_name):
-            if doubt := why_unmounted(archive, _home(config)):
+            if doubt := why_unmounted(archive, home_of(config)):
                 raise invalid(
                     f"Is the archive {archive} mounted? {doubt} If this folder really is to be the archive, "
                     f"create the empty file {identity}."
@@ -81,7 +79,7 @@ def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
     """An archive inside the folder was moved or copied with it."""
     if not previous or not previous.archive_dir:
         return None
-    archive, home = Path(previous.archive_dir), _home(previous)
+    archive, home = Path(previous.archive_dir), home_of(previous)
     if archive.is_relative_to(home) and is_dir(brought := directory / archive.relative_to(home)):
         return brought.resolve()  # If it is a link now, the copy shares its target.
     return archive
@@ -89,15 +87,15 @@ def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
 
 def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
     """The stores would refuse another ledger's archive too, but only once the cluster runs."""
-    archive, home = Path(config.archive_dir or ""), _home(previous)
+    archive, home = Path(config.archive_dir or ""), home_of(previous)
     identity = archive / archive_identity(config.secret)
     is_unowned = not (exists(identity) and owner_of(identity))  # As earlier releases left it.
-    is_copy = exists(Folder(home).config_file) and not _same_folder(home, _home(config))
-    if is_unowned and is_copy and _same_folder(archive, Path(previous.archive_dir or "")):
+    is_copy = exists(Folder(home).config_file) and not same_folder(home, home_of(config))
+    if is_unowned and is_copy and same_folder(archive, Path(previous.archive_dir or "")):
         raise belongs_to(str(home), identity)
     try:
-        is_inside = is_dir(archive) and archive.is_relative_to(_home(config))
-        is_own = is_inside and archive.stat().st_dev == _home(config).stat().st_dev  # A mount did not come with it.
+        is_inside = is_dir(archive) and archive.is_relative_to(home_of(config))
+        is_own = is_inside and archive.stat().st_dev == home_of(config).stat().st_dev  # A mount did not come with it.
         came_along = is_own and Path(previous.archive_dir or "/").is_relative_to(home)
         if came_along and len(found := list(archive.glob("identity-*"))) == 1:
             (identity,) = found  # It is named after the first secret.
@@ -107,14 +105,3 @@ def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
             own_word(identity).touch()
     except OSError as error:
         raise invalid(f"Cannot tell whose archive {archive} is: {error.strerror}.") from error
-
-
-def _home(config: ClusterConfig) -> Path:
-    """Where the folder was when `up` last started it."""
-    return Path(config.ledgers[0].data_dir).parent
-
-
-def _same_folder(one: Path, other: Path) -> bool:
-    with contextlib.suppress(OSError):
-        return one.samefile(other)
-    return os.path.realpath(one) == os.path.realpath(other)

@@ -1,6 +1,7 @@
 """The folder of a local cluster: its files, and the lock that lets one cluster at a time use it."""
 
 import contextlib
+import os
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -11,7 +12,7 @@ import msgspec
 import psutil
 
 from slicefarm.ledger.formats import STAMP_FILE, read_stamp, stamp_folder
-from slicefarm.model.config import load_config
+from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_file, locked
@@ -84,6 +85,27 @@ def occupying(directory: Path) -> Iterator[Folder]:
             yield folder
         finally:
             _remove_own_cluster_file(folder)
+
+
+def home_of(config: ClusterConfig) -> Path:
+    """Where the folder was when `up` last started it."""
+    return Path(config.ledgers[0].data_dir).parent
+
+
+def same_folder(one: Path, other: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return one.samefile(other)
+    return os.path.realpath(one) == os.path.realpath(other)
+
+
+def has_an_original(directory: Path, previous: ClusterConfig) -> bool:
+    """Whether it was copied, and not moved: the same cluster is still where this one was last started."""
+    home = home_of(previous)
+    try:
+        file = Folder(home).config_file
+        return not same_folder(home, directory) and exists(file) and load_config(file).secret == previous.secret
+    except (OSError, Problem):
+        return True  # It may be another user's.
 
 
 def _remove_own_cluster_file(folder: Folder) -> None:

@@ -9,6 +9,7 @@ import msgspec
 import psutil
 
 from slicefarm.local.archive import choose_archive
+from slicefarm.local.folder import has_an_original
 from slicefarm.local.plan import LocalPlan
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
@@ -16,13 +17,17 @@ from slicefarm.model.errors import invalid
 
 
 def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, ports: Ports) -> ClusterConfig:
-    """Reserves every port of the result in `ports`. Nodes keep their addresses where those are still free."""
+    """Reserves every port of the result in `ports`. Nodes keep their addresses where those are still free.
+
+    A copy gets others, or its original's clients would reach it, with tokens that it takes.
+    """
     if previous:
         _refuse_to_lose_data(directory, plan, previous)
-    kept = _reclaim_ports(previous, ports) if previous else {}
+    old, is_copy = (_ports_of(previous), has_an_original(directory, previous)) if previous else ({}, False)
+    kept = {place: port for place, port in old.items() if not is_copy and ports.claim(port)}
 
     def port(name: str, field: str = "port") -> int:
-        return kept.get((name, field)) or ports.claim_any()
+        return kept.get((name, field)) or ports.claim_any(but=old.values())
 
     def place(name: str) -> dict[str, Any]:
         return {"name": name, "port": port(name), "data_dir": str(directory / name), "tls": plan.tls or None}
@@ -52,7 +57,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         archive_dir=choose_archive(directory, plan.archive_dir, previous),
         archive_after_s=plan.archive_after_s,
         group_share=plan.group_share,
-        relays={node.url: msgspec.structs.replace(node, port=ports.claim_any()).url for node in relayed},
+        relays={node.url: msgspec.structs.replace(node, port=port(node.name, "relay")).url for node in relayed},
     )
     return msgspec.structs.replace(config, stall_after_s=plan.stall_after_s or config.stall_after_s)
 
@@ -103,8 +108,7 @@ def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConf
             )
 
 
-def _reclaim_ports(previous: ClusterConfig, ports: Ports) -> dict[tuple[str, str], int]:
-    """The old ports that are free, by node and field. Any may change, since the ledgers found etcd anew at a start."""
+def _ports_of(previous: ClusterConfig) -> dict[tuple[str, str], int]:
+    """By node and field. Any may change, since the ledgers found etcd anew at a start."""
     old = {(node.name, "port"): node.port for node in [*previous.ledgers, *previous.coordinators, *previous.stores]}
-    old |= {(node.name, "peer_port"): node.peer_port for node in previous.ledgers if node.peer_port}
-    return {place: port for place, port in old.items() if ports.claim(port)}
+    return old | {(node.name, "peer_port"): node.peer_port for node in previous.ledgers if node.peer_port}

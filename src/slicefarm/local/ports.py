@@ -4,6 +4,7 @@ import contextlib
 import errno
 import random
 import socket
+from collections.abc import Container
 
 from slicefarm.model.errors import unavailable
 
@@ -35,9 +36,9 @@ class Ports(contextlib.ExitStack):
             self.enter_context(attempt.pop_all())
         return True
 
-    def claim_any(self) -> int:
+    def claim_any(self, but: Container[int] = ()) -> int:
         # At random, so that the ports of a stopped cluster are most likely still free when it is reopened.
         for port in random.SystemRandom().sample(PORTS, 200):
-            if self.claim(port):
+            if port not in but and self.claim(port):
                 return port
         raise unavailable(f"Found no free port from {PORTS[0]} to {PORTS[-1]} on {HOST}.")

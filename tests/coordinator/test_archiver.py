@@ -5,7 +5,9 @@ from unittest.mock import AsyncMock
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
 from slicefarm.coordinator.archiver import Archiver
-from slicefarm.model.records import blob_name
+from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.model.errors import unavailable
+from slicefarm.model.records import ScanKeys, blob_name
 from tests.coordinator.stage import Stage, settings
 
 
@@ -46,3 +48,18 @@ async def test_only_what_is_missing_or_damaged_is_written_again():
             await archiver.take_a_round(scan)
     assert scan.header.archive == "done"
     assert archive.asked_to_write == damaged | missing
+
+
+async def test_a_store_that_takes_no_writes_leaves_no_manifest_in_the_ledger():
+    stage = Stage(archive_dir="/archive")
+    stage.finish(scan := stage.accept("g/a", settings(rows=8, columns=64, angles=40)))
+    archive = SlowArchive(stage.config, (), ())
+
+    async def put_copy(store, *_):
+        if store == "s0":
+            raise unavailable("Read-only file system")
+
+    archive.put_copy, term = put_copy, SimpleNamespace(farm=stage.farm, running_tier=lambda: list(archive.nodes))
+    for _ in range(40):
+        await ManifestWriter(term, archive).write_for_archive(scan)
+    assert archive.sound and not any(ScanKeys(scan.id).spare in write.put for write in stage.farm.catalog.writes)

@@ -9,7 +9,6 @@ and before its first audit, which usually just names it. If the stores do not ta
 import asyncio
 import contextvars
 import logging
-import random
 import secrets
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -147,13 +146,13 @@ class ManifestWriter:
         return Written(Record(digest, tuple(await self._hedger.ask(candidates, write, len(batch.body), need=2))), salt)
 
     async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:
-        """It goes by way of one store's disk, which is erased afterwards."""
-        if len(stores := one_a_machine(self._term.running_tier(), self._stores.nodes)) < 2:
+        """It goes by way of any store whose disk takes it, and is erased there afterwards."""
+        if len(stores := one_a_machine(self._hedger.best_first(self._term.running_tier()), self._stores.nodes)) < 2:
             raise unavailable("No second machine can check the archive just now.")
-        writer, checker = random.sample(stores, 2)
         digest, batch = pack_manifest(values)
         request = ArchiveRequest(scan.id, list(batch.blobs))
-        await self._stores.put_copy(writer, scan.id, batch)
+        (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), len(batch.body))
+        checker = self._hedger.best_first([store for store in stores if store != writer])[0]
         await self._stores.write_to_archive(writer, request)
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
             raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")

@@ -14,4 +14,4 @@ Refusing scans while the queue is long would bound it for any load, but would re
 
 **Cost.** The audits now take their share of the leader while the scans come. In single runs, the first 25 s had 2,243 scans before, and 2,344 and 2,016 after. The longer run fell to 65 a second.
 
-**Test.** `test_tiny_scans_that_end_together_are_audited_together_and_large_ones_in_turn`.
+**Test.** `test_tiny_scans_that_end_or_are_taken_over_are_audited_together_and_large_ones_in_turn`.

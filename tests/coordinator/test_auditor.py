@@ -11,7 +11,7 @@ from slicefarm.coordinator.history import History
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import blob_name
+from slicefarm.model.records import ENDED_PREFIX, blob_name
 from slicefarm.store.disk import Disk
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, settings
@@ -178,11 +178,18 @@ async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_t
     assert [await is_audited_after_a_search() for _ in range(3)] == [False, True, False]
 
 
-@pytest.mark.parametrize(("shape", "at_once"), [({"rows": 2, "columns": 16}, 40), ({}, 4)])
-async def test_tiny_scans_that_end_together_are_audited_together_and_large_ones_in_turn(shape, at_once):
+@pytest.mark.parametrize(
+    ("shape", "have_ended", "at_once"),
+    [({"rows": 2, "columns": 16}, True, 40), ({"rows": 2, "columns": 16}, False, 40), ({}, True, 4)],
+)
+async def test_tiny_scans_that_end_or_are_taken_over_are_audited_together_and_large_ones_in_turn(
+    shape, have_ended, at_once
+):
     stage, begun = Stage(), set()
     for number in range(40):
-        stage.finish(stage.accept(f"g/{number}", settings(**shape)))
+        scan = stage.accept(f"g/{number}", settings(**shape))
+        if have_ended:
+            stage.finish(scan)
 
     class SlowStores(StoresThatCannotDrop):
         async def list_blobs(self, store, scan_id):
@@ -197,3 +204,17 @@ async def test_tiny_scans_that_end_together_are_audited_together_and_large_ones_
     await asyncio.sleep(0.3)
     auditing.cancel()
     assert len(begun) == at_once
+
+
+async def test_a_reconciliation_does_not_wait_for_the_ledger_once_for_each_group():
+    stage, all_asked = Stage(), asyncio.Barrier(8)
+    for number in range(all_asked.parties):
+        stage.finish(stage.accept(f"g{number}/a", settings(rows=2, columns=16)))
+
+    class SlowLedger(MemoryLedger):
+        async def read_prefix(self, prefix):
+            await all_asked.wait()
+            return {}
+
+    async with asyncio.timeout(20):
+        assert [each async for each in History(stage.farm.catalog, SlowLedger()).indexed(ENDED_PREFIX)] == []

@@ -23,7 +23,7 @@ from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Probe
+from slicefarm.model.messages import Probe, StoreOrders
 from slicefarm.store import _native, housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
@@ -276,6 +276,19 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
                 while not leader.call.await_args or leader.call.await_args.args[1].trouble != trouble:
                     await asyncio.sleep(0.001)
             ledger.transact.side_effect = None
+
+
+async def test_a_store_counts_itself_as_down_whenever_the_leader_does_not_answer(disk, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.heartbeat.UNANSWERED_S", 0.01)
+    answers, obeyed = asyncio.Queue(), asyncio.Queue()
+    answers.put_nowait(StoreOrders(["other"]))
+    node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=lambda *_: answers.get())
+    reporting = asyncio.create_task(
+        keep_reporting(node, 1, leader, Outbox(), disk, MagicMock(), Tally(), obeyed.put_nowait)
+    )
+    async with asyncio.timeout(20):
+        assert [(await obeyed.get()).stores_down for _ in range(3)] == [["s"], ["other"], ["other", "s"]]
+    reporting.cancel()
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):

@@ -15,6 +15,7 @@ from slicefarm.model.scan import FRAME_KINDS
 
 _KEYS_A_READ = 128
 """One header's size says little about the next."""
+_GROUPS_AT_ONCE = 16
 _SEARCHED_CHARACTERS = 32_000_000
 """The names of ten years, twice."""
 
@@ -69,10 +70,12 @@ class History:
                 yield found
 
     async def indexed(self, index: str) -> AsyncIterator[tuple[str, Header]]:
-        """What is stored under one of the indexes of headers, read a group at a time."""
-        for group in list(self._catalog.indexes.totals):
-            for found in headers_in(await self._ledger.read_prefix(f"{index}{group}/")).items():
-                yield found
+        """What is stored under one of the indexes of headers, read for a few groups at a time."""
+        prefixes = [f"{index}{group}/" for group in self._catalog.indexes.totals]
+        for first in range(0, len(prefixes), _GROUPS_AT_ONCE):
+            for values in await asyncio.gather(*map(self._ledger.read_prefix, prefixes[first:][:_GROUPS_AT_ONCE])):
+                for found in headers_in(values).items():
+                    yield found
 
     async def _page(self, name: ListName, page: int, group: str | None) -> list[str]:
         listed = await self._ledger.read_prefix(list_prefix(name, page, group))

@@ -21,6 +21,7 @@ from slicefarm.coordinator.core.upkeep.repair import has_layout
 from slicefarm.coordinator.reliance import Reliance
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages import UNANSWERED_S
 from slicefarm.model.records import ENDED_PREFIX, Header
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
@@ -33,6 +34,8 @@ _LEFTOVERS_EVERY_S = 15.0
 _SCANS_A_PAGE = 250
 _IDLE_S = 0.1
 _LOOK_AT_DRAINS_S = 1.0
+_KEEPS_NO_FRAMES_S = UNANSWERED_S + 2.0
+"""A silent store may only be cut off from the leader. After so long it passes frames on, as if it knew of its drain."""
 
 
 class Reconciler:
@@ -89,7 +92,7 @@ class Reconciler:
         if thorough:
             for scan in self._farm.catalog.active():
                 for each in (*scan.sources, scan):
-                    audits.add(each.id, repair=True)
+                    audits.add_by_size(each.id, each.size_bytes, repair=True)
             await self._term.settle()
         async for name, header in self._term.history.newest_first():
             if header.id not in self._farm.catalog.open:  # An active one is missing there if it cannot be loaded.
@@ -190,10 +193,11 @@ class Reconciler:
         while True:
             for name, store in self._farm.fleet.stores.items():
                 held, drain_changes = None, store.drain_changes
-                if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
+                is_gone = self._farm.fleet.now_s - store.heard_s > _KEEPS_NO_FRAMES_S
+                if name in self._farm.fleet.draining and (is_gone or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
-                        held = await (self._relying_on(name) if store.lost else self._scans_to_move(name))
+                        held = await (self._relying_on(name) if is_gone else self._scans_to_move(name))
                 unsettled = {
                     scan: header
                     for scan, header in moving.get(name, {}).items()

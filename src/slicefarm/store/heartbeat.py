@@ -8,8 +8,10 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from slicefarm.model.config import StoreNode
-from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
+from slicefarm.model.messages import HEARTBEAT_S, UNANSWERED_S, StoreOrders, StoreReport
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
@@ -63,7 +65,12 @@ async def keep_reporting(
     tally: Tally,
     obey: Callable[[StoreOrders], None],
 ) -> None:
-    boot, rates, runnable_s = secrets.token_hex(8), None, 0.0
+    boot, rates, runnable_s, orders = secrets.token_hex(8), None, 0.0, StoreOrders([])
+
+    def count_as_down() -> None:
+        obey(replace(orders, stores_down=[*orders.stores_down, node.name]))
+
+    count_as_down()  # It does not know yet whether it is draining.
     while True:
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
@@ -96,7 +103,9 @@ async def keep_reporting(
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )
+        unanswered = asyncio.get_running_loop().call_later(UNANSWERED_S, count_as_down)
         orders = await leader.call("/stores", report, StoreOrders)
+        unanswered.cancel()
         rates, outbox.unhurried = orders.rates, orders.unhurried
         obey(orders)
         await asyncio.sleep(_LEAST_GAP_S)

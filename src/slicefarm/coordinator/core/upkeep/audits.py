@@ -105,7 +105,10 @@ class Audits:
 
     def scan_left(self, scan_id: str, size_bytes: float) -> None:
         """It has stalled, ended or been deleted."""
-        self.add(scan_id)
+        self.add_by_size(scan_id, size_bytes)
+
+    def add_by_size(self, scan_id: str, size_bytes: float, repair: bool = False) -> None:
+        self.add(scan_id, repair)
         if size_bytes <= _TINY_BYTES:
             self._add_tiny(scan_id)
 

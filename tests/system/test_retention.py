@@ -1,12 +1,20 @@
 """Archiving scans, and emptying nodes so that they can be taken away."""
 
+import contextlib
 import json
+import os
 import shutil
+import time
 from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
 
 from checker.lab.copies import copies_in
 from slicefarm import Client
 from slicefarm.blobs.format import pack_blocks
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import load_config
 from slicefarm.model.records import blob_name
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
@@ -26,6 +34,17 @@ def archive(farm, scan):
 def archived(farm, scan):
     assert archive(farm, scan).status_code == 200
     eventually(lambda: farm.status(scan)["archive"] == "done" and not blobs_on(farm))
+
+
+def restart_with(farm, name, change):
+    """On a configuration of its own, which is returned."""
+    argv = farm.nodes[name]["argv"]
+    config = change(load_config(Path(argv[-1])))
+    (file := farm.file.with_name(f"{name}.toml")).write_bytes(msgspec.toml.encode(config))
+    argv[-1] = str(file)
+    farm.kill(name)
+    farm.restart(name)
+    return config
 
 
 def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(start_farm, tmp_path):
@@ -158,3 +177,40 @@ def test_a_drain_ends_although_a_pack_has_only_bytes_that_nothing_describes(star
     assert pack.read_bytes().startswith(b"what a power loss left")
     farm.kill("store-0")
     farm.check(scan)
+
+
+def test_a_scan_that_waits_for_a_hung_archive_is_drained_meanwhile(start_farm, tmp_path):
+    farm = start_farm(stores=3, archive_dir=(folder := tmp_path / "archive"))
+    scans = [random_scan(), random_scan(), waiting := random_scan()]
+    for scan in scans:
+        farm.run(scan)
+    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    ids = {scan.name: farm.get(f"{scan_path(scan.name)}/recipe").json()["id"] for scan in scans}
+
+    def held(scan, *stores):
+        return [blob for blob in blobs_on(farm, *stores) if blob.folder.name == ids[scan.name]]
+
+    store = max((name for name in farm.nodes if name.startswith("store")), key=lambda name: len(held(waiting, name)))
+    with contextlib.ExitStack() as pipes:
+        for scan in scans:
+            (folder / ids[scan.name]).mkdir()
+            os.mkfifo(pipe := folder / ids[scan.name] / next(b.name for b in held(scan) if "darks" in b.name))
+            pipes.callback(lambda pipe=pipe: os.close(os.open(pipe, os.O_RDWR)))  # Until then, opening it blocks.
+            assert archive(farm, scan).ok
+            time.sleep(1)  # The first two take the archive's turns.
+        assert farm.ask("PUT", f"/v1/cluster/draining/{store}").ok
+        eventually(lambda: not held(waiting, store), patience_s=50)
+
+
+def test_a_store_that_is_cut_off_from_the_leader_keeps_no_frame_once_its_drain_has_ended(start_farm):
+    farm = start_farm(stores=3)
+    farm.open(scan := random_scan())
+    with Ports() as ports:
+        config = restart_with(
+            farm, "store-2", lambda c: replace(c, coordinators=[replace(c.coordinators[0], port=ports.claim_any())])
+        )
+        assert farm.ask("PUT", "/v1/cluster/draining/store-2").ok
+        eventually(lambda: farm.cluster()["stores"][2]["scans_to_move"] == 0, patience_s=60)
+        farm.ingest = [config.stores[2].url]
+        farm.send(scan, scan.slots[:8])
+        assert not blobs_on(farm, "store-2")

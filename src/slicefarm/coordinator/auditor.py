@@ -54,6 +54,8 @@ _SCANS_AT_ONCE, _TINY_SCANS_AT_ONCE = 4, 64
 _REREAD_S, _REREAD_FACTOR = 3.0, 20
 """Damaged copies of lost data are read again with rests, since a bad sector can keep a drive busy for long."""
 _FORGIVE_S = 15.0
+_WAITING_REST_S, _WAITING_REST_S_A_SCAN = 5.0, 0.2
+"""Between the audits of a scan that waits for the archive. Thousands may wait."""
 _USUAL_BLOB_BYTES = 20_000_000
 
 
@@ -76,6 +78,7 @@ class Auditor:
         """An archive that hangs must leave turns for repairs."""
         self._giving_way_until = 0.0
         self._freeing_waits_since: dict[str, float] = {}
+        self._waiting_audit_at: dict[str, float] = {}
         self._gone_from_archive: set[str] = set()
         """Deleted scans that only some store still holds. Their retries must not keep archiving from its turn."""
         self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
@@ -122,6 +125,7 @@ class Auditor:
                 if header.in_archive and name in self._farm.losses.lost:
                     return Outcome()  # The stores may hold recomputed slices that the archive still needs.
                 if not header.on_stores:
+                    self._waiting_audit_at.pop(scan_id, None)
                     await self._term.settle()
                     return await (self._free_stores(name, header) if header.in_archive else self._delete(header))
                 if header.ended and await self._reconciler.is_in_order(name, header):
@@ -355,8 +359,10 @@ class Auditor:
         """Until it is archived, the scan is looked after like any other."""
         await self._term.settle()  # Or a deletion under the next leader would not know to clear the archive.
         audited = None
-        if self._farm.audits.is_repair(scan.id) or not scan.compacted:
+        if self._farm.audits.is_repair(scan.id) or not scan.compacted or self._has_waited_long(scan.id):
             audited = await self._audit(scan, found := _Found())
+            if audited.again_in_s != 0:
+                self._waiting_audit_at.pop(scan.id, None)
             await self._keep_a_spare(scan, found)
             if not scan.header.on_stores:
                 return audited
@@ -370,6 +376,11 @@ class Auditor:
             audited = await self._audit(scan, found := _Found())  # Its slices may still have to move to the tier.
             await self._keep_a_spare(scan, found)
         return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
+
+    def _has_waited_long(self, scan_id: str) -> bool:
+        """For the archive, since it was last audited. A drain or a vanished copy must not wait for that too."""
+        now, rest_s = self._farm.fleet.now_s, _WAITING_REST_S + _WAITING_REST_S_A_SCAN * len(self._waiting_audit_at)
+        return self._archive_is_taken() and now >= self._waiting_audit_at.setdefault(scan_id, now + rest_s)
 
     async def _audit(self, scan: Scan, found: _Found) -> Outcome:
         began = scan.header

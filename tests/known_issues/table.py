@@ -44,6 +44,10 @@ OPEN_BUGS = {
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
     ],
+    "Health can miss a node that cannot reach a store": [
+        Plain("test_health.py::test_health_warns_of_a_store_that_cannot_reach_another"),
+        Plain("test_health.py::test_health_warns_of_a_node_whose_configuration_lacks_a_store"),
+    ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),

@@ -20,8 +20,7 @@ showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited 
 | Case | Now |
 |---|---|
 | A restored ledger | The stores have seals too. They keep them through a restore of the ledger, and lose them in a copy of the cluster. An accepted loss excuses the missing mark. No step is needed |
-| An upgrade from 0.7.0, with the archive on the file system of a ledger on loopback | 0.7.0 noted that folder's inode. A copy of the files has another, and a clone of the file system has its own archive. No step is needed |
-| Any other upgrade | It still takes `sole-owner`, and no rule can do without. Stop a cluster of 0.7.0, clone its machines, and upgrade one of the two. 0.7.0 noted nothing of the hardware, and a stopped cluster leaves no sign in the archive, so each would read the same bytes everywhere. What erases in the original therefore erases in the trial |
+| An upgrade | It still takes `sole-owner`, and no rule can do without. Stop a cluster of 0.7.0, clone its machines, and upgrade one of the two. 0.7.0 noted nothing of the hardware, and a stopped cluster leaves no sign in the archive, so each would read the same bytes everywhere. What erases in the original therefore erases in the trial |
 | Folders of scans that a restored ledger does not know | No promise changed. 0.7.0 left them too, since it erased only what the ledger named as deleted, and `rollback_removes_nothing` demands that. Only the warning is new |
 
 **Dropped.**
@@ -50,3 +49,12 @@ and one seal in common is enough. A seal now names the file system too, by the i
 The test is `test_a_copy_with_the_same_inode_on_another_file_system_erases_nothing`, and the script now keeps the scan.
 The cost is that XFS takes its id from the device's number, so if all of a cluster's disks are renumbered, deletions wait for `sole-owner`.
 For the same reason a copy on XFS can still pass, if a folder has the same inode, device number and cards as the original's. XFS was not tried.
+
+**An exception for upgrades was undone.** 0.7.0 noted the inode of a ledger's folder, and that was taken for proof if the archive lay on the same file system.
+The same model put a copy at its original's path and started it once with 0.7.0, which noted the copy's inode. After its upgrade it erased (`upgraded_copy_erases_after_one_old_start`).
+That leaves no trace, so the note proves nothing. The cost is that such upgrades take `sole-owner` too.
+The test is `test_the_note_of_release_0_7_is_no_proof_since_a_copy_at_the_same_path_rewrote_it`.
+
+**A store that was cut off from the ledger called its cluster a clone** (`cut_off_store_calls_cluster_a_clone`, by the same model). The ledger had restarted, the other stores had noted
+its new mark, and this one compared that with what it had last heard. Nothing was lost, but health advised `sole-owner`. A store that no member answers now gives no verdict, and the erasure is tried again.
+The test is `test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone`.

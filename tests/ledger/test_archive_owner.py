@@ -2,8 +2,8 @@
 
 import asyncio
 import shutil
-from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -19,7 +19,7 @@ from slicefarm.ledger.archive_owner import (
 )
 from slicefarm.ledger.places import LedgerPlaces, places_of
 from slicefarm.model.config import LedgerNode, Node
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
 from tests.ledger.rig import ALL, TIMEOUT_S
 
@@ -176,16 +176,11 @@ def test_a_store_on_its_own_disk_vouches_for_a_restored_ledger_and_a_copied_one_
     assert not may_erase_from(archive, seen_by_store(ledger, store))
 
 
-@pytest.mark.parametrize("case", ["same folder", "copied folder", "archive on another disk"])
-def test_the_note_of_release_0_7_is_proof_only_on_the_disk_of_the_very_ledger(archive, ledger, tmp_path, case):
-    if case == "archive on another disk":
-        ledger = Path("/proc")
+def test_the_note_of_release_0_7_is_no_proof_since_a_copy_at_the_same_path_rewrote_it(archive, ledger, tmp_path):
     places = seen_by_store(ledger, tmp_path)
     noted = {"archive": [str(archive)], "ledgers": [min(places.paths), f"inode {ledger.stat().st_ino}"]}
     (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))
-    if case == "copied folder":
-        shutil.copytree(ledger.rename(tmp_path / "original"), ledger)
-    assert may_erase_from(archive, seen_by_store(ledger, tmp_path), True) == (case == "same folder")
+    assert not may_erase_from(archive, places, True)
 
 
 def test_a_new_cluster_in_a_renamed_one_s_place_leaves_its_identity_file_alone(archive, ledger, tmp_path):
@@ -216,6 +211,28 @@ def test_a_ledger_whose_loss_is_accepted_goes_on_erasing(archive):
     assert not may_erase_from(archive, running(Mark("restored", 11, loss_at=1), first=10))
     assert may_erase_from(archive, running(Mark("restored", 11, loss_at=2), first=10))
     assert not may_erase_from(archive, running(Mark("first", 21, loss_at=1)))
+
+
+async def test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone(archive, monkeypatch):
+    connection = AsyncMock(call=AsyncMock(return_value=running(mark := Mark("first", 20))))
+    monkeypatch.setattr("slicefarm.ledger.places.RpcConnection", lambda *_: connection)
+    monkeypatch.setattr("slicefarm.ledger.places._ASK_EVERY_S", 0.001)
+    places = LedgerPlaces([LedgerNode(name="ledger", port=1, data_dir="")])
+    ledger = Mock(transact=AsyncMock(return_value=Mock(values={})), last_call=(mark.token, mark.stamp))
+    async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
+        loops = [
+            tasks.create_task(loop) for loop in (places.keep_marking(ledger), places.keep_following(None, archive))
+        ]
+        while not places.current().mark:
+            await asyncio.sleep(0.001)
+        connection.call = AsyncMock(side_effect=unavailable("Cut off."))
+        while connection.call.await_count < 2:
+            await asyncio.sleep(0.001)
+        for loop in loops:
+            loop.cancel()
+    assert may_erase_from(archive, running(Mark("second", 30), first=25))
+    with pytest.raises(Problem, match="has not said"):
+        may_erase_from(archive, places.current())
 
 
 async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):

@@ -45,7 +45,6 @@ class Places(msgspec.Struct):
     generations: dict[str, int] = {}
     """By token, the last stamp that the ledger holds of each."""
     mark: Mark | None = None
-    local_folders: set[str] = set()
 
 
 class Owner(msgspec.Struct):
@@ -182,12 +181,6 @@ def _has_forked(owner: Owner, places: Places) -> bool:
     return noted.stamp > places.generations.get(noted.token, 0) and noted.loss_at >= places.mark.loss_at
 
 
-def _lies_beside_its_ledger(owner: Owner, archive: Path, places: Places) -> bool:
-    """0.7.0 noted the inode of a ledger's folder. A copy has another, and a clone of that disk has its own archive."""
-    folders = [Path(folder).stat() for folder in places.local_folders if exists(Path(folder))]
-    return any(f"inode {each.st_ino}" in owner.ledgers and each.st_dev == archive.stat().st_dev for each in folders)
-
-
 def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) -> Owner:
     """Places that it has already stay, since a store may not have heard from every member."""
     new = Owner({str(archive.absolute())}, places.paths, places.seals, not (owner or is_proven), places.mark)
@@ -202,7 +195,7 @@ def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) 
         new.seals = owner.seals | places.seals
         marks = [mark for mark in (None if is_proven else owner.mark, places.mark) if mark]
         new.mark = max(marks, key=lambda mark: (mark.loss_at, mark.stamp), default=None)
-    new.is_inherited = owner.is_inherited and not (is_proven or _lies_beside_its_ledger(owner, archive, places))
+    new.is_inherited = owner.is_inherited and not is_proven
     return new
 
 

@@ -67,11 +67,11 @@ class LedgerPlaces:
 
     def __init__(self, members: Iterable[LedgerNode], store: Node | None = None) -> None:
         self._told: dict[LedgerNode, Places | None] = dict.fromkeys(members)
-        self._store = store
+        self._store, self._is_cut_off = store, False
         self._mark: Mark | None = None
 
     def current(self) -> Places:
-        places = Places(set(), local_folders={member.data_dir for member in self._told if is_loopback(member.host)})
+        places = Places(set())
         for member, told in self._told.items():
             known = told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
             places.paths |= known.paths
@@ -80,7 +80,8 @@ class LedgerPlaces:
                 places.generations[token] = min(stamp, places.generations.get(token, stamp))
         if self._store and places.seals:  # It stays when the ledger is restored, but not in a copy of the cluster.
             places.seals |= {f"{self._store.name}: {seal}" for seal in _seals_of(Path(self._store.data_dir))}
-        places.mark = self._mark if self._mark and self._mark.token in places.generations else None
+        if self._mark and self._mark.token in places.generations and not self._is_cut_off:
+            places.mark = self._mark  # To a store that is cut off, a ledger that has restarted would look like a fork.
         return places
 
     async def keep_marking(self, ledger: Ledger) -> NoReturn:
@@ -100,9 +101,12 @@ class LedgerPlaces:
         connections = {member: RpcConnection(session, member.url) for member in self._told}
         try:
             while True:
+                answers = 0
                 for member, connection in connections.items():
                     with contextlib.suppress(Problem):
                         self._told[member] = await connection.call(PLACES_CALL, None, Places, _ANSWER_S)
+                        answers += 1
+                self._is_cut_off = not answers
                 with complaints.noting(f"Cannot note the ledger's places in {archive}", OSError):
                     if (told := list(self._told.values())) != noted:
                         await asyncio.to_thread(lambda: follow_move(archive, self.current()))

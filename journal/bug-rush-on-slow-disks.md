@@ -1,22 +1,33 @@
 # A rush on slow disks delayed earlier scans
 
-The manual of 0.7.0 admitted it, and `python -m checker overload --scarce disk` shows it on a busy machine: earlier scans ended up to 3.05 s later, against 2.
+**Open.** The manual of 0.7.0 admitted it, and `python -m checker overload --scarce disk` shows it on a busy machine: earlier scans ended up to 3.05 s later, against 2.
 
 **Cause.** Their frames never waited at the gate. But later scans kept the window full, so each frame took 0.25 to 0.4 s. With 8 connections, a detector then sends at most 32 frames a second, and these needed 38.
 
-**Fix.** A scan *slips* while its frames are 0.15 to 3 s late and it has kept two thirds of its declared rate. For a second after such a frame, later scans that have had to wait fill only 0.4 of the window.
+## A fix that was undone
+
+A scan *slips* while its frames are 0.15 to 3 s late and it has kept two thirds of its declared rate. For a second after such a frame, later scans that have had to wait fill only 0.4 of the window.
 Nothing changes unless there is a queue, and a scan that is far behind holds up nobody.
 
 | Delay of earlier scans | With a rush of 15 s, two runs side by side | The whole check, one run |
 |---|---|---|
 | Before | 1.69 and 1.82 s | 3.05 s, on a busier machine |
 | Later scans yield | 1.13 and 1.65 s | |
-| And the earlier scan's slices keep their quarter meanwhile (**chosen**) | | 1.01 s |
+| And the earlier scan's slices keep their quarter meanwhile | | 1.01 s |
 
 In these runs, a refused scan of the check's batch of nine was offered again. The first version shut out the earlier scan's own slices, since they got their quarter only when frames filled three.
 
-**Cost.** The disks took about 300 frames a second either way. Where a smaller window lowers throughput, later scans lose that while an earlier one slips. A detector that is only a little slower than it declared counts as slipping until it is 3 s late.
+**Why it was undone.** A model that tested the stores from outside found that it did more harm than the bug. Syncs took 0.2 s, and a tiny scan paused once for 0.6 s.
+A later scan's frames were then saved up to 17 s late, against 0.6 s without the fix, on a store that was nearly idle. That had two causes:
 
-**Left.** Where [nothing waits at the gate](bug-starved-stores-collapse.md#eight-scans-that-each-get-an-eighth), or a scan never kept its rate, it gets only its share of what is in service.
+- Lateness counted from the first frame, so a detector that had paused once slipped for the rest of its scan.
+- The window is set to the throughput times the target. If only 0.4 of it is filled and service takes over 0.4 of the target, it shrinks in every round, down to its floor.
 
-**Tests.** `test_later_scans_yield_for_a_second_to_one_that_slips_but_its_slices_do_not` and `test_a_scan_slips_only_while_it_is_a_little_late_and_has_mostly_kept_its_rate`.
+| Weighed, and not built | Why not |
+|---|---|
+| Slip only while the lateness grows | A detector that is a little slow would still shrink the window |
+| Hold the window still meanwhile | Where delay and not throughput is the limit, later scans would still get under their rate |
+
+**Cost of undoing it.** The delays are again those of the first row.
+
+**Tests.** `test_a_rush_onto_slow_disks_delays_no_earlier_scan` is expected to fail. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.

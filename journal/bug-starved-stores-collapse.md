@@ -86,4 +86,4 @@ This stays open. In its test 64 connections have 4 MB under way, so a frame take
 
 A second, smaller window for later scans was then built: twice what the path holds when empty, and at least 25 ms of work. It passed the test. On real stores with CPU to spare, nine scans fell
 from 615 to 667 frames a second to 383 to 408, in four runs each, since batches shrank. The first scan ended no sooner in three of them, and later scans' senders timed out. So it was left out.
-Where there is a queue, [later scans now yield](bug-rush-on-slow-disks.md). Otherwise a sender can have more by using more connections.
+Letting later scans yield in a queue [was undone too](bug-rush-on-slow-disks.md). A sender can have more by using more connections.

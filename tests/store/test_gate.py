@@ -3,14 +3,19 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections import deque
+from types import SimpleNamespace
 
 import pytest
 
 from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import Problem
+from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
+from slicefarm.store.frames import Layout
 from slicefarm.store.gate import REQUEST_BYTES, Gate, Turn, Window
+from slicefarm.store.ingest import Ingest
 from slicefarm.store.strain import Strain
 from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Pace, Urgency
@@ -248,24 +253,23 @@ async def test_a_strained_store_keeps_a_frames_room_from_later_scans_for_a_secon
     assert got == expected and set((await queue.after(0))[6:]) <= {"+"}
 
 
-@pytest.mark.parametrize(("is_slipping", "expected"), [(False, "+++"), (True, "..+")])
-async def test_later_scans_yield_for_a_second_to_one_that_slips_but_its_slices_do_not(is_slipping, expected):
+async def test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan():
+    async def hang_up(*_):
+        raise ConnectionResetError
+
     queue, frame = Queue(), {"size_bytes": (1 << 19) - REQUEST_BYTES, "has_arrived": True}
-    serving = [await queue.add(is_slipping=is_slipping, **frame) for _ in range(8)]
-    for _ in range(2):
-        (await queue.add(scan_id="late", **frame)).timeout_s = 20
-    for turn in serving[:3]:
+    settings = ScanSettings(rows=1, columns=2, angles_deg=tuple(range(101)), darks=0, flats=1, fps=20)
+    scan = Header("early", "active", 1, "engine"), settings, (pace := Pace(settings)), Layout(settings, 1, {})
+    pace.priority("projections", 0, time.monotonic() - 5.6)  # So frame 100 is 0.6 s late.
+    path = {"group": "g", "kind": "projections", "index": "100"}
+    request = SimpleNamespace(match_info=path, headers={}, check_size=max, has_arrived=True, read_body=hang_up)
+    with pytest.raises(ConnectionResetError):
+        await Ingest(None, None, queue.gate, None, Tally(), None, None, None)._save(request, "g/early", scan)
+    serving = [await queue.add(scan_id="late", **frame) for _ in range(10)]
+    assert await queue.after(0) == "++++++++.."
+    for turn in serving[:2]:
         queue.gate.leave(turn)
-    await queue.add(BULK, group=None, **frame)
-    assert (await queue.after(0.9))[8:] == expected
-    assert (await queue.after(0.2))[8:] == "+++"
-
-
-def test_a_scan_slips_only_while_it_is_a_little_late_and_has_mostly_kept_its_rate():
-    pace = Pace(ScanSettings(rows=1, columns=2, angles_deg=(0.0,), darks=0, flats=1, fps=100))
-    pace.priority("projections", 0, now_s=0)
-    frames = [(100, 1.1), (100, 1.3), (100, 2), (1000, 12), (1000, 14)]
-    assert [pace.is_slipping("projections", *frame) for frame in frames] == [False, True, False, True, False]
+    assert (await queue.after(0))[8:] == "++"
 
 
 def test_a_strained_store_does_not_take_its_own_slowness_for_a_long_path():

@@ -28,8 +28,6 @@ _KEPT_A_TARGET = 0.95
 _LEAST_ROUND_S, _FORGET_AFTER_S = 0.02, 1.0
 _LIVE_SHARE = 0.75
 """Of the window, while an earlier scan waits. Or later scans' frames could starve its slices."""
-_YIELDING_SHARE, _YIELDING_S = 0.4, 1.0
-"""Of the window, for so long after an earlier scan slipped. A sender with few connections needs quick answers."""
 _STUCK_S = 3.0
 """Whoever waits is refused, once the store has got nothing done for this long."""
 _SLOW_S, _IN_THE_WAY_S = 0.5, 0.1
@@ -41,8 +39,7 @@ _LEAST_PATIENCE_S, _IMPATIENT_FOR_S = 1.0, 10.0
 _MOST_NEEDED_S, _OUTLASTED_S = 2.0, 0.5
 """A frame is not begun from half its group's patience, or so long before its end, until it has outlasted it."""
 _KEPT_S = 1.0
-"""On a strained store, the room that a frame leaves is kept from later scans for so long, for its sender's next.
-Or each freed place would go to yet another scan, and every frame would need a batch of its own."""
+"""On a strained store, the room that a frame leaves is kept from later scans for so long, for its sender's next."""
 _LOOK_EVERY_S = 0.1
 
 
@@ -98,7 +95,6 @@ class Turn:
     """That of a frame's sender. Workers have none."""
     has_arrived: bool = False
     timeout_s: float = math.inf
-    is_slipping: bool = False
     since_s: float = 0
     is_counted: bool = False
     granted: asyncio.Future[bool] | None = None
@@ -125,7 +121,6 @@ class Gate:
         """By group, after how long a wait it last hung up, and when."""
         self._strain, self._kept = strain, dict[str, deque[tuple[float, int]]]()
         """By scan, until when so many bytes are kept."""
-        self._slipped_s: dict[str, float] = {}
         self._passed_over: list[Turn] = []
         """Their senders are about to give up, it seems."""
         self._moved_s, self._needs_review = clock(), asyncio.Event()
@@ -134,8 +129,6 @@ class Gate:
         """Raises a 503 if the turn does not come in time."""
         turn.size_bytes += REQUEST_BYTES
         self._needs_review.set()
-        if turn.is_slipping:
-            self._slipped_s[turn.scan_id] = self._clock()
         if kept := self._kept.get(turn.scan_id):
             kept.popleft()
         if not self._queues and self._has_room(turn.priority):
@@ -175,8 +168,7 @@ class Gate:
         while await self._needs_review.wait():
             await asyncio.sleep(_LOOK_EVERY_S)
             self.review()
-            is_empty = not (self._queues or self._passed_over or self._arriving or self._slow)
-            if is_empty and not (self._kept or self._slipped_s or self._quit_s):
+            if not (self._queues or self._passed_over or self._kept or self._arriving or self._slow or self._quit_s):
                 self._needs_review.clear()
 
     def review(self) -> None:
@@ -189,7 +181,6 @@ class Gate:
                 self._uncount(turn)
                 self._call_slow(turn)
         self._quit_s = {group: at_s for group, at_s in self._quit_s.items() if now_s - at_s < _QUITTER_S}
-        self._slipped_s = {scan_id: at_s for scan_id, at_s in self._slipped_s.items() if now_s - at_s < _YIELDING_S}
         unexpired = {scan_id: deque(each for each in kept if each[0] > now_s) for scan_id, kept in self._kept.items()}
         self._kept = {scan_id: kept for scan_id, kept in unexpired.items() if kept}
         passed_over, self._passed_over = self._passed_over, []
@@ -254,21 +245,18 @@ class Gate:
 
     def _next(self) -> tuple[Priority, str] | None:
         priority, scan_id = first = next(iter(self._queues))
-        share = self._share_of(scan_id)
-        if priority is Priority.LIVE and not self._has_room(priority, min(share, _LIVE_SHARE)):
+        if priority is Priority.LIVE and not self._has_room(priority, _LIVE_SHARE):
             rank = self._urgency.rank
             for key in self._queues:
                 if Priority.LIVE < key[0] < Priority.EARLY and rank(key[1]) < rank(scan_id):
                     taken_bytes = sum(self._bytes[1 : key[0] + 1])
                     return key if taken_bytes < (1 - _LIVE_SHARE) * self._window.limit_bytes else None
-        return first if self._has_room(priority, share) else None
+        return first if self._has_room(priority, 1 - self._kept_from(scan_id) / self._window.limit_bytes) else None
 
-    def _share_of(self, scan_id: str) -> float:
-        """How full the window may be for a scan that has had to wait."""
-        rank, own = self._urgency.rank, self._urgency.rank(scan_id)
-        kept_bytes = sum(size for other, kept in self._kept.items() if rank(other) < own for _, size in kept)
-        yields = any(rank(other) < own for other in self._slipped_s)
-        return min(_YIELDING_SHARE if yields else 1, 1 - kept_bytes / self._window.limit_bytes)
+    def _kept_from(self, scan_id: str) -> int:
+        """Or each freed place would go to yet another scan, and every frame would need a batch of its own."""
+        rank = self._urgency.rank
+        return sum(size for other, kept in self._kept.items() if rank(other) < rank(scan_id) for _, size in kept)
 
     def _has_room(self, priority: Priority, share: float = 1) -> bool:
         """Nothing waits for the bytes of a lower priority. The delay that it adds to them makes the window shrink."""

@@ -84,7 +84,6 @@ class Ingest:
         age_s = time.time() - header.accepted_at if header.accepted_at else 0
         priority = pace.priority(kind, index, time.monotonic(), age_s)
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
-        turn.is_slipping = pace.is_slipping(kind, index, time.monotonic())
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
         with contextlib.ExitStack() as in_service:
             in_service.callback(self._gate.leave, turn)

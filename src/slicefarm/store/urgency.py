@@ -9,7 +9,6 @@ from slicefarm.model.scan import ScanSettings
 LAST = sys.maxsize
 _AHEAD_BY_S = 1.0
 """Detectors and their bridges send in bursts."""
-_SLIPPING_S, _LOST_S = 0.15, 3.0
 _MOST_UNLISTED = 1024
 
 
@@ -52,8 +51,3 @@ class Pace:
         began_s = now_s - index / self._fps
         is_ahead = began_s < self._began_s.setdefault(kind, began_s) - _AHEAD_BY_S
         return Priority.BULK if is_ahead and index / self._fps > age_s + _AHEAD_BY_S else Priority.LIVE
-
-    def is_slipping(self, kind: str, index: int, now_s: float) -> bool:
-        """Whether the frame is a little late, so that quicker answers may let its sender catch up. After `priority`."""
-        due_s = index / self._fps
-        return _SLIPPING_S < now_s - self._began_s[kind] - due_s < min(_LOST_S, due_s / 2)

@@ -19,9 +19,11 @@ class BusyStage(Stage):
         """By worker, where that is not 1: its true speed over the one that it reports."""
         self.tails_s, self.updates = {}, 0.0
         self._streams, self._ended_s, self._added, self._sent = {}, {}, Counter(), Counter()
-        self._returned, self._paces = Counter(), defaultdict(dict)
+        self._returned, self.paces = Counter(), defaultdict(dict)
         self.fetching = {}
         """By worker: the bytes of pixels that its path brings in a second, if that is a limit."""
+        self.starting_s, self._heard_s = 0.0, {}
+        """How long a new task waits for its first frames."""
         self.wait(TICK_S)
 
     @property
@@ -64,6 +66,8 @@ class BusyStage(Stage):
         updates, ready = self.workers[name]["gups"] * 1e9 * self.computing.get(name, 1) * TICK_S, []
         fetching_s, byte_s = TICK_S, 1 / self.fetching.get(name, 1e15)
         for task in tasks:
+            if self.farm.fleet.now_s - self._heard_s.setdefault((name, task), self.farm.fleet.now_s) < self.starting_s:
+                continue
             scan = self.farm.catalog.open[task.scan_id]
             each = scan.settings.updates(len(task.rows), 1)
             band_s = len(task.rows) * scan.settings.row_bytes * byte_s
@@ -76,7 +80,7 @@ class BusyStage(Stage):
         waiting = Counter(scan for scan, _ in ready)
         sizes = {scan.id: (0, count * scan.settings.packed_slice_bytes) for scan, count in waiting.items()}
         self.workers[name] |= {"waiting_bytes": sizes, "usage": Usage(returned_bytes=self._returned[name])}
-        paces = {task.scan_id: (byte_s, self._paces[name].get(task.scan_id, 0)) for task in tasks}
+        paces = {task.scan_id: (byte_s, self.paces[name].get(task.scan_id, 0)) for task in tasks}
         self.workers[name]["paces"] = paces
         return [(scan, row) for scan, row in ready if self.farm.fleet.windows_of(scan).returning]
 
@@ -89,7 +93,9 @@ class BusyStage(Stage):
                     break
                 self._sent[name] -= scan.settings.packed_slice_bytes
                 self._returned[name] += scan.settings.packed_slice_bytes
-                self._paces[name][scan.id] = scan.settings.packed_slice_bytes / rate
+                self.paces[name][scan.id] = scan.settings.packed_slice_bytes / rate
+                paces = self.workers[name]["paces"]
+                paces[scan.id] = paces[scan.id][0], self.paces[name][scan.id]
                 self.result(name, scan, row)
             else:
                 self._sent[name] = 0

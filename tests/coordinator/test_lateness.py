@@ -1,3 +1,5 @@
+import math
+
 import pytest
 
 from tests.coordinator.busy_stage import BusyStage
@@ -258,3 +260,29 @@ def test_a_lone_worker_that_leaves_half_of_a_thin_link_unused_is_relieved_of_its
     assert not stage.rows(holder)
     stage.run(60)
     assert stage.tails_s["g/a"] < 15
+
+
+def test_a_worker_that_returns_all_its_slices_between_two_looks_backs_up_the_slow_ones():
+    stage = BusyStage(4, gups=0.05)
+    stage.stream("g/a", settings(96, 256, 150, fps=15, deadline_s=20))
+    stage.returning = {f"w{number}": 1e5 / 150e6 for number in range(3)}
+    stage.run(90)
+    assert stage.tails_s["g/a"] < 20
+
+
+def tail_with_choked_paths_s(workers, choked):
+    """Their slices all set out and none arrives, so they can report only for how long those have been under way."""
+    stage = BusyStage(workers, gups=0.05)
+    scan = stage.stream("g/a", settings(24 * workers, 256, 150, fps=15, deadline_s=20))
+    stage.returning = {f"w{number}": 1e-9 for number in range(choked)}
+    stage.run(12)
+    rows = {name: len(stage.rows(name)) for name in stage.returning}
+    for waited_s in range(2, 60):
+        for name in filter(rows.get, rows):
+            stage.paces[name][scan.id] = waited_s / rows[name]
+        stage.run(1)
+    return stage.tails_s.get("g/a", math.inf)
+
+
+def test_two_workers_whose_slices_never_arrive_are_backed_up_in_time():
+    assert tail_with_choked_paths_s(workers=8, choked=2) < 20

@@ -248,3 +248,12 @@ def test_only_a_fetch_from_the_archive_is_said_to_hang(from_archive):
     assert job.progress_at(105).hanging_s == 5 * from_archive
     conveyor.chunk_fetched(first, dict.fromkeys(first.positions), now_s=106)
     assert job.progress_at(107).hanging_s == 1 * from_archive
+
+
+def test_a_scans_paces_are_reported_once_more_after_its_last_task():
+    conveyor, nothing = summed("a"), WorkerOrders("term", [], [], [])
+    conveyor.scans["a"].returning_pace.add(16, took_s=0.032)
+    conveyor.orders_received(nothing)
+    assert conveyor.paces() == {"a": (0, 0.002)}
+    conveyor.orders_received(nothing)
+    assert not conveyor.paces()

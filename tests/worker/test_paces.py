@@ -28,3 +28,13 @@ def test_a_pace_follows_the_latest_transfers():
     for took_s in [0.1] * 1000 + [0.25] * 40:
         pace.add(1, took_s)
     assert pace.each_s == pytest.approx(0.25, rel=0.1)
+
+
+def test_a_path_on_which_nothing_ends_shows_how_slow_it_is_at_least():
+    path, pace, now_s = Path(), Pace(), [0.0]
+    with path.timing(lambda: now_s[0]) as took_s, pace.awaiting(20, took_s):
+        now_s[0] = 1
+        assert pace.each_s == 0
+        now_s[0] = 10
+        assert pace.each_s == 0.5
+    assert pace.each_s == 0

@@ -72,6 +72,10 @@ class KnownScan:
         return self.origin.asked.sweep if self.origin else None
 
     @property
+    def paces(self) -> tuple[float, float]:
+        return self.fetching_pace.each_s, self.returning_pace.each_s
+
+    @property
     def all_rows(self) -> Task:
         return Task(self.id, 0, self.settings.slices)
 
@@ -277,6 +281,8 @@ class Conveyor(Generic[Pixels]):
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
+        self._last_paces: dict[str, tuple[float, float]] = {}
+        """Of the scans that the latest orders took away."""
         self.returns: list[Return[Pixels]] = []
         self.term = ""
         self.given_up: set[Task] = set()
@@ -301,6 +307,7 @@ class Conveyor(Generic[Pixels]):
                     scans[scan.id] = scan
             except Exception as error:
                 failed |= dict.fromkeys(own, error)
+        self._last_paces = {scan.id: scan.paces for scan in self.scans.values() if scan.id not in scans}
         self.scans = scans
         self._keep_only({task: jobs[task] for task in tasks if task in jobs})
         return failed
@@ -449,6 +456,10 @@ class Conveyor(Generic[Pixels]):
             returning += slices * job.scan.settings.packed_slice_bytes
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting
+
+    def paces(self) -> dict[str, tuple[float, float]]:
+        """By scan. A quick worker returns all its slices between two reports, so a scan is told of once more."""
+        return self._last_paces | {scan.id: scan.paces for scan in self.scans.values()}
 
     def next_search(self) -> KnownScan | None:
         """Scans take turns, in case one's frames cannot be had."""

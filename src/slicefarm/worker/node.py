@@ -188,10 +188,11 @@ class _Worker:
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
         job, path = chunk.job, self._from_archive if chunk.job.scan.from_archive else self._from_stores
-        with path.timing(time.monotonic) as took_s:
+        pace = job.scan.fetching_pace
+        with path.timing(time.monotonic) as took_s, pace.awaiting(len(chunk.positions) * job.band_bytes, took_s):
             frames = await self._fetcher.fetch(job.scan, job.band, chunk.positions)
             if frames:
-                job.scan.fetching_pace.add(len(frames) * job.band_bytes, took_s())
+                pace.add(len(frames) * job.band_bytes, took_s())
         self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, time.monotonic())
         if len(frames) < len(chunk.positions):
@@ -247,7 +248,7 @@ class _Worker:
         while not records:
             began_s = time.monotonic()
             try:
-                with self._back.timing(time.monotonic) as took_s:
+                with self._back.timing(time.monotonic) as took_s, scan.returning_pace.awaiting(len(batch.rows), took_s):
                     records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
                     scan.returning_pace.add(len(records), took_s())
             except Problem as problem:
@@ -376,7 +377,7 @@ class _Worker:
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
-            paces={s.id: (s.fetching_pace.each_s, s.returning_pace.each_s) for s in conveyor.scans.values()},
+            paces=conveyor.paces(),
             layers=layers,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},

@@ -1,6 +1,6 @@
 """How long this worker's own path to the stores takes. Pure: time comes in as an argument.
 
-Transfers overlap, and count only when they end. So each is charged an equal part of the time that it shared.
+Transfers overlap, so each is charged an equal part of the time that it shared.
 """
 
 import contextlib
@@ -8,6 +8,8 @@ import math
 from collections.abc import Callable, Iterator
 
 _REMEMBERED_S = 3.0
+_TELLING_S = 2.0
+"""Transfers under way count once they have taken so long. Before that, they would make any path look quick."""
 
 
 class Path:
@@ -36,11 +38,23 @@ class Pace:
 
     def __init__(self) -> None:
         self._took_s = self._amount = 0.0
+        self._under_way: dict[Callable[[], float], float] = {}
 
     @property
     def each_s(self) -> float:
-        """Zero until it is known."""
-        return self._took_s / self._amount if self._amount else 0
+        """Zero until it is known. On a very slow path nothing ends for long, but what is under way sets a bound."""
+        so_far_s = sum(took_s() for took_s in self._under_way)
+        least_s = so_far_s / sum(self._under_way.values()) if so_far_s > _TELLING_S else 0
+        return max(least_s, self._took_s / self._amount if self._amount else 0)
+
+    @contextlib.contextmanager
+    def awaiting(self, amount: float, took_s: Callable[[], float]) -> Iterator[None]:
+        """Round one transfer, inside its `Path.timing`."""
+        self._under_way[took_s] = amount
+        try:
+            yield
+        finally:
+            del self._under_way[took_s]
 
     def add(self, amount: float, took_s: float) -> None:
         kept = math.exp(-took_s / _REMEMBERED_S)

@@ -90,6 +90,7 @@ class Leasing:
         """Renews the worker's leases, and adopts any running task that is worth keeping."""
         worker = self._hear(report)
         worker.set_aside |= set_aside
+        self._relief.hear(worker)
         for failure in report.failures:
             self._take_back(worker, failure)
         worker.revoked.intersection_update(progress.task for progress in report.tasks)

@@ -34,6 +34,13 @@ class Relief:
         self._paces: dict[str, dict[Worker, tuple[float, float]]] = {}
         """By the scan's id, as last reported. Those that are done with it no longer report theirs."""
 
+    def hear(self, worker: Worker) -> None:
+        """With each report, since a quick worker can be done with a scan between two looks."""
+        for scan_id, (byte_s, slice_s) in worker.report.paces.items():
+            paces = self._paces.setdefault(scan_id, {})
+            known = paces.get(worker, (0, 0))
+            paces[worker] = byte_s or known[0], slice_s or known[1]
+
     def look(self, queue: Sequence[Scan]) -> None:
         fleet = self._fleet
         if fleet.now_s - self._at_s < _EVERY_S:
@@ -47,7 +54,6 @@ class Relief:
             for worker, lease in held[scan.id]:
                 if worker in loads:
                     own.setdefault(worker, []).append(lease)
-                    paces[worker] = worker.report.paces.get(scan.id, (0, 0))
             for worker, lease in _Race(scan, fleet, own, loads, paces).overdue():
                 key = worker, scan.id
                 self._looks[key] = before.get(key, 0) + 1

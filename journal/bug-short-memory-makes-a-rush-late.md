@@ -1,8 +1,8 @@
 # A rush onto workers that are short of memory can be late
 
-**Open.** A model that reviewed the checks found it, in the first run of its new scenario, `python -m checker overload --scarce sums`.
+**Fixed, unless a worker is lost as well.** A model that reviewed the checks found it, in the first run of its new scenario, `python -m checker overload --scarce sums`.
 
-**How it showed.** Four workers have room for about one scan's sums, and are offered 1.7 times what their caps allow. Each run had three cores of a busy machine for the cluster and the checker. They were full in both runs in which that was sampled.
+**How it showed.** Four workers have 2 MB each for sums, and are offered 1.7 times what their caps allow. Each run had three cores of a busy machine for the cluster and the checker. They were full in both runs in which that was sampled.
 
 | Run | A scan's computing | Time a scan in the rush | Worst tail | Broken |
 |---|---|---|---|---|
@@ -11,9 +11,18 @@
 | With 500 MB a worker | 1.05 s | 1.2 s | 42.0 s | `quick_refusal` with 3.0 s, and `earlier_scans_undelayed` with 2.2 s |
 | With caps of 0.015, for 0.05 | 3.5 s | 4.0 s | 41.1 s | Nothing |
 
-**Likely cause.** It is read from these histories, and not traced in the code. With so little memory each scan takes about 0.4 s more than its computing, even before the rush. The forecast seems not to count that.
-The slack for a lost worker covers it until the cores run short too.
+Two more runs of the scenario had tails of 64 and 67 s.
 
-**No fix was tried**, for lack of time. The scenario keeps the caps with which it failed. It has not been run with cores to spare.
+**Cause.** A worker has room for 7 of a scan's 128 rows, so each scan fills the memory 4.6 times, and not once as was first thought. A full worker gets its next task only when the last one's slices are published, and then has to fetch.
+Sampled in the rush, every worker held 7 rows and computed for only 49 to 65% of the time. That is about 0.16 s of idling after each 0.23 s of work, or 0.09 s by the times before the rush. The forecast took memory to pass from task to task at once.
 
-**Test.** `test_a_rush_onto_workers_that_are_short_of_memory_makes_no_scan_late`, which is expected to fail.
+**Fix.** A scan's demand on the cores includes 0.1 s for each time that its tasks fill the workers' memory. Where memory is ample, that is next to nothing. The scenario, unchanged and on three cores, then kept every promise, with a worst tail of 47 s.
+
+**Cost.** Short memory refuses sooner. The scenario had 91 scans accepted for 97, and the first refusal came with 35 s of work unfinished, for 46 s. A scan that just fills the memory is forecast to take 0.1 s longer.
+Where a worker holds several tasks, some of the idling overlaps, and is counted all the same. Nothing runs slower.
+
+**Left.** The 0.1 s is a constant. On full cores the rest comes out of the slack for a lost worker, so with both troubles at once the last scans can be some seconds late. That was seen in the simulation only.
+With 0.16 s, the scenario would by my reckoning refuse work that `fitting_work_accepted` says must fit. The cure is to idle less, by fetching a task's frames before its memory is free. That was not tried.
+
+**Tests.** `test_a_rush_onto_short_memory_is_in_time_although_workers_idle_between_tasks` has a tail of 71 s without the fix. It replaces the long test that ran the scenario and was expected to fail.
+`test_a_rush_onto_short_memory_and_full_cores_is_in_time_if_a_worker_is_lost` is expected to fail.

@@ -74,6 +74,23 @@ def test_sums_that_do_not_fit_cannot_be_computed_during_the_scan():
     assert Stage(workers=2).accept("g/a", scan_settings)
 
 
+def rush_onto_short_memory(starting_s):
+    stage, scans = BusyStage(4, gups=0.05, memory_gb=0.002), []
+    stage.starting_s = starting_s
+    with contextlib.suppress(Problem):
+        while True:
+            scans.append(stage.stream(f"g/{len(scans)}", settings(128, 128, 100, fps=50)))
+    return stage, scans
+
+
+def test_a_rush_onto_short_memory_is_in_time_although_workers_idle_between_tasks():
+    stage, scans = rush_onto_short_memory(starting_s=0.15)
+    assert sum(scan.settings.updates(128, 100) for scan in scans) / (3 * 0.05e9) > 30  # What surely fits is accepted.
+    stage.run(90)
+    assert len(stage.tails_s) == len(scans)
+    assert max(stage.tails_s.values()) < 60
+
+
 def test_space_is_reserved_for_accepted_scans():
     stage = Stage(workers=64, free_gb=70)
     stage.accept("g/a", kestrel())

@@ -59,15 +59,6 @@ def test_a_rush_onto_slow_disks_delays_no_earlier_scan(tmp_path):
 
 
 @by_chance
-def test_a_rush_onto_workers_that_are_short_of_memory_makes_no_scan_late(tmp_path):
-    """It has shown with the whole run on three cores."""
-    broken = broken_promises(tmp_path, "overload", "--scarce", "sums")
-    assert broken <= {"deadline_met", "earlier_scans_undelayed"}
-    with the_bug():
-        assert not broken
-
-
-@by_chance
 def test_memory_open_files_and_tails_stay_level_through_a_long_day(tmp_path):
     broken = broken_promises(tmp_path, "day", "--periods", "42")
     with the_bug():

@@ -65,12 +65,14 @@ class Demand:
     search_s: float = 0
     sums: float = 0
     """The share of the workers' memory that all its rows would take."""
+    refilling_s: float = 0
+    """For how long the cores may stand idle while that memory passes from task to task."""
 
     @functools.cached_property
     def work_s(self) -> NDArray[np.float64]:
         """What it still needs of each supply."""
         stages = (self.saving, self.saved), (self.fetching, self.computed), (self.returning, self.returned)
-        computing_s = {"compute": self.computing_s * (1 - self.computed)}
+        computing_s = {"compute": (self.computing_s + self.refilling_s) * (1 - self.computed)}
         return np.array(
             [computing_s.get(s, 0) + sum(costs.get(s, 0) * (1 - done) for costs, done in stages) for s in _SUPPLIES]
         )
@@ -113,7 +115,7 @@ class Forecast:
         fetched = flow.through(demand.fetching, workable, demand.computed)
         begun = saved_s + demand.search_s < _TIMES_S
         computable = np.where(begun, fetched, np.minimum(fetched, demand.in_order) * demand.early)
-        computed = flow.through({"compute": demand.computing_s}, computable, demand.computed)
+        computed = flow.through({"compute": demand.computing_s + demand.refilling_s}, computable, demand.computed)
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
         return Forecast(

@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
-from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows
+from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.scan import Scan
@@ -36,6 +36,8 @@ Shortage = tuple[float, float, str]
 _SAMPLED_SPEEDS = 8
 """Evenly spaced from the slowest up, they stand for a larger crowd."""
 _SEARCH_S = 2.0
+_REFILL_S = 0.1
+"""A worker whose memory is full idles from its last sum until the slices are published and the next frames are here."""
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
@@ -86,7 +88,8 @@ class Outlook:
         (*_, before, forecast), (tail, saving) = self.forecasts(scans), self._limits_s(scans)
         waits_s, short = forecast.saving_waits_s, saving
         if saving[0] <= saving[1]:
-            roomy = replace(before, free_memory=before.free_memory + math.inf).then(self.demand(scans[-1]))
+            at_once = replace(self.demand(scans[-1]), refilling_s=0)
+            roomy = replace(before, free_memory=before.free_memory + math.inf).then(at_once)
             waits_s, short = roomy.waits_s if roomy.tail_s > tail[1] else {"memory": forecast.tail_s}, tail
         return max(waits_s, key=lambda resource: waits_s[resource]), (*short, "s")
 
@@ -178,6 +181,7 @@ class Outlook:
             stageable=in_order + staged,
             search_s=_SEARCH_S * searches * (settings.center is None),
             sums=sum_bytes(settings, settings.slices) / self._memory_bytes,
+            refilling_s=_REFILL_S * tasks * task_bytes(scan, math.ceil(settings.slices / tasks)) / self._memory_bytes,
         )
 
     def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:

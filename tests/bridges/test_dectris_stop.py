@@ -1,11 +1,17 @@
 """A detector drops what it has queued for a connection, so a bridge must not hang up while the link is busy."""
 
+import asyncio
 import contextlib
 import socket
 import subprocess
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+import zmq.asyncio
 
+from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.dectris import listener
+from slicefarm.bridges.dectris.series import SeriesOptions
 from tests.bridges.rig import new_scan
 from tests.bridges.test_dectris_bridge import HANDSHAKE, series
 
@@ -55,3 +61,23 @@ def test_a_second_signal_stops_a_bridge_on_a_busy_link_with_a_warning(busy):
             bridge.process.wait(0.05)
     bridge.exits(4)
     assert "may drop images" in bridge.log
+
+
+async def test_the_pauses_between_series_are_no_gaps_between_images(monkeypatch):
+    monkeypatch.setattr(listener, "_LOOK_UP_S", 60)  # However late this test runs, the detector has not fallen quiet.
+    intake = Mock(assembly=Assembly("g01/scan"), is_past_last_call=True, is_hurried=False, recall=lambda _: None)
+    intake.hold = AsyncMock(side_effect=lambda pixels, number: Frame(number, number, pixels.shape))
+    frames = new_scan().frames["flats"][[0] * 100]
+    start, *images, _ = series(2, frames, "flat")
+    with zmq.asyncio.Context() as context, context.socket(zmq.PUSH) as push, context.socket(zmq.PULL) as pull:
+        push.bind("inproc://detector")
+        pull.connect("inproc://detector")
+        for message in series(1, frames[:1], "flat"):
+            await push.send(message)
+        reading = asyncio.create_task(listener.Listener("127.0.0.1", None, SeriesOptions(), intake)._read(pull))
+        for message in (start, *images):
+            if (await asyncio.wait([reading], timeout=0.1))[0]:
+                break
+            await push.send(message)
+        await asyncio.wait_for(reading, 10)
+    assert intake.hold.await_count >= 1 + 3, "Two gaps take three images of the second series."

@@ -5,13 +5,14 @@ import asyncio
 import pytest
 
 from slicefarm.bridges import spool
-from slicefarm.bridges.assembly import Assembly, Geometry
+from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
 from slicefarm.bridges.lenders import Lenders
 from slicefarm.bridges.pixels import Shape
 from slicefarm.client import ScanSettings
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, projections, send, series
 from tests.bridges.test_delivery import refuse, run
+from tests.bridges.test_sequence import with_tomoscan
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
@@ -111,6 +112,46 @@ def test_a_scan_that_was_cut_short_lends_the_flats_that_it_has(farm, bridges, de
     bridge.name(retake)
     retake.frames["flats"] = cut.frames["flats"]
     farm.check(retake)
+
+
+def test_flats_of_which_no_image_came_do_not_give_way_to_older_ones(farm, bridges, dectris):
+    bridge = bridges.connect(farm, "dectris", dectris.address, "--flats-from", "previous", "--center", CENTER)
+    old, lost, bare, new, last = (new_scan(darks=0) for _ in range(5))
+    start, *_, end = series(3, lost.frames["flats"], "flat")
+    send(dectris, series(1, old.frames["flats"], "flat") + projections(old, 2))
+    send(dectris, [start, end, *projections(lost, 4), *projections(bare, 5)])
+    send(dectris, series(6, new.frames["flats"], "flat") + projections(new, 7) + projections(last, 8))
+    eventually(lambda: bridge.log.count("frames are saved") >= 4)
+    assert bridge.log.count("has no flats of") == 1
+    bridge.stops(3)
+    assert len(bridges.held_files()) == len(bare.frames["projections"])
+
+
+@pytest.mark.parametrize("is_closed", [False, True], ids=["alone", "with closing flats"])
+@pytest.mark.parametrize("serial", [None, 1], ids=["not held", "damaged"])
+def test_a_scan_that_lost_its_leading_flats_lends_only_its_closing_ones(serial, is_closed):
+    assembly, lenders, shape = Assembly(stem="g/s"), Lenders(), Shape(2, 4, "uint16")
+    assembly.begin(
+        "1", "a test", shape, Geometry(angles_deg=(0.0,)), {"flats": References(1, {0: Frame(serial, 0, shape)})}
+    )
+    (scan,) = assembly.scans
+    if serial:
+        scan.leave_out("flats", 0)
+    if is_closed:
+        assembly.place("flats", assembly.expect("flats", 1), Frame(2, 0, shape))
+    later = begin(assembly, "2")
+    assert lenders.before(later, "flats", [scan]) == [scan]
+    scan.settings = ScanSettings(rows=2, columns=4, angles_deg=(0.0,), flats=1, center=2.0)
+    lenders.add(scan, False, [later])
+    assert [lender.has_lost_flats for lender in lenders.before(later, "flats", [])] == [not is_closed]
+
+
+@pytest.mark.parametrize("flats", ["Start", "None"])
+def test_flats_that_tomoscan_took_count_as_lost_if_none_came(flats):
+    beamline = with_tomoscan(flats)
+    beamline.scan(lost=[("flats", index) for index in range(3)])
+    beamline.sequencer.stop()
+    assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [flats == "Start"]
 
 
 def begin(assembly, label):

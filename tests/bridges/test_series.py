@@ -289,22 +289,45 @@ def test_a_still_image_of_the_sample_does_not_replace_flats_of_the_given_count()
     assert unmarked("dfp", "d ff s ppp", flats=2).scans() == ["d1.0 f2.0 f2.1 p4.0 p4.1 p4.2"]
 
 
-@pytest.mark.parametrize("stills", ["s", "s s", "sssss"])
+def taken_as(detector, kind):
+    return "".join(detector.truth[serial][0] for serial in detector.assembly.scans[0].placed[kind].values())
+
+
+def doubts_its_flats(detector):
+    return any("could be the flats" in note for note in detector.assembly.scans[0].notes)
+
+
+def test_the_flats_of_a_weak_sample_replace_a_brighter_test_image():
+    detector = unmarked("dfp", "t ddddd ffffffffff pppp", {"t": 58000, "d": 100, "f": 41000, "p": 39000})
+    assert (taken_as(detector, "darks"), taken_as(detector, "flats")) == ("d" * 5, "f" * 10)
+
+
+@pytest.mark.parametrize("stills", ["s", "s s", "sss", "s " * 20])
 @pytest.mark.parametrize(("order", "lead"), [("dfp", "dd fff"), ("fdp", "fff dd"), ("fp", "fff")])
-@pytest.mark.parametrize("levels", [LEVELS, LEVELS | {"d": 300, "s": 720}], ids=["counting", "high dark level"])
-def test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats(levels, order, lead, stills):
-    detector = unmarked(order, f"{lead} {stills} pppp", levels)
-    (scan,) = detector.scans()
-    assert sorted(frame[0] for frame in scan.split()) == sorted(f"{lead}pppp".replace(" ", ""))
-    assert "still image" in detector.assembly.scans[0].notes[-1]
+@pytest.mark.parametrize("level", [700, 900], ids=["in place", "partly in view"])
+def test_a_scan_has_a_warning_if_several_unmarked_series_could_be_its_flats(level, order, lead, stills):
+    assert doubts_its_flats(unmarked(order, f"{lead} {stills} pppp", LEVELS | {"s": level}))
 
 
-@pytest.mark.parametrize(("again", "level"), [("g", 990), ("g", 800), ("g", 2000), ("ggg", 705)])
+@pytest.mark.parametrize("dark", [0.01, 400])
+@pytest.mark.parametrize(("text", "counts"), [("dd fff", {}), ("dd dd fff", {}), ("s dd fff", {"flats": 3})])
+def test_flats_without_a_rival_get_no_warning(text, counts, dark):
+    detector = unmarked("dfp", f"{text} pppp", LEVELS | {"d": dark}, **counts)
+    assert taken_as(detector, "flats") == "fff" and not doubts_its_flats(detector)
+
+
+@pytest.mark.parametrize("counts", [{}, {"flats": 3}, {"darks": 3, "flats": 3}])
+def test_many_still_images_push_out_neither_the_darks_nor_flats_of_the_given_count(counts):
+    detector = unmarked("dfp", f"xxx ddd fff {'s ' * 40}", **counts)
+    assert len(detector.memory.waiting) < 24
+    detector.take("pppp", marked=None, levels=LEVELS)
+    assert taken_as(detector, "darks") == "ddd" and (not counts or taken_as(detector, "flats") == "fff")
+
+
+@pytest.mark.parametrize(("again", "level"), [("g", 990), ("g", 800), ("g", 2000), ("g", 705), ("ggg", 705)])
 def test_flats_that_are_taken_again_in_another_beam_replace_the_first(again, level):
     detector = unmarked("dfp", f"dd fff {again} pppp", LEVELS | {"g": level})
-    (scan,) = detector.assembly.scans
-    assert "".join(detector.truth[serial][0] for serial in scan.placed["flats"].values()) == again
-    assert ("If it shows the sample" in scan.notes[-1]) == (level == 705)
+    assert taken_as(detector, "flats") == again and doubts_its_flats(detector)
 
 
 def test_darks_are_no_still_image_although_the_projections_are_nearly_as_dark():

@@ -63,3 +63,21 @@ def test_unmarked_still_images_of_the_sample_do_not_replace_as_many_flats():
     (scan,) = detector.take("pppp", marked=None, levels=LEVELS).assembly.scans
     with the_bug():
         assert [detector.truth[serial][0] for serial in scan.placed["flats"].values()] == list("fff")
+
+
+@open_bug
+def test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats():
+    detector = Detector("dfp").take("dd fff s", marked=None, goniometer={}, levels=LEVELS)
+    (scan,) = detector.take("pppp", marked=None, levels=LEVELS).assembly.scans
+    with the_bug():
+        assert [detector.truth[serial][0] for serial in scan.placed["flats"].values()] == list("fff")
+
+
+@open_bug
+def test_without_tomoscan_flats_of_which_no_frame_came_count_as_lost():
+    beamline = Beamline()
+    beamline.scan(lost=[("flats", index) for index in range(3)])
+    beamline.sequencer.stop()
+    (scan,) = beamline.assembly.scans
+    with the_bug():
+        assert scan.has_lost_flats

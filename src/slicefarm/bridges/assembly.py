@@ -32,6 +32,8 @@ class References(msgspec.Struct):
     """By index, of those that came."""
     may_be_earlier: bool = False
     """They could also be the trailing ones of the scan before."""
+    were_taken: bool = False
+    """The detector or tomoscan said so. Options alone do not prove it, if none came."""
 
 
 class Geometry(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +60,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
     """How many flats and darks lead the scan, until delivery has looked for damaged ones."""
     left_out: dict[FrameKind, int] = {}
     """How many it found. Protocols go on counting slots as if they were there."""
+    has_lost_flats: bool = False
+    """It took flats, and none of them is in a slot. It may borrow older ones, but does not lend those on."""
     placed: dict[FrameKind, dict[int, int | None]]
     """By index, the serial number of each frame that is to be sent, and None once it is saved or lost."""
     queue: list[tuple[FrameKind, int]] = []
@@ -109,6 +113,7 @@ class LiveScan(msgspec.Struct, kw_only=True):
         self.counts[kind] -= 1
         self.unchecked[kind] -= 1
         self.left_out[kind] = self.left_out.get(kind, 0) + 1
+        self.has_lost_flats |= kind == "flats" and not self.placed[kind]
 
     def absent(self) -> list[tuple[FrameKind, int]]:
         """Slots of which nothing is known yet."""
@@ -194,6 +199,8 @@ class Assembly(msgspec.Struct):
                 text = f"Of {references.taken} leading {kind}, these were lost and are left out: {ranges(missing, 20)}."
                 scan.notes.append(text)
                 self.remark(f"{name}: {text}", is_loss=True)
+            if kind == "flats" and references.taken and not usable:
+                scan.has_lost_flats = references.were_taken or len(frames) > len(others)
             if references.may_be_earlier and usable:
                 scan.notes.append(f"The leading {kind} follow a scan that was cut short, and may be its trailing ones.")
                 self.remark(f"{name}: {scan.notes[-1]}")
@@ -216,6 +223,7 @@ class Assembly(msgspec.Struct):
         if (scan := self.open) is None or index in scan.placed[kind] or index >= scan.counts[kind]:
             self.set_aside(f"surplus/{kind}", [frame], f"their scan has no free slot for {kind} {index}")
             return
+        scan.has_lost_flats &= kind != "flats"
         if frame.shape != scan.shape:
             scan.lose(f"had another size or type than {scan.shape}", kind, index)
             self.set_aside(f"{scan.name}/misshapen", [frame], None)

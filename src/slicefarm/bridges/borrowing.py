@@ -69,7 +69,7 @@ async def lacking_frames(client: AsyncClient, lender: str, kind: FrameKind) -> d
 
 async def _borrow(client: AsyncClient, lender: Lender, scan: LiveScan, kind: FrameKind, previous: Previous) -> bool:
     theirs = (await client.recipe(lender.name)).settings
-    if Shape(theirs.rows, theirs.columns, theirs.dtype) != scan.shape:
+    if Shape(theirs.rows, theirs.columns, theirs.dtype) != scan.shape or (kind == "flats" and lender.has_lost_flats):
         return False
     if lacking := await lacking_frames(client, lender.name, kind):
         if not (part := sorted(set(range(theirs.count(kind))) - {*lacking, *getattr(theirs, f"skip_{kind}")})):
@@ -81,7 +81,7 @@ async def _borrow(client: AsyncClient, lender: Lender, scan: LiveScan, kind: Fra
 
 async def _copy_in_spool(spool: Spool, lender: LiveScan, scan: LiveScan, kind: FrameKind) -> bool:
     """After an `OSError` the scan is as it was."""
-    if lender.shape != scan.shape:
+    if lender.shape != scan.shape or (kind == "flats" and lender.has_lost_flats):
         return False
     serials = [serial for _, serial in sorted(lender.placed[kind].items()) if serial is not None]
     if copies := await spool.buffer.copy(serials):

@@ -20,6 +20,7 @@ class Lender(msgspec.Struct):
     number: int
     name: str
     shape: Shape | None = None
+    has_lost_flats: bool = False
 
 
 class Lenders(msgspec.Struct):
@@ -38,7 +39,7 @@ class Lenders(msgspec.Struct):
     def add(self, scan: LiveScan, is_abandoned: bool, spooled: list[LiveScan]) -> None:
         """Each scan in the spool keeps its own spare lenders, however many later scans go ahead of it."""
         for what in _lends(scan, is_abandoned):
-            key, new = f"{scan.group}/{what}", Lender(scan.number, scan.name, scan.shape)
+            key, new = f"{scan.group}/{what}", _as_lender(scan)
             every = sorted([*self.delivered.get(key, ()), new], key=lambda each: each.number)
             wanted = set[int]()
             for limit in (math.inf, *(other.number for other in spooled)):
@@ -59,9 +60,14 @@ class Lenders(msgspec.Struct):
                 scan.number = assembly.taken
 
 
+def _as_lender(scan: LiveScan) -> Lender:
+    uses_own_flats = (scan.chosen or {}).get("flats_from") in (None, PREVIOUS)
+    return Lender(scan.number, scan.name, scan.shape, scan.has_lost_flats and uses_own_flats)
+
+
 def _while_spooled(scan: LiveScan, what: str) -> Lender | LiveScan | None:
     if scan.settings:
-        return Lender(scan.number, scan.name, scan.shape) if what in _lends(scan, is_abandoned=True) else None
+        return _as_lender(scan) if what in _lends(scan, is_abandoned=True) else None
     if what == "center":
         return scan
     if (named := (scan.chosen or {}).get(f"{what}_from")) not in (None, PREVIOUS):
@@ -73,11 +79,14 @@ def _lends(scan: LiveScan, is_abandoned: bool) -> list[str]:
     """No centre is searched for in a scan that lacks frames. A copy lends only if it is whole."""
     assert scan.settings
     lost = set(FRAME_KINDS) if is_abandoned else {kind for slots in scan.lost.values() for kind, _ in slots}
-    kinds = [kind for kind in FRAME_KINDS[:2] if (kind not in lost if kind in scan.lenders else _took(scan, kind))]
+    copies = set(scan.lenders) - ({"flats"} if _as_lender(scan).has_lost_flats else set())
+    kinds = [kind for kind in FRAME_KINDS[:2] if (kind not in lost if kind in copies else _took(scan, kind))]
     return [*kinds] if lost and scan.settings.center is None else [*kinds, "center"]
 
 
 def _took(scan: LiveScan, kind: FrameKind) -> bool:
+    if kind == "flats" and scan.has_lost_flats:
+        return True
     never_came = scan.lost.get(NEVER_CAME, ())
     return any((kind, index) not in never_came for index in scan.placed[kind])
 

@@ -10,8 +10,6 @@ from slicefarm.model.scan import FrameKind
 _CONTRAST = 10
 """A detector that counts photons has far more between its darks and its flats."""
 _DARK_SPREAD, _BEAM_DRIFT = 0.02, 0.1
-_SHADOW_SPREAD = 0.25
-"""How much of its shadow a sample may gain or lose as it turns."""
 
 
 def level_of(packed: Packed) -> float | None:
@@ -35,15 +33,6 @@ def is_mixed(levels: Collection[float], brightest: float) -> bool:
     """Whether some of a series' images have beam, and over a quarter have none. That shows no kind."""
     dark = sum(level < brightest / _CONTRAST for level in levels)
     return len(levels) > dark > len(levels) / 4
-
-
-def is_like_the_sample(level: float, flats: float, projection: float) -> bool:
-    """Whether a series lacks as much of the beam of earlier flats as the projections do."""
-    return abs(level - projection) < min(_SHADOW_SPREAD * (flats - projection), _BEAM_DRIFT * projection)
-
-
-def is_lit(level: float, darkest: float) -> bool:
-    return darkest < (1 - _BEAM_DRIFT) * level
 
 
 class Brightness:

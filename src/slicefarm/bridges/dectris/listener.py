@@ -87,27 +87,28 @@ class Listener:
     async def _read(self, socket: zmq.asyncio.Socket) -> None:
         """After a stop it reads on, however long, to a gap in the stream: the detector drops what it has dealt to us.
 
-        The safest moment is just after an image, if wide gaps came before that.
+        The safest moment is just after an image, if wide gaps came before that. The pauses round a series' end and
+        start say nothing of its images' pace.
         """
         direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
         heard_s, intake = time.monotonic(), self._intake
-        wide_gaps, is_overdue = 0, False
+        wide_gaps, was_image, is_overdue = 0, False, False
         while not (intake.is_past_last_call and intake.is_hurried):
             if intake.is_past_last_call and intake.out_of_time.is_set() and not is_overdue:
                 is_overdue = True
                 log.info("Reading on until the detector leaves a gap. A second signal stops now, and may lose images.")
             with contextlib.suppress(zmq.Again):
-                await self._take(direct.recv(zmq.NOBLOCK, copy=False).buffer)
-                heard_s = time.monotonic()
+                was_image = await self._take(direct.recv(zmq.NOBLOCK, copy=False).buffer)
+                heard_s, wide_gaps = time.monotonic(), wide_gaps if was_image else 0
                 await asyncio.sleep(0)
                 continue
-            is_after_image = time.monotonic() - heard_s < _LOOK_UP_S
-            if intake.is_past_last_call and is_after_image:
+            is_after_message = time.monotonic() - heard_s < _LOOK_UP_S
+            if intake.is_past_last_call and is_after_message:
                 is_gap = not self._is_receiving()
                 if is_gap and wide_gaps >= _WIDE_GAPS:
                     return
                 is_wide = is_gap and not await socket.poll(_WIDE_GAP_MS) and not self._is_receiving()
-                wide_gaps = wide_gaps + 1 if is_wide else 0
+                wide_gaps = wide_gaps + 1 if is_wide and was_image else 0
             if await socket.poll(int(_LOOK_UP_S * 1000)):
                 continue
             is_quiet = self._sorter.memory.series is None or time.monotonic() - heard_s > _QUIET_S
@@ -150,13 +151,14 @@ class Listener:
                 messages.append(direct.recv(copy=False).buffer)
         return messages
 
-    async def _take(self, encoded: memoryview) -> None:
+    async def _take(self, encoded: memoryview) -> bool:
+        """Says whether it was an image."""
         self._taken_bytes += len(encoded) + (2 if len(encoded) < 256 else 9)
         try:
             message, pixels = decode(encoded, self._channel)
         except UnusableError as error:
             self._intake.report.refused(str(error))
-            return
+            return False
         if isinstance(message, Start):
             self._sorter.started(message, self._intake.now())
         elif isinstance(message, Image) and pixels:
@@ -166,6 +168,7 @@ class Listener:
         else:
             self._sorter.ended(message)
         self._intake.settle()
+        return isinstance(message, Image)
 
     async def _watch(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> None:
         while True:

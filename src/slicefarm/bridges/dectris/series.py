@@ -15,7 +15,7 @@ from statistics import median
 import msgspec
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
-from slicefarm.bridges.dectris.brightness import Brightness, is_like_the_sample, is_lit, is_mixed, may_close
+from slicefarm.bridges.dectris.brightness import Brightness, is_mixed, may_close
 from slicefarm.bridges.dectris.messages import Axis, Image, Marker, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
@@ -101,6 +101,8 @@ class Memory(msgspec.Struct):
     """Parts that the open scan still expects: kind, the series id that they would have, and first slot if declared."""
     projection_level: float | None = None
     """Of the open scan's brightest projection that was measured."""
+    lost_flats: dict[str, int] = {}
+    """By group, the length of a series of flats for its next scan, of which no image came."""
 
 
 class Sorter:
@@ -180,12 +182,25 @@ class Sorter:
         if not self.report_strays() and series.start and series.last_id < 0 and not series.fault:
             text = f"Series {series.key[0]} ended, and none of its {series.start.number_of_images} images came."
             self._assembly.remark(text, is_loss=series.start.number_of_images > 0)
+            self._note_lost_flats(series, series.start)
         self.memory.series = None
         if any(part.kind == "projections" and part.ids[-1] > series.last_id for part in series.parts or ()):
             # It may have been aborted. Then what looks like its trailing flats would be the next scan's leading ones.
             self.memory.to_follow = [due for due in self.memory.to_follow if due[0] not in self._given.before]
         if not self.memory.to_follow or len(series.parts or ()) > 1:
             self._end_scan()
+
+    def _note_lost_flats(self, series: Series, start: Start) -> None:
+        """Of a series without images. If it may have been flats, older ones must not be lent on."""
+        kind = start.marker
+        if not kind and "flats" in self._given.order and self._looks_like_references(start):
+            kind = self._kind_by_count(start.number_of_images) or "flats"
+        if kind != "flats" or not start.number_of_images:
+            return
+        if (scan := self._assembly.open) and any(due[:2] == (kind, start.series_id) for due in self.memory.to_follow):
+            scan.has_lost_flats = scan.has_lost_flats or not scan.placed[kind]
+        else:
+            self.memory.lost_flats[self._owner(series).group] = start.number_of_images
 
     def report_strays(self) -> bool:
         if not (series := self.memory.series) or not series.strays:
@@ -339,9 +354,10 @@ class Sorter:
         """Keeps the latest series of each kind, and earlier ones only as far as they make up the given count."""
         room = {kind: self._given.counts.get(kind, 1) for kind in FRAME_KINDS}
         unmarked, kept = len(self._given.before), list[Part]()
+        spared = self._latest_of_each_look() if undecided else []
         for part in reversed(self.memory.waiting):
-            if part.level is not None and undecided:
-                undecided, is_wanted = undecided - 1, True
+            if part.level is not None and (undecided or part in spared):
+                undecided, is_wanted = max(undecided - 1, 0), True
             elif part.kind is None:
                 unmarked -= 1
                 is_wanted = unmarked >= 0 or not kept
@@ -354,18 +370,25 @@ class Sorter:
                 self._unused(part, "later ones took their place. If they end a scan, see --order")
         self.memory.waiting = kept
 
+    def _latest_of_each_look(self) -> list[Part]:
+        """Of the unmarked series: dark or bright, and with a given count or another. No others may push these out."""
+        measured, counts = [part for part in self.memory.waiting if part.levels], self._given.counts.values()
+        brightness = Brightness([part.level or 0 for part in measured], None)
+        latest = {(brightness.allows("darks", p.level), len(p.ids) if len(p.ids) in counts else 0): p for p in measured}
+        return list(latest.values())
+
     def _begin_scan(self, series: Series, start: Start, part: Part, first: Frame, follows: bool) -> None:
         self._end_scan()
         if isinstance(geometry := self._geometry(start, part.ids), str):
             series.fault = geometry
             return
-        lead, before = dict[FrameKind, References](), self._given.before
+        lead, before, flats = dict[FrameKind, References](), self._given.before, list[Part]()
         for other in [each for each in self.memory.waiting if each.group not in (None, self._owner(series).group)]:
             self._give_up(other, "they were taken for another group")
+        guessed = [each for each in self.memory.waiting if each.levels or not each.kind]
         brightest = max([*series.levels, *(each.level or 0 for each in self.memory.waiting)], default=0)
         for each in self.memory.waiting:
             each.levels = [] if is_mixed(each.levels, brightest) else each.levels
-        notes = self._leave_out_stills(max(series.levels)) if series.levels else []
         levels = [each.level for each in self.memory.waiting if each.level is not None]
         brightness = Brightness(levels, max(series.levels, default=None))
         if brightness.is_clear:
@@ -385,15 +408,22 @@ class Sorter:
                 references = lead.setdefault(kind, References(0))
                 references.frames |= {references.taken + index: frame for index, frame in waiting.frames.items()}
                 references.taken += len(waiting.ids)
+                flats += [waiting] if kind == "flats" and waiting in guessed else []
             else:
                 self._unused(waiting, "their series is not where --order puts flats or darks")
         self.memory.waiting = []
         for kind in before:
             if kind not in lead:
                 self._assembly.remark(f"{series.label}: No {kind} came before the projections.", is_loss=True)
+        if lost := self.memory.lost_flats.pop(self._owner(series).group, 0):
+            lead.setdefault("flats", References(lost, were_taken=True))
         source = f"From Dectris series {start.series_id} {start.series_unique_id!r}."
         self._assembly.begin(series.label, source, first.shape, geometry, lead, series.owner)
-        self._assembly.scans[-1].notes += notes
+        if flats and any(self._could_replace(flats[-1], each, brightness) for each in guessed if each not in flats):
+            self._assembly.scans[-1].notes.append(
+                f"Several unmarked series could be the flats, and series {flats[-1].series_id} is used. "
+                "If it shows the sample, the slices are wrong."
+            )
         part.first_slot, separate = 0, len(series.parts or ()) == 1
         for distance, kind in enumerate(self._given.after if follows else (), 1):
             count = self._given.counts.get(kind)
@@ -401,27 +431,12 @@ class Sorter:
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
             self._assembly.scans[-1].uncounted += [] if count else [kind]
 
-    def _leave_out_stills(self, projection: float) -> list[str]:
-        """Flats that are taken again in a weaker beam can be as dark as the sample, so the length must differ too.
-
-        Returns warnings for the scan.
-        """
-        waiting, notes = self.memory.waiting, list[str]()
-        darks = [part.level or 0 for part in waiting if part.level is not None or part.kind == "darks"]
-        darkest, flats = min(darks, default=0) if "darks" in self._given.before else 0, None
-        for part, level in [(part, part.level) for part in waiting if part.level is not None]:
-            if not (flats and is_like_the_sample(level, flats.level or 0, projection) and is_lit(level, darkest)):
-                flats, notes = (part, []) if level > projection else (flats, notes)
-                continue
-            likeness = f"The unmarked series {part.label} is as dark as the projections, unlike the flats before it"
-            if len(part.ids) in (len(flats.ids), self._given.counts.get("flats")):
-                notes = [f"{likeness}. If it shows the sample and is no flats, the slices are wrong."]
-                continue
-            notes = notes or [f"{likeness}, so it is taken for a still image of the sample and left out."]
-            for earlier in waiting[: waiting.index(part)]:
-                earlier.series_id += 1  # It has no place in --order.
-            self._give_up(part, "they seem to show the sample")
-        return notes
+    def _could_replace(self, flats: Part, other: Part, brightness: Brightness) -> bool:
+        """Nothing tells a still image of the sample from flats in a weaker beam, but for a count that was given."""
+        if len(flats.ids) == self._given.counts.get("flats") != len(other.ids):
+            return False
+        is_dark = "darks" in self._given.order and other.level is not None and brightness.allows("darks", other.level)
+        return brightness.allows("flats", other.level) and not is_dark
 
     def _tell_by_brightness(self, brightness: Brightness, start: Start) -> None:
         """Of the series that look like a kind, the latest is used. A bright one may show the sample, so counts hold."""

@@ -398,7 +398,7 @@ class Sequencer:
                 self._let_go(others, others[0], "they may end the scan before")
             ticks, may_be_earlier = ticks[len(others) :], False
         frames = {tick.position - ticks[0].position: tick.frame for tick in ticks}
-        return References(plan.before[kind], frames, may_be_earlier)
+        return References(plan.before[kind], frames, may_be_earlier, were_taken=plan.running is not None)
 
     def _end_scan(self) -> None:
         if scan := self._scan:

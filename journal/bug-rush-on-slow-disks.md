@@ -28,6 +28,6 @@ A later scan's frames were then saved up to 17 s late, against 0.6 s without the
 | Slip only while the lateness grows | A detector that is a little slow would still shrink the window |
 | Hold the window still meanwhile | Where delay and not throughput is the limit, later scans would still get under their rate |
 
-**Cost of undoing it.** The delays are again those of the first row.
+**Cost of undoing it.** The delays are again those of the first row. One run of the check on three cores had 2.22 s, and kept every other promise. The script of the paused detector has a worst lag of 0.65 s.
 
 **Tests.** `test_a_rush_onto_slow_disks_delays_no_earlier_scan` is expected to fail. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.

@@ -21,6 +21,9 @@ Sampled in the rush, every worker held 7 rows and computed for only 49 to 65% of
 **Cost.** Short memory refuses sooner. The scenario had 91 scans accepted for 97, and the first refusal came with 35 s of work unfinished, for 46 s. A scan that just fills the memory is forecast to take 0.1 s longer.
 Where a worker holds several tasks, some of the idling overlaps, and is counted all the same. Nothing runs slower.
 
+**The other scenarios**, on three cores each. `compute` and `memory` kept every promise. `link` broke `quick_refusal` once, with 1.43 s, while tests and other clusters ran on its cores. Without those it kept every promise, and refused within 0.3 s.
+`disk` broke only [what it broke before](bug-rush-on-slow-disks.md).
+
 **Left.** The 0.1 s is a constant. On full cores the rest comes out of the slack for a lost worker, so with both troubles at once the last scans can be some seconds late. That was seen in the simulation only.
 With 0.16 s, the scenario would by my reckoning refuse work that `fitting_work_accepted` says must fit. The cure is to idle less, by fetching a task's frames before its memory is free. That was not tried.
 

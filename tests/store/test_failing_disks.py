@@ -24,6 +24,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe, StoreOrders
+from slicefarm.model.records import DRAINING_KEY
 from slicefarm.store import _native, housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
@@ -208,7 +209,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
 
     with ThreadPoolExecutor(2) as threads, contextlib.ExitStack() as stack:
         stack.callback(answers.set)
-        reporting = keep_reporting(node, 1, leader, Outbox(), disk, MagicMock(), Tally(), Mock())
+        reporting = keep_reporting(node, 1, leader, Mock(), Outbox(), disk, MagicMock(), Tally(), Mock())
         for loop in (reporting, disk.pulse.run(threads, stamp)):
             stack.callback(asyncio.create_task(loop).cancel)
         await until(lambda: writes)
@@ -268,7 +269,7 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
     ledger = Mock(transact=AsyncMock(side_effect=Problem(503, "unavailable", "Cut off.")))
     node = StoreNode(name="s", port=1, data_dir="")
     with contextlib.ExitStack() as stack:
-        reporting = keep_reporting(node, 1, leader, outbox, disk, MagicMock(), Tally(), Mock())
+        reporting = keep_reporting(node, 1, leader, ledger, outbox, disk, MagicMock(), Tally(), Mock())
         for loop in reporting, Ledger.keep_checking_mark(ledger, outbox.note_ledger):
             stack.callback(asyncio.create_task(loop).cancel)
         for trouble in "Cut off.", "":
@@ -278,16 +279,20 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
             ledger.transact.side_effect = None
 
 
-async def test_a_store_counts_itself_as_down_whenever_the_leader_does_not_answer(disk, monkeypatch):
+async def test_a_store_that_the_leader_does_not_answer_passes_frames_on_only_while_it_is_draining(disk, monkeypatch):
     monkeypatch.setattr("slicefarm.store.heartbeat.UNANSWERED_S", 0.01)
-    answers, obeyed = asyncio.Queue(), asyncio.Queue()
+    answers, obeyed, marks = asyncio.Queue(), asyncio.Queue(), asyncio.Queue()
     answers.put_nowait(StoreOrders(["other"]))
     node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=lambda *_: answers.get())
+    ledger = Mock(transact=lambda **_: marks.get())
     reporting = asyncio.create_task(
-        keep_reporting(node, 1, leader, Outbox(), disk, MagicMock(), Tally(), obeyed.put_nowait)
+        keep_reporting(node, 1, leader, ledger, Outbox(), disk, MagicMock(), Tally(), obeyed.put_nowait)
     )
     async with asyncio.timeout(20):
-        assert [(await obeyed.get()).stores_down for _ in range(3)] == [["s"], ["other"], ["other", "s"]]
+        assert (await obeyed.get()).stores_down == ["other"]
+        for draining, avoided in ([], ["other"]), (["s"], ["s"]), (["third"], ["other", "third"]):
+            marks.put_nowait(Mock(values={DRAINING_KEY: msgspec.msgpack.encode(draining)}))
+            assert (await obeyed.get()).stores_down == avoided
     reporting.cancel()
 
 

@@ -209,6 +209,7 @@ def test_a_store_that_is_cut_off_from_the_leader_keeps_no_frame_once_its_drain_h
         config = restart_with(
             farm, "store-2", lambda c: replace(c, coordinators=[replace(c.coordinators[0], port=ports.claim_any())])
         )
+        farm.ask("GET", "/", [config.stores[2].url])  # Until it runs.
         assert farm.ask("PUT", "/v1/cluster/draining/store-2").ok
         eventually(lambda: farm.cluster()["stores"][2]["scans_to_move"] == 0, patience_s=60)
         farm.ingest = [config.stores[2].url]

@@ -34,8 +34,8 @@ _LEFTOVERS_EVERY_S = 15.0
 _SCANS_A_PAGE = 250
 _IDLE_S = 0.1
 _LOOK_AT_DRAINS_S = 1.0
-_KEEPS_NO_FRAMES_S = UNANSWERED_S + 2.0
-"""A silent store may only be cut off from the leader. After so long it passes frames on, as if it knew of its drain."""
+_HEEDS_ITS_DRAIN_S = 2.5 * UNANSWERED_S
+"""A silent store may only be cut off from the leader. Then it takes frames until it reads of its drain."""
 
 
 class Reconciler:
@@ -193,11 +193,10 @@ class Reconciler:
         while True:
             for name, store in self._farm.fleet.stores.items():
                 held, drain_changes = None, store.drain_changes
-                is_gone = self._farm.fleet.now_s - store.heard_s > _KEEPS_NO_FRAMES_S
-                if name in self._farm.fleet.draining and (is_gone or self._farm.fleet.is_up(name)):
+                if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
-                        held = await (self._relying_on(name) if is_gone else self._scans_to_move(name))
+                        held = await (self._relying_on(name) if store.lost else self._scans_to_move(name))
                 unsettled = {
                     scan: header
                     for scan, header in moving.get(name, {}).items()
@@ -216,6 +215,8 @@ class Reconciler:
         store = self._farm.fleet.stores[name]
         occasion = store.drain_changes, store.heard_s
         if name not in self._reliances or self._reliances[name][0] != occasion:
+            await self._term.settle()
+            await asyncio.sleep(_HEEDS_ITS_DRAIN_S)
             self._reliances[name] = occasion, Reliance(self._term, self._stores, name)
         return await self._reliances[name][1].scans()
 

@@ -15,8 +15,8 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
-UNANSWERED_S = 5.0
-"""A store whose report has no answer for so long passes frames on, since it may be draining. A takeover is quicker."""
+UNANSWERED_S = 1.0
+"""While its report has no answer, a store asks the ledger so often whether it is draining."""
 WINDOW_S = 0.35
 """So much of the link's time may be under way. More only lengthens its queues, until they drop packets."""
 

@@ -111,7 +111,7 @@ async def _serve(
                         ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
                             lambda: keep_reporting(
-                                node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey
+                                node, cores_of(node), leader, ledger, outbox, disk, writer, intake.tally, intake.obey
                             )
                         ),
                         *([places.keep_following(session, archive), places.keep_marking(ledger)] if archive else []),

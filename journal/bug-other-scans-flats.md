@@ -8,7 +8,7 @@ Found by a model testing the file readers from outside. Its script was `chosen_s
 
 **Fix.** `sources/files/neighbours.py` tells from the names whether flats, darks or angles may be another scan's. Then the folder is refused, with the flag to give. The message suggests no pattern, since the series' own would match both scans again. One shared set is still used, with a note. Picking the set with the most similar name was rejected as a guess: `flat_before` need not belong to a sample called `before`. A pattern that matches in both places is refused.
 
-**Cost.** Such folders need `--flats` and `--darks`. The note is part of the settings, so `submit` leaves it out for a scan that was opened without it, as by 0.7.0. That takes one more request.
+**Cost.** Such folders need `--flats` and `--darks`. The note is printed, and [is no part of a submitted scan's settings](bug-resume-depended-on-a-neighbour.md).
 
 **Still open.** A gap in the flats' numbers is refused, but two scans' flats that are numbered straight through are averaged, with the note. Their names are just those of one shared set. Refusing every shared set would stop folders that 0.7.0 read rightly.
 

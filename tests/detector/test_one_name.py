@@ -22,7 +22,7 @@ from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from tests.system.commands import refusal, succeeds
+from tests.system.commands import refusal, slicefarm, succeeds
 
 SETTINGS = synthetic_settings(rows=2, columns=16, angles=150, flats=3, darks=2, fps=1e5, deadline_s=MAX_DEADLINE_S)
 FRAMES = frames_of(SETTINGS)
@@ -136,8 +136,8 @@ async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, 
         tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
     with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
         settings = await submission.declared_settings(client, source, Reuse())
-    notes = tuple(note for note in settings.notes if "elm" not in note)
-    assert len(notes) == len(settings.notes) - 2
+    notes = tuple(note for note in source.settings.notes if "elm" not in note)
+    assert len(notes) == len(source.settings.notes) - 2
     await interrupted(client, scan, FRAMES[:20], replace(settings, notes=notes))
     submit = "submit", tmp_path, "--cluster", cluster_file, "--projections", "oak_*", "--angle-range", 0, 178.8
     assert "other settings" in refusal(*submit, "--scan", scan, "--center", 8)
@@ -146,6 +146,24 @@ async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, 
         succeeds(*submit, "--scan", name, "--center", 7.5)
         assert await held(client, name) == File().pixels()
     assert (await client.recipe(f"{scan}-new")).settings.notes == settings.notes
+
+
+@pytest.mark.parametrize("neighbour", [None, "ash"])
+async def test_a_scan_resumes_once_its_neighbours_have_changed(client, scan, cluster_file, tmp_path, neighbour):
+    for (kind, index), name in itertools.product(FRAMES, ("oak", "elm")):
+        stem = name if kind == "projections" else kind
+        tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
+    with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
+        await interrupted(client, scan, FRAMES[:20], await submission.declared_settings(client, source, Reuse()))
+    for file in list(tmp_path.glob("elm_*")):
+        if neighbour:
+            file.rename(tmp_path / file.name.replace("elm", neighbour))
+        else:
+            file.unlink()
+    flags = "--projections", "oak_*", "--angle-range", 0, 178.8, "--center", 7.5
+    done = slicefarm("submit", tmp_path, "--cluster", cluster_file, "--scan", scan, *flags)
+    assert (done.returncode, "ash_0.tif" in done.stderr) == (0, bool(neighbour))
+    assert await held(client, scan) == File().pixels()
 
 
 async def test_a_scan_with_only_shared_frames_goes_to_either_file(client, scan):

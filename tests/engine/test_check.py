@@ -402,6 +402,8 @@ def test_stripes_that_sway_behind_a_dense_rod_do_not_make_interlaced_angles_look
     assert "wrong_angles" not in codes(report(dense_in_a_swaying_beam(random_scan(seed)).but(size=size, rows=6)))
 
 
-@pytest.mark.parametrize("seed", [205, 210])
-def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored(seed):
-    assert report(porous(random_scan(seed), size=1.5).but(drift=0.2)).findings == []
+@pytest.mark.parametrize(("attenuation", "fall"), [(0.2, 0.25), (0.3, 0.4)])
+def test_a_beam_that_falls_does_not_hide_a_faint_sample_that_changes(attenuation, fall):
+    dimming = np.linspace(1, 1 - fall, 360)[:, None]
+    scan = Made(rows=8, attenuation=attenuation, size=0.75, off_axis=0.05, body=0.3, grains_move=lambda time: time)
+    assert "unmirrored" in codes(report(scan.but(spoil=lambda light: light * dimming)))

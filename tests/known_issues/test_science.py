@@ -76,3 +76,11 @@ def test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed():
     found = report(dense_in_a_swaying_beam(random_scan(2)).but(rows=6))
     with the_bug():
         assert "wrong_angles" not in codes(found)
+
+
+@open_bug
+@pytest.mark.parametrize("seed", [205, 210])
+def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored(seed):
+    found = report(porous(random_scan(seed), size=1.5).but(drift=0.2))
+    with the_bug():
+        assert codes(found) == []

@@ -141,7 +141,7 @@ def test_a_scan_whose_name_extends_anothers_is_another_scan(tmp_path, names, for
     assert Read(tmp_path, **flags | {"flats": None}).is_the_scan(slice(10))
 
 
-@pytest.mark.parametrize("style", ["%Y-%m-%dT%H-%M-%S", "%Y%m%d_%H%M%S", "%Hh%Mm%Ss"])
+@pytest.mark.parametrize("style", ["%Y-%m-%dT%H-%M-%S", "%Y%m%d_%H%M%S", "%Hh%Mm%Ss", "_%H-%M-%S", "%H:%M:%S"])
 @pytest.mark.parametrize("start", ["2027-01-07T10:20:55", "2027-01-07T23:59:55"])
 def test_a_clock_in_the_names_numbers_no_scans(tmp_path, style, start):
     for word, frames, at_s in ("dark", DARKS, 0), ("flat", np.tile(FLATS, (2, 1, 1)), 3), ("proj", PROJECTIONS, 9):
@@ -176,3 +176,58 @@ def test_a_tiff_stack_of_projections_is_refused_too(tmp_path, kind):
     with pytest.raises(Problem, match=r"seem to be projections.*other\.tif\*'"):
         Read(scan, **{kind: str(stack)})
     assert len(getattr(Read(scan, **{kind: f"{stack}*"}), kind)) == 90
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "scan{}_11-{}-00",
+        "scan{}-11-{}-00",
+        "scan_{}_11_{}_00",
+        "scan{}_11h{}m00s",
+        "scan{}-11-{}",
+        "scan_20270107_{}_11-{}-00",
+        "scan_20270107_{}_11_{}_00",
+    ],
+)
+def test_a_scans_number_before_a_clock_is_no_hour(tmp_path, form):
+    tiffs(tmp_path, "{}.tif", PROJECTIONS, [f"{form.format('05', 30 + k)}_{k:04}" for k in range(12)])
+    for number, minute in ("05", 29), ("04", 15):
+        tiffs(tmp_path / "flats", f"{form.format(number, minute)}_{{:04}}.tif", FLATS)
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, angle_range=(0, 165))
+
+
+@pytest.mark.parametrize(
+    ("own", "others", "flats"),
+    [
+        ("scan1/img", ["scan2/img", "scan3/img"], "flats/img"),
+        ("oak/img", ["scan2/img", "scan3/img"], "flats/img"),
+        ("tomo_1", ["tomo_2", "tomo_3"], "flat_tomo_1"),
+        ("rod2/img", ["rod/img"], "flats/img"),
+        ("rod/img", ["rod2/img", "rod3/img"], "flats/img"),
+    ],
+)
+def test_one_set_of_flats_serves_scans_whose_files_are_named_alike(tmp_path, own, others, flats):
+    _scan(tmp_path, (own, flats, "dark"))
+    for other in others:
+        _scan(tmp_path, (other, None, None), 1)
+    assert Read(tmp_path, projections=f"{own}_*", angle_range=(0, 165)).is_the_scan()
+
+
+@pytest.mark.parametrize(
+    ("own", "others", "flats"),
+    [
+        ("scan1/scan", ["scan2/scan", "scan3/scan"], "scan2/flat"),
+        ("rod", ["rod2", "rod3"], "rod2_flat"),
+        ("rod2/img", ["rod/img"], "flats_rod/img"),
+        ("scan2/rod2", ["scan/rod"], "flats/rod"),
+        ("wet/rod", ["rod"], "rod_flat"),
+    ],
+)
+def test_the_only_set_of_flats_is_refused_if_it_is_named_for_one_of_the_others(tmp_path, own, others, flats):
+    _scan(tmp_path, (own, flats, "dark"))
+    for other in others:
+        _scan(tmp_path, (other, None, None), 1)
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, projections=f"{own}_[0-9]*", angle_range=(0, 165))

@@ -139,7 +139,7 @@ def submit(
     """
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import Reuse
-    from slicefarm.detector.submission import as_begun, declared_settings, reuse_for, send_file, vet_frames
+    from slicefarm.detector.submission import declared_settings, reuse_for, send_file, vet_frames
     from slicefarm.sources.files import Choices, open_scan
 
     if "center" in recipe and center_from:
@@ -152,7 +152,7 @@ def submit(
         reuse = await reuse_for(client, scan, asked)
         await vet_frames(client, source, source.packed, reuse, trust_angles)
         if dry_run:
-            settings = await as_begun(client, scan, await declared_settings(client, source, reuse))
+            settings = await declared_settings(client, source, reuse)
             if (tail_s := await client.dry_run(scan, settings)) is None:
                 typer.echo(f"{scan} exists with these settings. Nothing was sent.")
             else:

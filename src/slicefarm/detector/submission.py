@@ -84,7 +84,7 @@ async def send_file(
     reuse: Reuse = _NOTHING,
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan."""
-    settings = await as_begun(client, scan, await declared_settings(client, source, reuse))
+    settings = await declared_settings(client, source, reuse)
     saved: list[Frame] = []
     if not await when_there_is_room(lambda: client.open(scan, settings)):
         await until_quiet(client, scan)
@@ -97,20 +97,10 @@ async def send_file(
 
 
 async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -> ScanSettings:
-    return msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
-
-
-async def as_begun(client: AsyncClient, scan: str, settings: ScanSettings) -> ScanSettings:
-    """Without the notes about shared flats and darks, if `scan` was opened without them, as 0.7.0 did."""
-    if (notes := tuple(note for note in settings.notes if SHARED not in note)) == settings.notes:
-        return settings
-    try:
-        begun = (await client.recipe(scan)).settings
-    except Problem as problem:
-        if problem.code != "unknown_scan":
-            raise
-        return settings
-    return settings if any(SHARED in note for note in begun.notes) else msgspec.structs.replace(settings, notes=notes)
+    """Without the notes that name another scan's files, since those may move before this one is resumed."""
+    notes = tuple(note for note in source.settings.notes if SHARED not in note)
+    own = msgspec.structs.replace(source.settings, notes=notes)
+    return msgspec.structs.replace(await reuse.settings(client, own), deadline_s=MAX_DEADLINE_S)
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:

@@ -383,9 +383,8 @@ def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool, is_wid
     misfits = views.mirror_misfits(others.tolist(), 0.5)
     best = others[misfits.argmin()]
     is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
-    if is_better and unexplained > _PLAINLY:
-        return {"scale": 180 / apart[best]}
+    if unexplained > _PLAINLY:
+        return {"scale": 180 / apart[best]} if is_better else {"unmirrored": 1}
     if is_better and abs(apart[best] - 180) < 40:
         return {"stretch": 180 / apart[best]}
-    unexplained -= views.of_dimming(views.opposite) / views.variation
-    return {"unmirrored": 1} if unexplained > (_SLIGHTLY if is_wide else _PLAINLY) else {}
+    return {"unmirrored": 1} if is_wide and unexplained > _SLIGHTLY else {}

@@ -14,7 +14,15 @@ from slicefarm.sources.files import names
 _Mark = tuple[str, int, int | None]
 """A word, which of the numbers after it this is, and that number."""
 _PARTS = re.compile(r"[0-9]+|[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_A-Za-z]+")
-_CLOCK = re.compile(r"(?<!\d)(?:20\d\d(?:\D?\d\d){2}\D\d\d(?:\D?\d\d){2}|\d\d(?:\D\d\d){2})(?!\d)")
+_CLOCK = re.compile(
+    r"""(?<!\d)(?:
+        20\d\d(?:\D?\d\d){2}\D(?:\d{6}|(?:\d\d-\d\d-|\d\d_\d\d_|\d\d\.\d\d\.)\d\d(?!\D\d\d(?!\d)))  # After a date.
+        |(?:\d\d:\d\d:|\d\dh\d\dm)\d\d
+        |(?<![^_/ T])\d\d-\d\d-\d\d(?!-\d)
+    )(?!\d)""",
+    re.VERBOSE,
+)
+"""Only plain forms, since a scan's number must not pass for an hour, as in `scan05_11-30-00`."""
 SHARED = "are taken as this scan's, though there are also images like"
 """The note about one set of flats or darks for several scans is known by this."""
 
@@ -33,13 +41,16 @@ class Neighbours:
         """Of other scans. Neither a stray image is one, nor a part of this scan's series that was not chosen."""
         self._theirs = frozenset().union(*map(_marks, self.projections)).difference(*map(_marks, own))
         self._theirs |= frozenset().union(*map(_naming, scans)) - _naming(own)  # `rod2_7` is no `rod_2`.
-        self._shorter = [marks for some in scans if some[0] not in alike and (marks := _common(some)) < self._common]
+        shorter = [some for some in scans if some[0] not in alike and _common(some) < self._common]
+        self._shorter = [(_common(some), _telling(some, own)) for some in shorter]
         """Of scans such as `rod` beside `rod2`, which have no mark of their own."""
 
     def claim(self, name: PurePath) -> bool:
         """Whether it is named like another scan's projections, and unlike this one's."""
         shared = (marks := _marks(name)) & self._common
-        return bool(marks & self._theirs) or any(shared and shared <= theirs for theirs in self._shorter)
+        return bool(marks & self._theirs) or any(
+            shared & telling and shared <= every for every, telling in self._shorter
+        )
 
     def may_own_some(self, found: Sequence[PurePath]) -> bool:
         """Of these flats or darks. One set that is named for no scan serves them all."""
@@ -71,8 +82,15 @@ def _common(series: Sequence[PurePath]) -> frozenset[_Mark]:
 
 def _naming(series: Sequence[PurePath]) -> frozenset[_Mark]:
     """The marks that do not just count its frames."""
-    counts = Counter(mark for name in series for mark in _marks(name))
-    return frozenset(mark for mark, count in counts.items() if count >= min(2, len(series)))
+    fields = sorted(map(Counter, zip(*map(_marks_in_order, series), strict=False)), key=len)[:-1]  # Not the counter.
+    return _common(series).union(mark for field in fields for mark, count in field.items() if count > 1)
+
+
+def _telling(series: Sequence[PurePath], own: Sequence[PurePath]) -> frozenset[_Mark]:
+    """Its common marks, or only its folder's if the files of both are named alike, as in `rod/img` and `rod2/img`."""
+    theirs, ours = (_common([PurePath(name.name) for name in some]) for some in (series, own))
+    folders = _common([name.parent for name in series])
+    return folders if folders and theirs == ours else _common(series)
 
 
 def _beside_a_clock(series: Sequence[PurePath]) -> frozenset[_Mark]:
@@ -83,8 +101,12 @@ def _beside_a_clock(series: Sequence[PurePath]) -> frozenset[_Mark]:
 
 
 def _marks(name: PurePath) -> frozenset[_Mark]:
-    marks, word, place = set[_Mark](), "", 0
+    return frozenset(_marks_in_order(name))
+
+
+def _marks_in_order(name: PurePath) -> list[_Mark]:
+    marks, word, place = list[_Mark](), "", 0
     for part in _PARTS.findall(re.sub(r"(?i)\.[a-z]+$", "", str(name))):
         word, place = (word, place + 1) if part.isdecimal() else (part.lower(), 0)
-        marks.add((word, place, int(part) if place else None))
-    return frozenset(marks)
+        marks.append((word, place, int(part) if place else None))
+    return marks

@@ -74,6 +74,7 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 
 - O9 was narrowed to scans that keep to their declared rate, and has been [restored](bug-fast-sender-loses-its-place.md).
 - D5 and D16: after an upgrade, or in what may be a copy of the cluster, deleted scans stay in the archive until the operator confirms, since a copy of the cluster may need them.
+- The known miss on slow disks is about 3 s, where 0.7.0 gave 2.4 s.
 - A bridge's stop no longer ends after `--drain-s` during a fast Dectris series. That is [the cost of losing no image](bug-dectris-stop-on-a-busy-link.md). A second signal still ends it.
 - `expected_tail_s` and `time_left_s` are still "on the long side", but the manual adds that only the deadline is a bound. None was stated before, so this narrows only a generous reading.
 

@@ -14,8 +14,14 @@ from slicefarm.model.errors import Problem
 from slicefarm.store import copies
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.drains import Drains
 from slicefarm.store.threads import Threads
+from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
+
+
+def no_drains():
+    return Drains(MemoryLedger().transact)
 
 
 class WillingPeers(Stores):
@@ -31,7 +37,7 @@ async def test_a_store_whose_disk_turned_read_only_puts_both_copies_elsewhere(tm
     with monkeypatch.context() as patch, Threads(1) as pool:
         patch.setattr(os, "open", refuse)
         patch.setattr(Path, "unlink", refuse)  # As Linux does, even for a file that is not there.
-        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
+        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), no_drains(), pool)
         assert sorted(await writer.write_two("5c", BlobBatch.of({"flats.0.abc": b"blob"}))) == ["s1", "s2"]
 
 
@@ -53,7 +59,7 @@ async def test_a_hung_disk_keeps_only_the_batches_in_its_threads_and_takes_more_
         return made
 
     with Threads(2) as pool:
-        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
+        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), no_drains(), pool)
         try:
             holders = await asyncio.gather(*(writer.write_two("5c", batch(index)) for index in range(40)))
             assert {tuple(sorted(pair)) for pair in holders} == {("s1", "s2")}
@@ -70,7 +76,7 @@ async def test_a_write_that_nobody_cancels_gives_up_on_a_hung_disk(tmp_path, mon
     monkeypatch.setattr(copies, "_DISK_SILENCE_S", 0.01)
     cluster, disk = config(), HungDisk(tmp_path)
     with Threads(1) as pool:
-        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
+        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), no_drains(), pool)
         try:
             with pytest.raises(Problem, match="does not answer"):
                 await writer.write_here("5c", BlobBatch.of({"flats.0.a": b"x"}))

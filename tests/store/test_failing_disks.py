@@ -24,7 +24,6 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe, StoreOrders
-from slicefarm.model.records import DRAINING_KEY
 from slicefarm.store import _native, housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
@@ -200,7 +199,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
         monkeypatch.setattr(f"slicefarm.store.{name}", 0.001)
     disk.pulse = Pulse(disk.folder, clock := Mock(return_value=0))
     (stamp := disk.folder / "stamp").write_text("5")
-    node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=AsyncMock())
+    node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=AsyncMock(return_value=StoreOrders([])))
 
     async def until(condition):
         async with asyncio.timeout(60):
@@ -209,7 +208,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
 
     with ThreadPoolExecutor(2) as threads, contextlib.ExitStack() as stack:
         stack.callback(answers.set)
-        reporting = keep_reporting(node, 1, leader, Mock(), Outbox(), disk, MagicMock(), Tally(), Mock())
+        reporting = keep_reporting(node, 1, leader, Outbox(), disk, MagicMock(), Tally(), Mock())
         for loop in (reporting, disk.pulse.run(threads, stamp)):
             stack.callback(asyncio.create_task(loop).cancel)
         await until(lambda: writes)
@@ -265,11 +264,11 @@ def test_remains_never_replace_a_copy_that_is_sent_again_meanwhile(disk, monkeyp
 async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_ledger(disk, monkeypatch):
     for name in ("ledger.client._PAUSE_S", "ledger.client._CHECK_MARK_EVERY_S", "store.heartbeat.HEARTBEAT_S"):
         monkeypatch.setattr(f"slicefarm.{name}", 0.001)
-    outbox, leader = Outbox(), Mock(call=AsyncMock())
+    outbox, leader = Outbox(), Mock(call=AsyncMock(return_value=StoreOrders([])))
     ledger = Mock(transact=AsyncMock(side_effect=Problem(503, "unavailable", "Cut off.")))
     node = StoreNode(name="s", port=1, data_dir="")
     with contextlib.ExitStack() as stack:
-        reporting = keep_reporting(node, 1, leader, ledger, outbox, disk, MagicMock(), Tally(), Mock())
+        reporting = keep_reporting(node, 1, leader, outbox, disk, MagicMock(), Tally(), Mock())
         for loop in reporting, Ledger.keep_checking_mark(ledger, outbox.note_ledger):
             stack.callback(asyncio.create_task(loop).cancel)
         for trouble in "Cut off.", "":
@@ -277,23 +276,6 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
                 while not leader.call.await_args or leader.call.await_args.args[1].trouble != trouble:
                     await asyncio.sleep(0.001)
             ledger.transact.side_effect = None
-
-
-async def test_a_store_that_the_leader_does_not_answer_passes_frames_on_only_while_it_is_draining(disk, monkeypatch):
-    monkeypatch.setattr("slicefarm.store.heartbeat.UNANSWERED_S", 0.01)
-    answers, obeyed, marks = asyncio.Queue(), asyncio.Queue(), asyncio.Queue()
-    answers.put_nowait(StoreOrders(["other"]))
-    node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=lambda *_: answers.get())
-    ledger = Mock(transact=lambda **_: marks.get())
-    reporting = asyncio.create_task(
-        keep_reporting(node, 1, leader, ledger, Outbox(), disk, MagicMock(), Tally(), obeyed.put_nowait)
-    )
-    async with asyncio.timeout(20):
-        assert (await obeyed.get()).stores_down == ["other"]
-        for draining, avoided in ([], ["other"]), (["s"], ["s"]), (["third"], ["other", "third"]):
-            marks.put_nowait(Mock(values={DRAINING_KEY: msgspec.msgpack.encode(draining)}))
-            assert (await obeyed.get()).stores_down == avoided
-    reporting.cancel()
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):

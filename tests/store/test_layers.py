@@ -19,6 +19,7 @@ from slicefarm.store.threads import Threads
 from tests.blobs.test_layers import joined, packed_layers
 from tests.blobs.test_slices import noise
 from tests.coordinator.stage import config
+from tests.store.test_copies import no_drains
 
 SCAN = "5c"
 FIRST, SECOND, LAST = LAYERS = packed_layers([rounded(share * noise(300), 1e-4) for share in (0.8, 0.9, 1)])
@@ -43,7 +44,8 @@ def store(tmp_path):
     (peers := Peers(None, cluster, "tier")).copies = {}
     receiver = SimpleNamespace(receiving=lambda request: contextlib.nullcontext((SCAN, request.batch)))
     with Threads(2) as pool:
-        service = layers.LayerService("s0", disk, CopyWriter(cluster.stores[0], disk, peers, pool), receiver, peers)
+        writer = CopyWriter(cluster.stores[0], disk, peers, no_drains(), pool)
+        service = layers.LayerService("s0", disk, writer, receiver, peers)
         pack = tmp_path / "blobs" / SCAN / "pack"
         yield SimpleNamespace(put=put, service=service, disk=disk, copies=peers.copies, pack=pack)
 

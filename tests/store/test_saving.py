@@ -20,6 +20,7 @@ from slicefarm.store.strain import Strain
 from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
+from tests.store.test_copies import no_drains
 
 
 class RecordingPeers(Stores):
@@ -39,7 +40,7 @@ class Store:
         self.ledger, self.outbox, self.strain = MemoryLedger(), Outbox(), Strain()
         self.committer = Committer(self.ledger, self.outbox)
         self.saver = Saver(
-            CopyWriter(cluster.stores[0], self.disk, self.peers, pool), self.committer.commit, self.strain
+            CopyWriter(cluster.stores[0], self.disk, self.peers, no_drains(), pool), self.committer.commit, self.strain
         )
 
     async def save(self, *frames):

@@ -428,6 +428,8 @@ class Auditor:
         source, lender = await self._term.sources_of(scan) if lost or unfound else (scan, None)
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
+        if not self._farm.catalog.sealed <= draining:
+            return Outcome(again_in_s=0, at_risk=None)  # The plan may count on a store whose drain has ended since.
         if archived is None and scan.name not in self._farm.losses.lost and any(map(_is_a_frame, lost)):
             lost, unreachable = [], unreachable + lost  # The archive may have them.
 

@@ -21,7 +21,7 @@ from slicefarm.coordinator.core.upkeep.repair import has_layout
 from slicefarm.coordinator.reliance import Reliance
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import UNANSWERED_S
+from slicefarm.model.messages import DRAINS_VALID_S
 from slicefarm.model.records import ENDED_PREFIX, Header
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
@@ -33,9 +33,8 @@ _LONGEST_REST_S_A_SCAN = 0.04
 _LEFTOVERS_EVERY_S = 15.0
 _SCANS_A_PAGE = 250
 _IDLE_S = 0.1
-_LOOK_AT_DRAINS_S = 1.0
-_HEEDS_ITS_DRAIN_S = 2.5 * UNANSWERED_S
-"""A silent store may only be cut off from the leader. Then it takes frames until it reads of its drain."""
+_LOOK_AT_DRAINS_S = DRAINS_VALID_S
+"""From one look to the next, every store comes to know of a drain."""
 
 
 class Reconciler:
@@ -196,7 +195,8 @@ class Reconciler:
                 if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
-                        held = await (self._relying_on(name) if store.lost else self._scans_to_move(name))
+                        if await self._seal(name):
+                            held = await (self._relying_on(name) if store.lost else self._scans_to_move(name))
                 unsettled = {
                     scan: header
                     for scan, header in moving.get(name, {}).items()
@@ -211,12 +211,25 @@ class Reconciler:
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
 
+    async def _seal(self, name: str) -> bool:
+        """Whether no new record can name the store from now on, so that a count of its scans stays true.
+
+        The wait only lets writes that began before the drain be committed. Slower ones are refused.
+        """
+        catalog, store = self._farm.catalog, self._farm.fleet.stores[name]
+        if name not in catalog.sealed:
+            drain_changes = store.drain_changes
+            await self._term.settle()
+            await asyncio.sleep(_LOOK_AT_DRAINS_S)
+            if name in catalog.draining and store.drain_changes == drain_changes:
+                catalog.seal(name)
+        await self._term.settle()
+        return name in catalog.sealed
+
     async def _relying_on(self, name: str) -> dict[str, Header]:
         store = self._farm.fleet.stores[name]
         occasion = store.drain_changes, store.heard_s
         if name not in self._reliances or self._reliances[name][0] != occasion:
-            await self._term.settle()
-            await asyncio.sleep(_HEEDS_ITS_DRAIN_S)
             self._reliances[name] = occasion, Reliance(self._term, self._stores, name)
         return await self._reliances[name][1].scans()
 

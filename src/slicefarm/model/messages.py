@@ -15,8 +15,8 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
-UNANSWERED_S = 1.0
-"""While its report has no answer, a store asks the ledger so often whether it is draining."""
+DRAINS_VALID_S = 1.0
+"""A store begins no write by older knowledge of the drains."""
 WINDOW_S = 0.35
 """So much of the link's time may be under way. More only lengthens its queues, until they drop packets."""
 
@@ -306,3 +306,6 @@ class StoreOrders(msgspec.Struct, frozen=True):
     """As in `WorkerOrders`."""
     unhurried: frozenset[str] = frozenset()
     """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""
+    draining: frozenset[str] = frozenset()
+    asked_s: float = -math.inf
+    """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

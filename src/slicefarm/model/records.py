@@ -3,6 +3,7 @@
 format                        the record format, from 3 on
 leader                        the leading coordinator's latest beat
 draining                      the names of the workers and stores that are being emptied
+sealed                        those of these stores that no new record of a frame or a slice may name
 archive                       the name of the file by which the archive is known
 silences                      for how many seconds each store that is given up on has been silent
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
@@ -50,7 +51,7 @@ FORMAT = 4
 Format 3 lacks the archive's identity."""
 FORMAT_KEY = "format"
 LEADER_KEY = "leader"
-DRAINING_KEY = "draining"
+DRAINING_KEY, SEALED_KEY = "draining", "sealed"
 ARCHIVE_KEY = "archive"
 SILENCES_KEY = "silences"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"

@@ -1,14 +1,19 @@
-"""Writing the records of frames that have two copies. Whatever is ready, of all scans, shares one transaction."""
+"""Writing the records of frames that have two copies. Whatever is ready, of all scans, shares one transaction.
+
+Each transaction expects the sealed stores to be those that it knows. So no record names a store whose drain has ended,
+however long its writer was paused or cut off.
+"""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence, Set
 
 import msgspec
 
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.errors import Problem
-from slicefarm.model.records import OPEN, Record, ScanKeys
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
+from slicefarm.store.drains import names_in
 from slicefarm.store.heartbeat import Outbox
 
 _MOST_RECORDS = 1000
@@ -18,6 +23,9 @@ _OVERTAKE_AFTER_S, _GATHER_S = 0.05, 0.01
 class Commit(msgspec.Struct, frozen=True):
     scan_id: str
     records: dict[str, Record]
+
+    def names_any(self, stores: Set[str]) -> bool:
+        return bool(stores) and not all(stores.isdisjoint(record.holders) for record in self.records.values())
 
 
 class Saved(msgspec.Struct, frozen=True):
@@ -36,6 +44,7 @@ class Saved(msgspec.Struct, frozen=True):
 class Committer:
     def __init__(self, ledger: Ledger, outbox: Outbox) -> None:
         self._ledger, self._outbox = ledger, outbox
+        self._sealed: dict[str, bytes | None] = {SEALED_KEY: None}
         self._batcher = Batcher(self._commit_all, _OVERTAKE_AFTER_S, _GATHER_S)
         self.commit, self.run = self._batcher.submit, self._batcher.run
 
@@ -50,18 +59,23 @@ class Committer:
             self._outbox.complaints.add("Cannot record frames", problem)
             return [Problem(problem.status, problem.code, problem.detail) for _ in commits]  # Without the traceback.
 
-    async def _commit_together(self, commits: list[Commit]) -> list[Saved]:
+    async def _commit_together(self, commits: list[Commit]) -> list[Saved | Problem]:
         """One slot that has a record fails a whole transaction. One read then finds all such, and the rest go again."""
         lasting = {commit.scan_id: dict[str, Record]() for commit in commits}
         ended, created = set[str](), dict[int, Commit]()
-        while new := _unrecorded(commits, lasting, ended):
-            if await self._write(list(new.values())):
+        refused = set[int]()
+        while new := _unrecorded(commits, lasting, ended, refused):
+            # Only a read refuses a commit, since the drain may have been undone.
+            if self._on_sealed_stores(commits) <= refused and await self._write(list(new.values())):
                 for commit in (created := new).values():
                     lasting[commit.scan_id] |= commit.records
                 break
             scans = {commit.scan_id: ScanKeys(commit.scan_id) for commit in new.values()}
             slots = [scans[commit.scan_id].records + slot for commit in new.values() for slot in commit.records]
-            values = (await self._ledger.transact(read=[*(keys.open for keys in scans.values()), *slots])).values
+            asked = [SEALED_KEY, *(keys.open for keys in scans.values()), *slots]
+            values = (await self._ledger.transact(read=asked)).values
+            self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}
+            refused |= self._on_sealed_stores(commits)
             for scan_id, keys in scans.items():
                 lasting[scan_id] |= (found := keys.records_in(values))
                 if keys.open in values:
@@ -69,7 +83,9 @@ class Committer:
                 else:
                     ended.add(scan_id)
         return [
-            Saved(
+            unavailable("A store that took the frame has been drained meanwhile. Send it again.")
+            if place in refused
+            else Saved(
                 {slot: record for slot in commit.records if (record := lasting[commit.scan_id].get(slot))},
                 set(created[place].records if place in created else ()),
                 commit.scan_id not in ended,
@@ -77,8 +93,12 @@ class Committer:
             for place, commit in enumerate(commits)
         ]
 
+    def _on_sealed_stores(self, commits: list[Commit]) -> set[int]:
+        sealed = names_in(self._sealed, SEALED_KEY)
+        return {place for place, commit in enumerate(commits) if commit.names_any(sealed)}
+
     async def _write(self, commits: list[Commit]) -> bool:
-        put, expect = dict[str, bytes](), dict[str, bytes | None]()
+        put, expect = dict[str, bytes](), dict(self._sealed)
         for commit in commits:
             keys = ScanKeys(commit.scan_id)
             expect[keys.open] = OPEN
@@ -89,12 +109,14 @@ class Committer:
         return succeeded
 
 
-def _unrecorded(commits: list[Commit], lasting: Mapping[str, Iterable[str]], ended: set[str]) -> dict[int, Commit]:
+def _unrecorded(
+    commits: list[Commit], lasting: Mapping[str, Iterable[str]], ended: set[str], refused: Container[int]
+) -> dict[int, Commit]:
     """By its place, what each commit has still to write. Of those that share a slot, the first does."""
     new, taken = dict[int, Commit](), {scan_id: set(slots) for scan_id, slots in lasting.items()}
     for place, commit in enumerate(commits):
         records = {slot: record for slot, record in commit.records.items() if slot not in taken[commit.scan_id]}
-        if records and commit.scan_id not in ended:
+        if records and commit.scan_id not in ended and place not in refused:
             new[place] = Commit(commit.scan_id, records)
             taken[commit.scan_id].update(records)
     return new

@@ -14,6 +14,7 @@ from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
+from slicefarm.store.drains import Drains
 from slicefarm.store.recent import RecentFrames
 from slicefarm.store.threads import Threads
 
@@ -25,8 +26,9 @@ _DISK_SILENCE_S = 60.0
 
 
 class Writer(abc.ABC):
-    def __init__(self, node: StoreNode, stores: Stores) -> None:
+    def __init__(self, node: StoreNode, stores: Stores, drains: Drains) -> None:
         self._node, self._stores, self._hedger = node, stores, Hedger(is_down=stores.is_down, crowding=stores.crowding)
+        self.drains = drains
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 
@@ -34,7 +36,7 @@ class Writer(abc.ABC):
     async def write_here(self, scan_id: str, batch: BlobBatch) -> None: ...
 
     async def write_two(self, scan_id: str, batch: BlobBatch) -> tuple[str, ...]:
-        """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
+        """Returns the two stores that synced all of it. This one is among them unless it is draining, full or slow."""
         for kind in ("projections", "slices"):
             if sizes := [len(blob) for name, blob in batch.blobs.items() if name.startswith(kind)]:
                 self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
@@ -51,7 +53,8 @@ class Writer(abc.ABC):
         self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
     ) -> tuple[str, ...]:
         """Calls `write` for this store, then the peer, then others, until two on different machines have succeeded."""
-        stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))
+        draining = await self.drains.current()
+        stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in draining])
         stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name, store != peer))
         return tuple(await self._hedger.ask(one_a_machine(stores, self._stores.nodes), write, size_bytes, need=2))
 
@@ -60,9 +63,15 @@ class CopyWriter(Writer):
     """That of the process which owns the disk."""
 
     def __init__(
-        self, node: StoreNode, disk: Disk, stores: Stores, pool: Threads, recent: RecentFrames | None = None
+        self,
+        node: StoreNode,
+        disk: Disk,
+        stores: Stores,
+        drains: Drains,
+        pool: Threads,
+        recent: RecentFrames | None = None,
     ) -> None:
-        super().__init__(node, stores)
+        super().__init__(node, stores, drains)
         self._disk, self._pool, self.recent = disk, pool, recent or RecentFrames()
         self.disk_bytes, self.disk_busy = 0, pool.busy
 

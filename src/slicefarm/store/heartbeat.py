@@ -1,7 +1,6 @@
 """What a store tells the coordinator. These are hints that save time; the ledger and the disk hold the truth."""
 
 import asyncio
-import contextlib
 import logging
 import secrets
 import time
@@ -9,15 +8,12 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
-from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import StoreNode
-from slicefarm.model.errors import Problem
-from slicefarm.model.messages import HEARTBEAT_S, UNANSWERED_S, StoreOrders, StoreReport
+from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
 from slicefarm.model.recipe import SOFTWARE
-from slicefarm.model.records import DRAINING_KEY, Record
+from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
@@ -63,14 +59,13 @@ async def keep_reporting(
     node: StoreNode,
     cores: int,
     leader: LeaderClient,
-    ledger: Ledger,
     outbox: Outbox,
     disk: Disk,
     writer: CopyWriter,
     tally: Tally,
     obey: Callable[[StoreOrders], None],
 ) -> None:
-    boot, rates, runnable_s, orders = secrets.token_hex(8), None, 0.0, StoreOrders([])
+    boot, rates, runnable_s = secrets.token_hex(8), None, 0.0
     while True:
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
@@ -103,13 +98,10 @@ async def keep_reporting(
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )
-        meanwhile = asyncio.create_task(_keep_heeding_drains(node.name, ledger, orders, obey))
-        try:
-            orders = await leader.call("/stores", report, StoreOrders)
-        finally:
-            meanwhile.cancel()
+        asked_s = time.monotonic()
+        orders = await leader.call("/stores", report, StoreOrders)
         rates, outbox.unhurried = orders.rates, orders.unhurried
-        obey(orders)
+        obey(replace(orders, asked_s=asked_s))
         await asyncio.sleep(_LEAST_GAP_S)
         await wait_until_set(outbox.has_news, HEARTBEAT_S)
 
@@ -121,15 +113,3 @@ def thread_runnable_s() -> float:
     except OSError:
         return 0
     return (int(running_ns) + int(waiting_ns)) / 1e9
-
-
-async def _keep_heeding_drains(
-    name: str, ledger: Ledger, last: StoreOrders, obey: Callable[[StoreOrders], None]
-) -> None:
-    """A store that is cut off from the leader can be drained too. Without the ledger, it takes no frame anyway."""
-    while True:
-        await asyncio.sleep(UNANSWERED_S)
-        with contextlib.suppress(Problem):
-            value = (await ledger.transact(read=[DRAINING_KEY])).values.get(DRAINING_KEY)
-            draining = msgspec.msgpack.decode(value, type=list[str]) if value else []
-            obey(replace(last, stores_down=draining if name in draining else [*last.stores_down, *draining]))

@@ -89,6 +89,7 @@ class Intake:
         self.orders, self._stores.down = orders, set(orders.stores_down)
         self._stores.crowded = orders.crowding
         self.urgency.hear(orders.order)
+        self.writer.drains.hear(orders.draining, orders.asked_s)
 
     async def run(self) -> None:
         with self._packers:

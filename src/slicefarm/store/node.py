@@ -30,6 +30,7 @@ from slicefarm.store.commits import Committer
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.deletions import Deletions
 from slicefarm.store.disk import Disk
+from slicefarm.store.drains import Drains
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.intake import Bounds, Intake
@@ -86,7 +87,7 @@ async def _serve(
             contextlib.aclosing(LeaderClient(session, config, node.zone)) as leader,
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
-            writer = CopyWriter(node, disk, stores, write_pool, recent)
+            writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool, recent)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
             layers = LayerService(node.name, disk, writer, intake.receiver, stores)
             deletions, spare = Deletions(ledger), SpareTime(intake.strain, intake.tally)
@@ -111,7 +112,7 @@ async def _serve(
                         ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
                             lambda: keep_reporting(
-                                node, cores_of(node), leader, ledger, outbox, disk, writer, intake.tally, intake.obey
+                                node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey
                             )
                         ),
                         *([places.keep_following(session, archive), places.keep_marking(ledger)] if archive else []),

@@ -39,6 +39,7 @@ from slicefarm.net.pool import Pool
 from slicefarm.net.server import checks, decode, message_response, read_message
 from slicefarm.store.commits import Commit, Saved
 from slicefarm.store.copies import Writer
+from slicefarm.store.drains import Drains
 from slicefarm.store.intake import Intake
 from slicefarm.store.recent import RecentFrames
 from slicefarm.store.strain import Strain
@@ -227,7 +228,7 @@ class Owner(Writer):
     """A helper's side. It stands in for the disk and for the ledger."""
 
     def __init__(self, node: StoreNode, stores: Stores, number: int, channel: socket.socket) -> None:
-        super().__init__(node, stores)
+        super().__init__(node, stores, Drains(self.transact))
         self._number, self._channel, self._pool = number, channel, Pool(lambda _: "", dial=self._dial)
 
     async def write_here(self, scan_id: str, batch: BlobBatch) -> None:

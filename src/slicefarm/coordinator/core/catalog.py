@@ -32,6 +32,7 @@ from slicefarm.model.records import (
     OPEN,
     PATIENT_ORDER,
     ROSTER_KEY,
+    SEALED_KEY,
     SILENCES_KEY,
     Header,
     Phase,
@@ -79,6 +80,8 @@ class Catalog:
         """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
         self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
+        self.sealed = _decoded(values.get(SEALED_KEY), set[str]) or set()
+        """The draining stores that no new record of a frame or a slice may name."""
         self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = _decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
@@ -276,7 +279,16 @@ class Catalog:
 
     def change_draining(self, node: str, draining: bool) -> None:
         (self.draining.add if draining else self.draining.discard)(node)
-        self.writes.append(Write({DRAINING_KEY: msgspec.msgpack.encode(self.draining)}))
+        self.sealed &= self.draining
+        self._write_drains()
+
+    def seal(self, store: str) -> None:
+        self.sealed.add(store)
+        self._write_drains()
+
+    def _write_drains(self) -> None:
+        names = {DRAINING_KEY: self.draining, SEALED_KEY: self.sealed}
+        self.writes.append(Write({key: msgspec.msgpack.encode(sorted(each)) for key, each in names.items()}))
 
     def archive_claimed(self, identity: str) -> None:
         self.archive_identity = identity

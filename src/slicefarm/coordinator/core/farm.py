@@ -381,9 +381,8 @@ class Farm:
     def store_orders(self) -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
-        return StoreOrders(
-            self._stores_to_avoid(), [s.id for s in scans], fleet.meters.rates, fleet.crowding, unhurried
-        )
+        order, draining = [scan.id for scan in scans], frozenset(fleet.draining)
+        return StoreOrders(self._stores_to_avoid(), order, fleet.meters.rates, fleet.crowding, unhurried, draining)
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
         orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term, self.containing)
@@ -421,6 +420,8 @@ class Farm:
         elif not (is_asked_for and self._is_safe(result.record)):
             self.counters["mismatched_results"] += 1
             self._set_aside(result.boot, f"the wrong {result}")
+        elif not self.catalog.sealed.isdisjoint(result.record.holders):
+            return  # That store may be gone already. The worker finds the row still wanted, and returns it again.
         else:
             if result.check:  # First, so that a complete scan never lacks its report.
                 self.catalog.record_check(scan, result.check)

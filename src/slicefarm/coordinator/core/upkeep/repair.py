@@ -161,7 +161,7 @@ def plan_repairs(
             else:
                 repairs.short += 1
 
-    # With no record yet, a paused writer could still commit a copy. So it leaves a draining store like a saved one.
+    # With no record yet, a copy may be one whose commit is under way. So it leaves a draining store like a saved one.
     moved: set[str] = set()
     for blob in sorted({b for s in listings if s in draining for b in listings[s].sound | listings[s].damaged}):
         if not ended and blob_slot(blob) not in records and found[blob]:

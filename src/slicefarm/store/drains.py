@@ -1,0 +1,57 @@
+"""Which stores get no new copies. This only spares refusals: `commits.py` and the leader refuse what gets past it."""
+
+import asyncio
+import math
+import time
+from collections.abc import Mapping, Set
+from typing import Protocol
+
+import msgspec
+
+from slicefarm.ledger.client import Outcome
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages import DRAINS_VALID_S
+from slicefarm.model.records import DRAINING_KEY
+
+
+class _Transact(Protocol):
+    async def __call__(self, *, read: list[str]) -> Outcome: ...
+
+
+class Drains:
+    """The leader's orders tell them. A process whose last orders are too old asks the ledger."""
+
+    def __init__(self, transact: _Transact) -> None:
+        self._transact = transact
+        self._names: Set[str] = frozenset()
+        self._asked_s = -math.inf
+        self._reading: asyncio.Task[Problem | None] | None = None
+
+    def hear(self, names: Set[str], asked_s: float) -> None:
+        """An answer is as old as its question, since it may have waited through a pause."""
+        if asked_s > self._asked_s:
+            self._names, self._asked_s = names, asked_s
+
+    async def current(self) -> Set[str]:
+        """All that had been draining for `DRAINS_VALID_S` at the call. Raises a 503 if nobody can tell."""
+        oldest_s = time.monotonic() - DRAINS_VALID_S
+        while self._asked_s < oldest_s:
+            if not self._reading or self._reading.done():
+                self._reading = asyncio.create_task(self._read())
+            if problem := await asyncio.shield(self._reading):
+                raise Problem(problem.status, problem.code, problem.detail)
+        return self._names
+
+    async def _read(self) -> Problem | None:
+        """A failure is returned, since nobody may be left to hear of it."""
+        asked_s = time.monotonic()
+        try:
+            values = (await self._transact(read=[DRAINING_KEY])).values
+        except Problem as problem:
+            return problem
+        self.hear(names_in(values, DRAINING_KEY), asked_s)
+        return None
+
+
+def names_in(values: Mapping[str, bytes | None], key: str) -> frozenset[str]:
+    return msgspec.msgpack.decode(value, type=frozenset[str]) if (value := values.get(key)) else frozenset()

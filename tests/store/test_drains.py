@@ -1,0 +1,80 @@
+"""What a store knows of the drains, and the commits that they refuse."""
+
+import asyncio
+import time
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.messages import DRAINS_VALID_S
+from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys
+from slicefarm.store.commits import Commit, Committer, Saved
+from slicefarm.store.copies import CopyWriter
+from slicefarm.store.drains import Drains
+from slicefarm.store.heartbeat import Outbox
+from tests.coordinator.memory_ledger import MemoryLedger
+from tests.coordinator.stage import config
+from tests.store.test_copies import WillingPeers
+
+
+def ledger_with(key, *names):
+    return MemoryLedger({key: msgspec.msgpack.encode(names), ScanKeys("5c").open: OPEN})
+
+
+async def test_a_store_that_has_no_orders_reads_the_drains_once_for_all_its_first_writes():
+    drains = Drains((ledger := ledger_with(DRAINING_KEY, "s0")).transact)
+    assert await asyncio.gather(*(drains.current() for _ in range(20))) == [{"s0"}] * 20
+    assert len(ledger.history) == 1
+
+
+async def test_fresh_orders_spare_the_read_and_those_that_waited_through_a_pause_do_not():
+    drains = Drains(ledger_with(DRAINING_KEY, "s0").transact)
+    drains.hear(set(), asked_s := time.monotonic() - 2 * DRAINS_VALID_S)
+    assert await drains.current() == {"s0"}
+    drains.hear({"s1"}, time.monotonic() + 60)
+    drains.hear(set(), asked_s)
+    assert await drains.current() == {"s1"}
+
+
+async def test_a_store_that_can_ask_nobody_does_not_guess():
+    (ledger := ledger_with(DRAINING_KEY, "s0")).lose_next_answer = True
+    drains = Drains(ledger.transact)
+    with pytest.raises(Problem, match="timed out"):
+        await drains.current()
+    assert await drains.current() == {"s0"}
+
+
+async def test_no_copy_goes_to_a_draining_store_while_the_others_restart():
+    cluster, asked = config(stores=4), set()
+    drains = Drains(ledger_with(DRAINING_KEY, "s0", "s1").transact)
+
+    async def write(store):
+        asked.add(store)
+        if store not in ("s0", "s1"):
+            raise unavailable("It is restarting.")
+
+    writer = CopyWriter(cluster.stores[0], None, WillingPeers(None, cluster, "tier"), drains, Mock())
+    with pytest.raises(Problem, match="restarting"):
+        await writer.on_two(write, 1)
+    assert asked == {"s2", "s3"}
+
+
+async def outcomes(committer, *frames):
+    commits = [Commit("5c", {f"flats/{index}": Record("aa", holders)}) for index, holders in frames]
+    return [each.created if isinstance(each, Saved) else each.status for each in await committer._commit_all(commits)]
+
+
+async def test_no_record_names_a_sealed_store_until_its_drain_is_undone():
+    committer = Committer(ledger := ledger_with(SEALED_KEY), Outbox())
+    on_it, elsewhere = ("s0", "s1"), ("s1", "s2")
+    assert await outcomes(committer, (0, on_it)) == [{"flats/0"}]
+    ledger.values[SEALED_KEY] = msgspec.msgpack.encode(["s0"])
+    assert await outcomes(committer, (1, on_it), (1, elsewhere), (2, on_it)) == [503, {"flats/1"}, 503]
+    assert await outcomes(committer, (3, elsewhere), (3, on_it)) == [{"flats/3"}, 503]
+    assert await outcomes(committer, (1, on_it)) == [503]  # A resend may stand in for copies that are lost.
+    holders = {slot: record.holders for slot, record in ScanKeys("5c").records_in(ledger.values).items()}
+    assert holders == {"flats/0": on_it, "flats/1": elsewhere, "flats/3": elsewhere}
+    ledger.values[SEALED_KEY] = msgspec.msgpack.encode([])
+    assert await outcomes(committer, (2, on_it)) == [{"flats/2"}]

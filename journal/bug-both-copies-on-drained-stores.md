@@ -1,6 +1,6 @@
-# Both copies of a frame can go to drained stores
+# Both copies of a frame could go to drained stores
 
-Found by a model testing the stores from outside. **It is open, and no fix was tried.**
+Found by a model testing the stores from outside.
 
 Two of four stores were drained, the only coordinator was killed, and a scan went on sending to its four ingest URLs. The drained stores were removed before any leader
 had moved their new copies. Each row is of 245 acknowledged frames. None was lost with the leader up, or with the frames sent 4 s later.
@@ -13,6 +13,25 @@ had moved their new copies. Each row is of 245 acknowledged frames. None was los
 
 The first row lost none before 215d1fa, but that version [lost frames in another way](bug-cut-off-store-keeps-frames-after-its-drain.md).
 
-**To try.** Read the drains before the first frame, or in its commit. Answer 503 if both holders would be draining.
+The same second made `test_a_store_that_is_cut_off_from_the_leader_keeps_no_frame_once_its_drain_has_ended` fail in CI, once in several runs.
 
-**Tests.** Those of `tests/known_issues/test_drains.py` are expected to fail, for the first and the last row. The pause has no test.
+**Cause.** Only what a writer had last heard kept it off a drained store, and that was only a preference. No timer covers a pause, a restart or a write that is under way.
+
+**Fix.** The leader *seals* a draining store in the ledger, and counts its scans only after that write.
+
+- A store's transaction expects the sealed stores that it knows, so the ledger itself refuses a frame's record that names one. The frame gets 503. So does a resend of a recorded frame, which may stand in for lost copies.
+- The leader publishes no slice that names one. The worker returns the row again, as it does any whose result was lost.
+- An audit drops a plan that is older than a seal. Manifests had such a check already.
+- Writers leave draining stores out altogether. They go by orders that were asked for in the last second, and otherwise read the ledger first. This and the
+  second between the mark and the seal only make refusals and stray copies rare. An audit removes a stray one.
+
+The polling, and the wait of 2.5 s for it, are gone. A ledger of 0.7.0 has no seals, and its first leader adds them.
+
+**Options that lost.** Making commits depend on the mark itself needs no second key. But every drain would then refuse the frames under way, since a store
+lets go of a frame's bytes before its commit. Reading the drains before every write would double the ledger's calls, and still miss a pause between the write and the commit.
+
+**Cost.** With a store draining, frames and slices wait while fewer than two other machines take them. They used to go to the draining one. Every drain of a store takes at least a second.
+A frame's transaction compares one more key. A process without fresh orders makes one read a second while it writes, and its writes wait for that. It takes no slice if it reaches neither leader nor ledger.
+
+**Tests.** `test_drains.py` in `tests/system` has the three rows, and a pause in the middle of a write. Those in `tests/store` and `tests/coordinator` have each refusal.
+The script `restarted_drained_stores_keep_both_copies` first showed it.

@@ -6,10 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
-    "Both copies of a frame can go to drained stores": [
-        Plain("test_drains.py::test_a_drained_store_that_starts_without_a_leader_heeds_its_drain_at_once"),
-        Plain("test_drains.py::test_a_frame_is_not_saved_on_two_drained_stores_while_the_others_restart"),
-    ],
     "A bare mount point can pass for a new archive": [
         Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
     ],

@@ -30,7 +30,7 @@ def team(stage, scan):
 
 def test_more_workers_than_fill_the_link_are_left_out():
     sizes = [len(team(s := real_workers(n, link_mb_s=1000), s.accept("g/a", kestrel()))) for n in (16, 256, 1000)]
-    assert sizes[0] == 16 and 16 < sizes[1] == sizes[2] < 128
+    assert sizes[0] == 16 and 16 < sizes[1] == sizes[2] <= 92
 
 
 def test_a_backlog_behind_the_link_does_not_draw_in_every_idle_worker():
@@ -56,7 +56,8 @@ def test_scans_get_workers_of_their_own_while_there_are_enough():
 def test_a_scan_that_cannot_be_computed_before_its_end_gets_small_tasks_so_that_returning_starts_early():
     stage = real_workers(64, cores=2, link_mb_s=1000)
     scan = stage.accept("g/a", kestrel())
-    assert max(len(task.rows) for name in stage.workers for task in stage.tasks(name)) >= 32
+    assert min(len(stage.rows(name)) for name in team(stage, scan)) >= 32
+    assert sum(len(task.rows) < 32 for name in stage.workers for task in stage.tasks(name)) <= 2  # One share is split.
     stage.save(scan, [f"projections/{n}" for n in range(100)])
     assert not scan.is_cold, "Its flat may only be slow."
     stage.save(scan, [f"projections/{n}" for n in range(300)])

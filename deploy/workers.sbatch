@@ -12,7 +12,7 @@ set -euo pipefail
 
 config=${1:?Give the path of the worker.toml that slicefarm roles wrote}
 
-# By default a worker would plan with half of the whole machine's memory, rather than of the job's.
+# A worker sees the job's memory by itself only where Slurm enforces it with a control group.
 "${SLICEFARM:-/opt/slicefarm/bin/slicefarm}" worker --config "$config" \
     --name "$SLURMD_NODENAME-$SLURM_JOB_ID" \
     --cores "$SLURM_CPUS_PER_TASK" \

@@ -13,6 +13,6 @@
 
 **Costs.** One small write a second while a store is in its grace. A frame is called lost later while any store of the tier is down, and an `incomplete` re-run waits for that. Draining that store ends the wait.
 
-**Left open.** A backup from between a scan's end and its first audit has no manifest. Holding `complete` back for it would add two synced writes to every tail, and keep a scan from completing on full stores.
+A backup from between a scan's end and its first audit had no manifest. That has [its own entry](bug-backup-at-a-scans-end.md).
 
 **Tests.** The last ones in `tests/coordinator/test_upkeep.py` and `tests/system/test_kept_data.py`, and `tests/coordinator/test_repair.py`.

@@ -11,8 +11,7 @@ got an empty 500 from a store. A chunked frame with another request behind it go
 A 500 with a problem document would have been final for nodes and clients, which try elsewhere after a bare one. A chunked frame with more behind it is saved,
 and the connection is closed after its answer.
 
-**Cost.** A client tries a request again if it met an error in a handler, although that may be lasting. A chunked frame with more behind it loses its connection. Nothing was timed.
-
-**Cost.** A program that went by 400, 417 or 431 now gets 422. A request that always hits a bug is retried until its client gives up. Nothing was timed.
+**Cost.** A client tries a request again if it met an error in a handler, although that may be lasting. A chunked frame with more behind it loses its connection.
+A program that went by 400, 417 or 431 now gets 422. Nothing was timed.
 
 **Tests.** `tests/net/test_answers.py` and `test_front.py`. The latter expected 400 and 431, which the manual never listed.

@@ -12,7 +12,7 @@ mirror match, and exceeds that by half, is `unmirrored`. The tilt is not measure
 in drifting beams, so a beam that has dimmed between the two views now excuses them.
 
 **Counts.** Of 25 wide porous samples tilted by 1.5 to 3.5 degrees (seeds 200 to 224), 18 had a finding and 23 have. Of 100 without a tilt, 16 had one and the same number have. Those 16 are all among the 25 in a beam that
-falls by 20% and changes its stripes, with no closing flats, and [have been fixed since](bug-falling-beam-called-unmirrored.md). The 690 scans of `experiments.checks` with seeds 7000 to 7004 have the findings that they had.
+falls by 20% and changes its stripes, with no closing flats, and [are still open](bug-falling-beam-called-unmirrored.md). The 690 scans of `experiments.checks` with seeds 7000 to 7004 have the findings that they had.
 
 **Cost.** One more comparison of mirror images for each wide row.
 

@@ -10,6 +10,12 @@ Found by a model testing the file readers from outside. Its script was `chosen_s
 
 **Cost.** Such folders need `--flats` and `--darks`. The note is printed, and [is no part of a submitted scan's settings](bug-resume-depended-on-a-neighbour.md).
 
-**Still open.** A gap in the flats' numbers is refused, but two scans' flats that are numbered straight through are averaged, with the note. Their names are just those of one shared set. Refusing every shared set would stop folders that 0.7.0 read rightly.
+**Flats that are numbered straight through** have just the names of one shared set, so no rule about names can tell. Refusing every shared set would stop folders that 0.7.0 read rightly.
+So the frames are asked, in `takings.py`: a series is one set only if no frame differs from the one before by over 0.5%, beyond noise. The same test settles names that only may hold a scan's number.
+The tooth's flats and darks change by 0.01% at most.
 
-**Tests.** In `tests/sources/test_other_scans.py`, the four from `test_a_scan_among_others_is_refused_until_its_flats_and_darks_are_named` on, and `test_flats_with_a_gap_in_their_numbers_may_be_two_scans`. In `tests/detector/test_one_name.py`, `test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes`. The open case is in `tests/known_issues/test_files.py`.
+A first version allowed five times the series' usual change, for a beam that flickers. With a flicker of 1% it let 50 of 101 pairs of sets through, up to 9% apart, and was dropped.
+Now 22 of 400 random pairs pass, where all did before. They were drawn 1% to 10% apart, with 100 to 25,000 counts, and those that pass are at most 2.5% apart. Of 215 single sets in a beam without flicker, none is refused.
+The cost is that shared flats in a beam that flickers by over about 0.2% need `--flats`, and that up to 32 frames are read twice.
+
+**Tests.** In `tests/sources/test_other_scans.py`, the four from `test_a_scan_among_others_is_refused_until_its_flats_and_darks_are_named` on, and `test_flats_with_a_gap_in_their_numbers_may_be_two_scans`, and the three from `test_two_scans_flats_that_are_numbered_straight_through_are_not_averaged` on. In `tests/detector/test_one_name.py`, `test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes`.

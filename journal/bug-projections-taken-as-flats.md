@@ -10,8 +10,14 @@ Found by a model testing the file readers from outside. Its script was `projecti
 
 The first check of the frames compared only the largest changes. Of 1,000 random simulated series of each kind, with 10 to 30,000 counts in the beam, it refused 642 of projections, no flats and 14 of darks with stray counts. Comparing the spread of all blocks, and leaving out rows that are mostly zeros, refuses 822, none and none.
 
-**Cost.** Sixteen more frames are read. Unlabelled flats whose pattern drifts steadily by over 5% must be named by a pattern or as a dataset. That holds for a single TIFF stack too.
+A faint, noisy or round sample does not change. So without angles, frames that are half as many as the scan's projections are refused as flats too.
 
-**Still open.** A faint, noisy or round sample in a file with neither angles nor settings passes for flats. A round one's frames are those of a beam with another profile, and a lower limit for faint ones would refuse drifting flats. See `tests/known_issues/test_files.py`.
+The check also refused a TIFF stack of flats in a drifting beam, which 0.7.0 took. The frames are no longer asked if the file's name adds nothing to the scan's but the kind, as `flats.tif` does.
+Any word for flats in the name was not enough: `white_elm.tif` would have passed.
 
-**Tests.** `test_a_tiff_stack_of_projections_is_refused_too` and the first four in `tests/sources/test_other_scans.py`.
+**Cost.** Sixteen more frames are read. Flats in a file with another name must be named by a pattern or as a dataset, if they are that many or their pattern drifts steadily by over 5%.
+
+**Still open.** A shorter run of such a sample's projections, in a file with neither angles nor settings, passes for flats. Its frames are those of a beam with another profile, or of flats through a tube,
+so nothing in the file can tell. A lower limit for the change refused drifting flats. See `tests/known_issues/test_files.py`.
+
+**Tests.** `test_a_tiff_stack_of_projections_is_refused_too`, the first four and the last two in `tests/sources/test_other_scans.py`.

@@ -8,8 +8,9 @@ A model testing [the rule for clocks](bug-clock-taken-for-a-scans-number.md) fro
 
 **Fix.** Only plain forms are clocks: `11:30:00`, `11h30m00`, an `11-30-00` that is joined to no word, and a time after a date that has equal separators and no fourth part. Taking the last three parts was rejected, since the number may follow the clock.
 
-**Cost.** With other forms, such as `10_20_58` without a date, a lone scan is refused again if its flats span a change of the minute. It needs `--flats`.
+In `scan_05-11-30` the 05 may still be either, so the hour of such a clock counts as the scan's number. With other forms, such as `10_20_58`, flats whose counter runs through are used
+if [their frames agree](bug-other-scans-flats.md).
 
-**Still open.** That refusal, and `scan_05-11-30` where 05 is the scan's number: it has just the form of a clock. Both are in `tests/known_issues/test_files.py`.
+**Cost.** A lone scan with such names needs `--flats` if its flats span a change of the hour, or in the other forms of the minute, and their counter restarts or the beam has changed.
 
-**Test.** `test_a_scans_number_before_a_clock_is_no_hour` in `tests/sources/test_other_scans.py`.
+**Tests.** `test_a_scans_number_before_a_clock_is_no_hour`, and the three from `test_a_scans_number_that_reads_as_the_hour_of_a_clock_keeps_its_flats_apart` on, in `tests/sources/test_other_scans.py`.

@@ -6,8 +6,8 @@ A regression from [an earlier fix](bug-scan-whose-name-extends-another.md). A mo
 
 **Fix.** The number with the most values in a series counts its frames, and names no scan. If two scans' files are named alike, only the words of the folder can claim flats. Undoing the earlier fix was rejected, since its bug gave wrong slices.
 
+`flat_rod_2` read like a flat of `rod2`, and was refused for `rod`. A series with only a counter is now another scan's if half of its names are.
+
 **Cost.** None is known.
 
-**Still open.** `flat_rod_2` beside `rod` and `rod2` is refused for `rod`, as it reads like a flat of `rod2`. It needs `--flats`, so a `submit` that 0.7.0 began from such a folder may need a new name. See `tests/known_issues/test_files.py`.
-
-**Tests.** `test_one_set_of_flats_serves_scans_whose_files_are_named_alike` in `tests/sources/test_other_scans.py`. The test after it shows what is still refused.
+**Tests.** `test_one_set_of_flats_serves_scans_whose_files_are_named_alike` in `tests/sources/test_other_scans.py`. The test after it shows what is still refused. `test_flats_that_are_named_for_rod_serve_it_beside_rod2` is there too.

@@ -32,9 +32,7 @@ OPEN_BUGS = {
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
-        Plain("test_files.py::test_a_round_samples_projections_without_angles_do_not_pass_for_flats"),
-        Plain("test_files.py::test_two_scans_flats_that_are_numbered_straight_through_are_not_averaged"),
-        Plain("test_files.py::test_a_scans_number_that_reads_as_the_hour_of_a_clock_keeps_its_flats_apart"),
+        Plain("test_files.py::test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flats"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [
@@ -47,10 +45,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
-    ],
-    "A folder's own flats can be refused as another scan's": [
-        Plain("test_files.py::test_flats_that_are_named_for_rod_serve_it_beside_rod2"),
-        Plain("test_files.py::test_a_clock_with_underscores_and_no_date_numbers_no_scans"),
     ],
     "Health can miss a node that cannot reach a store": [
         Plain("test_health.py::test_health_warns_of_a_store_that_cannot_reach_another"),

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import tifffile
 
+from experiments.checks.scans import Made
 from slicefarm.model.errors import Problem
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
@@ -231,3 +232,86 @@ def test_the_only_set_of_flats_is_refused_if_it_is_named_for_one_of_the_others(t
         _scan(tmp_path, (other, None, None), 1)
     with pytest.raises(Problem, match="holds several scans"):
         Read(tmp_path, projections=f"{own}_[0-9]*", angle_range=(0, 165))
+
+
+def _flats(count, seed, counts=5000, phase=0.0, flicker=0.0):
+    random = np.random.default_rng(seed)
+    beam = counts * (1 + 0.1 * np.sin(np.arange(128) / 5 + phase)) * np.ones((count, 8, 1))
+    return random.poisson(beam * random.normal(1, flicker, (count, 1, 1))).astype("u2")
+
+
+def _two_scans(folder, kind, frames):
+    for name in "oak", "elm":
+        tiffs(folder, f"{name}_{{}}.tif", _flats(12, 0, 2000))
+    tiffs(folder, "flat_{}.tif", _flats(2, 0))
+    tiffs(folder, f"{kind}_{{}}.tif", frames)
+    return Read(folder, projections="oak_*", angle_range=(0, 165))
+
+
+@pytest.mark.parametrize("counts", [(1, 1), (2, 2), (10, 10), (3, 60)])
+@pytest.mark.parametrize("change", [{"counts": 4900}, {"phase": 0.2}], ids=["level", "stripes"])
+def test_two_scans_flats_that_are_numbered_straight_through_are_not_averaged(tmp_path, counts, change):
+    with pytest.raises(Problem, match=r"holds several scans.*--flats 'PATTERN'"):
+        _two_scans(tmp_path, "flat", [*_flats(counts[0], 1), *_flats(counts[1], 2, **change)])
+
+
+def test_nor_are_their_darks(tmp_path):
+    with pytest.raises(Problem, match=r"holds several scans.*--darks 'PATTERN'"):
+        _two_scans(tmp_path, "dark", [*_flats(5, 1, 100), *_flats(5, 2, 130)])
+
+
+@pytest.mark.parametrize(("counts", "flicker"), [(5000, 0), (5000, 0.001), (20, 0)])
+def test_flats_that_were_taken_in_one_go_serve_several_scans(tmp_path, counts, flicker):
+    flats = (_flats(20, 1, counts, flicker=flicker) * np.linspace(1, 0.98, 20)[:, None, None]).astype("u2")
+    assert np.array_equal(_two_scans(tmp_path, "flat", flats).flats, flats)
+
+
+def test_a_scans_number_that_reads_as_the_hour_of_a_clock_keeps_its_flats_apart(tmp_path):
+    tiffs(tmp_path, "scan_05-{}.tif", PROJECTIONS, [f"11-{30 + k}_{k:04}" for k in range(12)])
+    for start in "05-11-29", "04-11-15":
+        tiffs(tmp_path, f"flat_scan_{start}_{{:04}}.tif", FLATS)
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, angle_range=(0, 165))
+
+
+def test_a_clock_with_underscores_and_no_date_numbers_no_scans(tmp_path):
+    tiffs(tmp_path, "{}.tif", PROJECTIONS, [f"proj_{k:04}_t10_21_{10 + k}" for k in range(12)])
+    names = [f"flat_{k:04}_t10_{time}" for k, time in enumerate(("20_58", "20_59", "21_00", "21_01"))]
+    tiffs(tmp_path, "{}.tif", [*FLATS, *FLATS], names)
+    assert len(Read(tmp_path, angle_range=(0, 165)).flats) == 4
+
+
+def test_flats_with_two_scans_numbers_and_one_counter_are_not_averaged(tmp_path):
+    tiffs(tmp_path, "s5_{}.tif", _flats(12, 0, 2000))
+    tiffs(tmp_path, "flat_s4_{}.tif", _flats(5, 1, phase=0.2))
+    tiffs(tmp_path, "flat_s5_{}.tif", _flats(5, 2), range(5, 10))
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, angle_range=(0, 165))
+
+
+def test_flats_that_are_named_for_rod_serve_it_beside_rod2(tmp_path):
+    for name in "rod", "rod2":
+        tiffs(tmp_path, f"{name}_{{}}.tif", PROJECTIONS)
+    tiffs(tmp_path, "flat_rod_{}.tif", [*FLATS, *FLATS])
+    assert len(Read(tmp_path, projections="rod_*", angle_range=(0, 165)).flats) == 4
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, projections="rod2_*", angle_range=(0, 165))
+
+
+def test_a_round_samples_projections_without_angles_do_not_pass_for_flats(tmp_path):
+    for name, grains in ("scan", 12), ("other", 0):
+        made = Made(rows=8, columns=64, off_axis=0, flatness=1, grains=grains)
+        tiffs(tmp_path / name, "img_{}.tif", made.read_band("projections", range(0, 360, 10), range(8)))
+    with pytest.raises(Problem, match="seem to be projections: they are enough for a scan"):
+        Read(tmp_path / "scan", flats=str(tmp_path / "other"), angle_range=(0, 175))
+    assert len(Read(tmp_path / "scan", flats=f"{tmp_path}/other/*", angle_range=(0, 175)).flats) == 36
+
+
+def test_a_stack_that_is_named_for_flats_may_drift(tmp_path):
+    flats = np.concatenate([_flats(1, k, phase=k / 15) for k in range(30)])
+    for name, frames in ("oak", _flats(90, 0, 2000)), ("oak_flats_pre", flats), ("white_elm", flats):
+        tifffile.imwrite(tmp_path / f"{name}.tif", frames)
+    scan, angles = tmp_path / "oak.tif", {"angle_range": (0, 178)}
+    assert np.array_equal(Read(scan, flats=str(tmp_path / "oak_flats_pre.tif"), **angles).flats, flats)
+    with pytest.raises(Problem, match="seem to be projections"):
+        Read(scan, flats=str(tmp_path / "white_elm.tif"), **angles)

@@ -13,6 +13,7 @@ from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
 from slicefarm.sources.files.neighbours import SHARED, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files
+from slicefarm.sources.files.takings import are_one_taking
 
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
 
@@ -64,7 +65,7 @@ class NamedFrames(Contents):
                 "or name the projections with --projections 'PATTERN'. For sinograms, give --sinograms."
             )
         if kind != "projections" and (found := self.names[kind]):
-            if self._neighbours.may_own_some(found):
+            if self._neighbours.may_own_some(found, self._is_one_taking):
                 raise invalid(
                     f"{self.name} holds several scans, and its {kind}, from {found[0]} to {found[-1]}, may not all be "
                     f"this one's. Name only those that are, with --{kind} 'PATTERN'."
@@ -115,6 +116,10 @@ class NamedFrames(Contents):
         if series:
             self.notes.append(f"Left out, as not of the series: {listed(some[0] for some in series.values())}.")
         return main
+
+    def _is_one_taking(self, series: Sequence[PurePath]) -> bool:
+        projection = next((frame for name in self.names["projections"] for frame in self._frames_in(name)), None)
+        return are_one_taking([frame for name in series for frame in self._frames_in(name)], projection)
 
     def _is_stack(self, name: PurePath) -> bool:
         with contextlib.suppress(Problem):  # A stray may be anything.

@@ -76,6 +76,13 @@ def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]
     return kinds
 
 
+def says_only(kind: FrameKind, path: PurePath, scan: PurePath) -> bool:
+    """Whether a file's name adds nothing to the scan's but this kind, as `oak_flats_pre` does and `white_elm` not."""
+    own, known = ({word.lower() for word in _WORD.findall(one.stem)} for one in (path, scan))
+    added = {word for word in own - known if not (_EARLY.fullmatch(word) or _LATE.fullmatch(word))} or own - known
+    return bool(added) and all(re.fullmatch(f"{_KINDS[kind]}|fields?", word) for word in added)
+
+
 def by_series(names: Sequence[PurePath]) -> dict[str, list[PurePath]]:
     """Names that differ only in their numbers, under a pattern such as `raw_*.tiff`."""
     series = defaultdict(list)

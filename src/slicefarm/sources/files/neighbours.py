@@ -18,11 +18,11 @@ _CLOCK = re.compile(
     r"""(?<!\d)(?:
         20\d\d(?:\D?\d\d){2}\D(?:\d{6}|(?:\d\d-\d\d-|\d\d_\d\d_|\d\d\.\d\d\.)\d\d(?!\D\d\d(?!\d)))  # After a date.
         |(?:\d\d:\d\d:|\d\dh\d\dm)\d\d
-        |(?<![^_/ T])\d\d-\d\d-\d\d(?!-\d)
+        |(?<=\d\d-)(?<![^_/ T]\d\d-)\d\d-\d\d(?!-\d)  # Without its hour.
     )(?!\d)""",
     re.VERBOSE,
 )
-"""Only plain forms, since a scan's number must not pass for an hour, as in `scan05_11-30-00`."""
+"""Only plain forms, since a scan's number must not pass for an hour, as in `scan05_11-30-00` or `scan_05-11-30`."""
 SHARED = "are taken as this scan's, though there are also images like"
 """The note about one set of flats or darks for several scans is known by this."""
 
@@ -52,15 +52,19 @@ class Neighbours:
             shared & telling and shared <= every for every, telling in self._shorter
         )
 
-    def may_own_some(self, found: Sequence[PurePath]) -> bool:
-        """Of these flats or darks. One set that is named for no scan serves them all."""
+    def may_own_some(self, found: Sequence[PurePath], is_one_taking: Callable[[Sequence[PurePath]], bool]) -> bool:
+        """Of these flats or darks. Where other scans show, both names and frames must prove a series to be one set."""
         series = list(names.by_series(found).values())
-        if any(map(self.claim, found)) or any(map(self._numbers_scans, series)):
-            return True
-        if not self.projections:
-            return False
         are_before_and_after = len({names.lateness(some[0]) for some in series}) == len(series)
-        return not are_before_and_after or any(map(self._is_several_sets, series))
+        if any(map(self._claim_series, series)) or (self.projections and not are_before_and_after):
+            return True
+        doubtful = (some for some in series if len(some) > 1 and (self.projections or self._numbers_scans(some)))
+        return any(self._is_several_sets(some) or not is_one_taking(some) for some in doubtful)
+
+    def _claim_series(self, series: Sequence[PurePath]) -> bool:
+        """A counter may pass through another scan's number, as `flat_rod_2` does beside `rod2`."""
+        claimed = sum(map(self.claim, series))
+        return 2 * claimed >= len(series) if len(names.changing_numbers(series)) == 1 else claimed > 0
 
     def _numbers_scans(self, series: Sequence[PurePath]) -> bool:
         """Whether some of its names have this scan's number, and the rest another in its place."""
@@ -71,9 +75,10 @@ class Neighbours:
 
     def _is_several_sets(self, series: Sequence[PurePath]) -> bool:
         fields = names.changing_numbers(series)
-        repeats = any(len(set(field)) < len(series) for field in fields)
+        has_repeats = any if self.projections else all  # Without other scans, a clock may stand beside the counter.
+        repeats = has_repeats(len(set(field)) < len(series) for field in fields)
         has_gap = all(len({b - a for a, b in itertools.pairwise(sorted(field))}) > 1 for field in fields)
-        return len(series) > 1 and (repeats or has_gap or self._is_stack(series[0]))
+        return repeats or has_gap or self._is_stack(series[0])
 
 
 def _common(series: Sequence[PurePath]) -> frozenset[_Mark]:

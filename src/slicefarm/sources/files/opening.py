@@ -23,7 +23,7 @@ from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames,
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
 from slicefarm.sources.files.hdf5_frames import frames_of
 from slicefarm.sources.files.named_frames import NamedFrames
-from slicefarm.sources.files.names import by_series, in_natural_order
+from slicefarm.sources.files.names import by_series, in_natural_order, says_only
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
 from slicefarm.sources.files.stillness import sign_of_turning
 from slicefarm.sources.files.tiff_pages import frames_in
@@ -69,7 +69,9 @@ class _Opening:
                 "a sinogram, with a row for each angle, give --sinograms."
             )
         flips = None if choices.as_stored else _known_flips(contents)
-        borrowed = {kind: self._references(kind, text, flips, contents.notes) for kind, text in elsewhere.items()}
+        borrowed = {
+            kind: self._references(kind, text, flips, len(stored), contents.notes) for kind, text in elsewhere.items()
+        }
         angles = None if choices.angles is None else self._angles(choices.angles)
         scan = assemble(contents, stored, choices, angles, borrowed)
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
@@ -135,7 +137,9 @@ class _Opening:
     def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:
         return [frame for name in names for frame in frames_of(hdf5.require(file, str(name)), self._files)]
 
-    def _references(self, kind: FrameKind, locator: str, flips: Flips | None, notes: list[str]) -> Frames:
+    def _references(
+        self, kind: FrameKind, locator: str, flips: Flips | None, projections: int, notes: list[str]
+    ) -> Frames:
         """Flipped as the scan's own frames are stored, if both files say how that is."""
         path, inside = self._split(locator)
         if is_file(path) and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
@@ -153,7 +157,8 @@ class _Opening:
         # Flats and darks are often recorded as a scan of their own, in which the stage stands still.
         if not (unlabelled := other.frames("projections")):
             raise invalid(f"{path} has no {kind}. Name a dataset of them as {path}::/DATASET, or TIFFs by a pattern.")
-        if sign := sign_of_turning(other, kind):
+        name, own = (one.resolve() for one in (path, self._path))
+        if sign := sign_of_turning(other, kind, says_only(kind, name, own), projections):
             pattern = "by a pattern." if is_dir(path) else f"by the pattern '{path}*'."
             raise invalid(
                 f"{path} has no {kind}, and its {len(unlabelled)} frames seem to be projections: {sign}. Give a file "

@@ -12,8 +12,12 @@ _CHANGE, _OVER_NOISE = 0.05, 2
 """A sample that turns changes some block by this share of the mean, and all by this many times what one step does."""
 
 
-def sign_of_turning(contents: Contents, kind: FrameKind) -> str | None:
-    """As a clause, for a refusal. The angles go before the settings, which may be left from an earlier scan."""
+def sign_of_turning(contents: Contents, kind: FrameKind, is_named_so: bool, projections: int) -> str | None:
+    """As a clause, for a refusal. `projections` is how many the scan has that is to use these frames.
+
+    The angles go before the settings, which may be left from an earlier scan. The frames are asked last, and not at
+    all if the file is named for their kind, since a beam that drifts changes as steadily as a sample.
+    """
     frames = list(filter(None, contents.frames("projections")))
     angles = contents.angles()
     values = np.empty(0) if angles is None else angles.values[np.isfinite(angles.values)]
@@ -22,7 +26,12 @@ def sign_of_turning(contents: Contents, kind: FrameKind) -> str | None:
             return "its angles change"
     elif (rotation := contents.rotation()) and abs(rotation.step_deg) * (len(frames) - 1) > _STILL_DEG:
         return "its stage was set to turn"
-    return "they change as a sample does that turns" if _changes_steadily(frames, kind == "darks") else None
+    if is_named_so:
+        return None
+    if _changes_steadily(frames, kind == "darks"):
+        return "they change as a sample does that turns"
+    is_as_long = kind == "flats" and not values.size and len(frames) >= max(2 * _FRAMES, projections / 2)
+    return "they are enough for a scan, and a round or faint sample would not change" if is_as_long else None
 
 
 def _changes_steadily(frames: list[Frame], may_fade: bool) -> bool:

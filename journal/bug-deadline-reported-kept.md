@@ -12,6 +12,6 @@ Found by a model testing overload from outside. Script: `overload/deadline_repor
 
 **Cost.** A status that is asked for just as its scan completes waits for one more write to the ledger.
 
-**What is left.** A leader that dies between the two writes leaves the shorter tail. After a pause, a tiny scan can complete before the store's report comes, and has the shorter tail until then.
+**What is left.** A leader that dies between the two writes leaves the shorter tail, and `test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies` is expected to fail. No fix was tried: the next leader cannot tell when the first write landed. After a pause, a tiny scan can complete before the store's report comes, and has the shorter tail until then.
 
 **Tests.** `tests/coordinator/test_tails.py` and `tests/system/test_tails.py`.

@@ -31,9 +31,11 @@ class BusyStage(Stage):
         return self.farm.counters["backup_leases"]
 
     def stream(self, name, settings, fps=None, flats_last=False):
-        scan = self.accept(name, settings)
+        return self.begin(self.accept(name, settings), fps, flats_last)
+
+    def begin(self, scan, fps=None, flats_last=False):
         slots = sorted(scan.unsaved, key=lambda slot: flats_last and slot.startswith("flats"))
-        self._streams[scan] = slots, self.farm.fleet.now_s, fps or settings.fps
+        self._streams[scan] = slots, self.farm.fleet.now_s, fps or scan.settings.fps
         return scan
 
     def again(self, name, source, **asked):

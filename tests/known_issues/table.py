@@ -29,6 +29,9 @@ OPEN_BUGS = {
         Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),
         Plain("test_bridge.py::test_very_slow_live_view_does_not_complete_a_step_scan"),
     ],
+    "A bridge can lend old flats after its disk was read-only": [
+        Plain("test_bridge.py::test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones"),
+    ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
@@ -50,7 +53,11 @@ OPEN_BUGS = {
         Plain("test_health.py::test_health_warns_of_a_store_that_cannot_reach_another"),
         Plain("test_health.py::test_health_warns_of_a_node_whose_configuration_lacks_a_store"),
     ],
+    "A missed deadline can be reported as kept": [
+        Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
+    ],
     "Accepted scans can be late": [
+        Plain("test_coordinator.py::test_a_scan_that_is_declared_two_seconds_early_meets_its_deadline"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),

@@ -1,5 +1,14 @@
 """Frames that a detector does not label pass for others."""
 
+import contextlib
+import errno
+
+import pytest
+
+from slicefarm.bridges import spool
+from tests.bridges.rig import Bridges, new_scan
+from tests.bridges.test_delivery import run
+from tests.bridges.test_previous import PREVIOUS, bare_scan
 from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
 from tests.bridges.test_series import LEVELS, Detector
 from tests.known_issues.expecting import open_bug, the_bug
@@ -81,3 +90,18 @@ def test_without_tomoscan_flats_of_which_no_frame_came_count_as_lost():
     (scan,) = beamline.assembly.scans
     with the_bug():
         assert scan.has_lost_flats
+
+
+@open_bug
+async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones(farm, tmp_path):
+    def refuse(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    with contextlib.closing(Bridges(tmp_path)) as bridges:
+        assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(spool.Spool, "_write_state", refuse)
+            assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+        status = await run(farm, bridges, [bare_scan()], **PREVIOUS)
+    with the_bug():
+        assert status == 4, "The scan was sent with the flats of the scan before last."

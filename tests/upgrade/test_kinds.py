@@ -6,7 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from checker.lab.copies import copies_in
 from slicefarm import Client
+from slicefarm.model.scan import FRAME_KINDS
 from tests.system.farm import scan_path
 from tests.upgrade.test_released_data import assert_holds, reopened
 from tests.upgrade.write_kinds import KINDS, answers, finish, idle, names, scan_of
@@ -61,3 +63,20 @@ def test_answers_last_through_an_upgrade_and_two_restarts(tmp_path, releases):
 
     with reopened(folder) as farm:
         assert all_answers(farm) == first
+
+
+def test_copies_of_0_5_0_whose_index_is_lost_are_made_again_from_the_other_store(tmp_path):
+    """Their pack does not describe them, so the index cannot be rebuilt."""
+    shutil.unpack_archive(Path(__file__).with_name("kinds-0.5.0.zip"), folder := tmp_path / "cluster")
+
+    def held():
+        return {(copy.folder.name, copy.name) for copy in copies_in(folder / "store-0")}
+
+    archived = {scan.name for scan in (folder / "archive").iterdir()}
+    wanted = {(scan, name) for scan, name in held() if scan not in archived and name.startswith(FRAME_KINDS)}
+    for index in folder.glob("store-0/blobs/*/index"):
+        index.unlink()
+    assert wanted and not wanted & held()
+    with reopened(folder) as farm:
+        eventually(lambda: wanted <= held())
+        assert all(not told["status"]["lost"] for told in all_answers(farm).values())

@@ -1,6 +1,6 @@
 # A rush onto workers that are short of memory can be late
 
-**Fixed, unless a worker is lost as well.** A model that reviewed the checks found it, in the first run of its new scenario, `python -m checker overload --scarce sums`.
+A model that reviewed the checks found it, in the first run of its new scenario, `python -m checker overload --scarce sums`.
 
 **How it showed.** Four workers have 2 MB each for sums, and are offered 1.7 times what their caps allow. Each run had three cores of a busy machine for the cluster and the checker. They were full in both runs in which that was sampled.
 
@@ -24,8 +24,16 @@ Where a worker holds several tasks, some of the idling overlaps, and is counted 
 **The other scenarios**, on three cores each. `compute` and `memory` kept every promise. `link` broke `quick_refusal` once, with 1.43 s, while tests and other clusters ran on its cores. Without those it kept every promise, and refused within 0.3 s.
 `disk` broke only [what it broke before](bug-rush-on-slow-disks.md).
 
-**Left.** The 0.1 s is a constant. On full cores the rest comes out of the slack for a lost worker, so with both troubles at once the last scans can be some seconds late. That was seen in the simulation only.
-With 0.16 s, the scenario would by my reckoning refuse work that `fitting_work_accepted` says must fit. The cure is to idle less, by fetching a task's frames before its memory is free. That was not tried.
+## On full cores
+
+The 0.1 s was the idling on a quiet machine. Where a task waits 0.25 s for its first frames, the simulation had a tail of 61.8 s, and of 60.3 s with a worker lost.
+
+**Fix.** Admission cannot know which it will be, so it counts 0.3 s. Counting that in full would refuse work that `fitting_work_accepted` says must fit, so the doubt adds at most 55% to a scan's computing. The tails are then 54.6 and 53.5 s.
+
+**Cost.** That rush has 23 scans accepted, for 26. A scan that just fills the memory is forecast to take up to 0.3 s longer.
+
+**Failed attempt.** I cut tasks to half a worker's memory, so that one is fetched while the other is added. With all workers the tail fell to 51.6 s, but with one lost it rose to 75.6 s, with 33 needless backups.
+The memory is the limit, and each row still holds it while it waits for frames. Fetching before the memory is free would cure that, and was not tried.
 
 **Tests.** `test_a_rush_onto_short_memory_is_in_time_although_workers_idle_between_tasks` has a tail of 71 s without the fix. It replaces the long test that ran the scenario and was expected to fail.
-`test_a_rush_onto_short_memory_and_full_cores_is_in_time_if_a_worker_is_lost` is expected to fail.
+`test_a_rush_onto_short_memory_and_full_cores_is_in_time_even_if_a_worker_is_lost` covers the rest.

@@ -91,6 +91,16 @@ def test_a_rush_onto_short_memory_is_in_time_although_workers_idle_between_tasks
     assert max(stage.tails_s.values()) < 60
 
 
+@pytest.mark.parametrize("lost", [[], ["w0"]])
+def test_a_rush_onto_short_memory_and_full_cores_is_in_time_even_if_a_worker_is_lost(lost):
+    stage, scans = rush_onto_short_memory(starting_s=0.25)
+    for name in lost:
+        del stage.workers[name]
+    stage.run(120)
+    assert len(stage.tails_s) == len(scans)
+    assert max(stage.tails_s.values()) < 60
+
+
 def test_space_is_reserved_for_accepted_scans():
     stage = Stage(workers=64, free_gb=70)
     stage.accept("g/a", kestrel())

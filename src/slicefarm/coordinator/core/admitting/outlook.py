@@ -38,6 +38,9 @@ _SAMPLED_SPEEDS = 8
 _SEARCH_S = 2.0
 _REFILL_S = 0.1
 """A worker whose memory is full idles from its last sum until the slices are published and the next frames are here."""
+_SLOW_REFILL_S, _MOST_DOUBTED = 0.3, 0.55
+"""On full cores that takes longer. It may not happen, so it counts for at most this share of a scan's computing,
+and work that takes half the deadline is still accepted."""
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
@@ -161,6 +164,7 @@ class Outlook:
         as_declared = self.bad_data or meters.stores_are_busy
         sweep = scan.origin and scan.origin.asked.sweep
         searches = len(set(sweep.values)) if sweep and sweep.moves_center else 1
+        fills = tasks * task_bytes(scan, math.ceil(settings.slices / tasks)) / self._memory_bytes
         back: Supply = "fetching" if meters.link_is_shared else "returning"
         return Demand(
             acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
@@ -181,7 +185,7 @@ class Outlook:
             stageable=in_order + staged,
             search_s=_SEARCH_S * searches * (settings.center is None),
             sums=sum_bytes(settings, settings.slices) / self._memory_bytes,
-            refilling_s=_REFILL_S * tasks * task_bytes(scan, math.ceil(settings.slices / tasks)) / self._memory_bytes,
+            refilling_s=max(_REFILL_S * fills, min(_SLOW_REFILL_S * fills, _MOST_DOUBTED * computing_s)),
         )
 
     def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:

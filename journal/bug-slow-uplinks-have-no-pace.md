@@ -1,6 +1,6 @@
 # Workers whose slices took very long were not backed up
 
-A model that tested [the fix for slow paths](bug-stragglers-never-backed-up.md#slow-paths-and-many-slow-workers) from outside found it, with `slow_uplinks_have_no_pace.py`. **It is mended only in part.**
+A model that tested [the fix for slow paths](bug-stragglers-never-backed-up.md#slow-paths-and-many-slow-workers) from outside found it, with `slow_uplinks_have_no_pace.py`.
 
 **How it showed.** Two workers shared an uplink of 100 kB/s. Their scan had a deadline of 20 s, and was not complete after 40 s, while the other workers idled.
 
@@ -16,9 +16,24 @@ And a sound worker could return all its slices between two reports, or two of th
 
 **Wrong guess.** I first mended only the sound worker's pace. That passed in the simulation, whose slices go one by one, and changed nothing on a real cluster.
 
-**Left.** The bound shows the danger only once over 40% of the deadline has gone. If the sound workers need longer than the rest, the scan is late. A backup can also go to another slow worker, and is then backed up in turn.
+## When they are most
 
-**Cost.** A store that hangs for long can make a late scan's workers look slow, and have their rows repeated in vain. Nothing was timed.
+The bound showed the danger only once over 40% of the deadline had gone. If the sound workers needed longer than the rest, the scan was late. And rows went back to the slow workers,
+before they were known and again once their tasks had ended.
 
-**Tests.** `test_a_path_on_which_nothing_ends_shows_how_slow_it_is_at_least`, `test_a_scans_paces_are_reported_once_more_after_its_last_task`, and the last two in `tests/coordinator/test_lateness.py`.
-`test_a_scan_is_in_time_if_the_slices_of_most_of_its_workers_never_arrive` is expected to fail.
+**Fix.** A worker is *choked* while none of its slices of a scan has arrived, and its share of the link does not explain that. Its pace is then taken to be bad. While quicker workers can finish
+the scan in time, it gets no more of it, and it is backed up at the last moment at which they can. So a hiccup repeats nothing if the scan has time.
+
+| Slow workers | Tail before | After, in one run each on three cores of a machine with a load of 115 |
+|---|---|---|
+| 3 of 4 | 27.2 s | 18.3 s |
+| 2 of 4 | 19.1 s, above | 15.3 s |
+
+**Failed attempt.** Backing up at the last moment was not enough. A choked worker whose task had been overtaken looked idle, and took the next backup.
+
+**Limit.** Nothing helps if the sound workers alone need longer than the deadline. That is the loss of several machines, and admission allows for one.
+
+**Cost.** A store that hangs for long can make a late scan's workers look slow, and have their rows repeated in vain. A choked worker that recovers after its tasks have ended stays out of that scan while the others can meet the deadline. Nothing was timed.
+
+**Tests.** `test_a_path_on_which_nothing_ends_shows_how_slow_it_is_at_least`, `test_a_scans_paces_are_reported_once_more_after_its_last_task`, `test_a_worker_that_returns_all_its_slices_between_two_looks_backs_up_the_slow_ones`,
+`test_workers_whose_slices_never_arrive_are_backed_up_in_time_even_if_they_are_most` and `test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time`.

@@ -284,5 +284,30 @@ def tail_with_choked_paths_s(workers, choked):
     return stage.tails_s.get("g/a", math.inf)
 
 
-def test_two_workers_whose_slices_never_arrive_are_backed_up_in_time():
-    assert tail_with_choked_paths_s(workers=8, choked=2) < 20
+@pytest.mark.parametrize(("workers", "choked"), [(8, 2), (4, 2), (4, 3), (8, 5)])
+def test_workers_whose_slices_never_arrive_are_backed_up_in_time_even_if_they_are_most(workers, choked):
+    assert tail_with_choked_paths_s(workers, choked) < 20
+
+
+def test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time():
+    stage = BusyStage(4, gups=0.05)
+    scan = stage.stream("g/a", settings(96, 256, 150, fps=15))
+    stage.returning = {"w0": 1e-9, "w1": 1e-9, "w2": 1e-9}
+    stage.run(12)
+    for name in stage.returning:
+        stage.paces[name][scan.id] = 2 / 24
+    stage.run(10)
+    assert scan.shunned == {"w0", "w1", "w2"}
+    stage.returning = {}
+    stage.run(1)
+    assert scan.state == "complete" and not stage.backups
+
+
+def test_a_fast_senders_surplus_that_waits_for_a_later_scan_makes_no_worker_late():
+    stage = BusyStage(3, gups=0.02)
+    fast = stage.accept("g/fast", settings(36, 256, 1200, fps=2, flats_last=False))
+    later = stage.stream("h/later", settings(1, 256, 2000, fps=280, deadline_s=30))
+    stage.run(0.2)
+    stage.save(fast, list(fast.unsaved)[:900])
+    stage.run(8)
+    assert fast.gives_way_to == {later.id} and later.state == "complete" and not stage.backups

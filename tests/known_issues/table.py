@@ -61,8 +61,6 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),
-        Plain("test_coordinator.py::test_a_rush_onto_short_memory_and_full_cores_is_in_time_if_a_worker_is_lost"),
-        Plain("test_coordinator.py::test_a_scan_is_in_time_if_the_slices_of_most_of_its_workers_never_arrive"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),

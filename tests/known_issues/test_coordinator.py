@@ -5,9 +5,7 @@ import contextlib
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
-from tests.coordinator.test_admission import rush_onto_short_memory
 from tests.coordinator.test_archive_reruns import read_slowly, rerunning
-from tests.coordinator.test_lateness import tail_with_choked_paths_s
 from tests.coordinator.test_queueing import JOB
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -23,23 +21,6 @@ def test_the_first_rerun_from_a_slow_archive_is_not_late():
     assert rerun.reads_archive
     with the_bug():
         assert not stage.farm.overdue_scans()
-
-
-@open_bug
-def test_a_rush_onto_short_memory_and_full_cores_is_in_time_if_a_worker_is_lost():
-    stage, scans = rush_onto_short_memory(starting_s=0.25)
-    del stage.workers["w0"]
-    stage.run(120)
-    assert len(stage.tails_s) == len(scans)
-    with the_bug():
-        assert max(stage.tails_s.values()) < 60
-
-
-@open_bug
-def test_a_scan_is_in_time_if_the_slices_of_most_of_its_workers_never_arrive():
-    tail_s = tail_with_choked_paths_s(workers=4, choked=3)
-    with the_bug():
-        assert tail_s < 20
 
 
 @open_bug

@@ -47,6 +47,8 @@ class Scan(ScanRecords):
         """Rows whose slices were returned to stores that this leader cannot count as two machines, and those stores."""
         self.publishers: dict[int, str] = {}
         """By row: the boot of the worker whose slice this leader published."""
+        self.shunned: set[str] = set()
+        """The boots of choked workers that the others can do without. `Relief` keeps this."""
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()

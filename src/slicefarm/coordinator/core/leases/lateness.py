@@ -36,10 +36,12 @@ class _Due(NamedTuple):
     returning: bool
     patience_s: float
     """For how long it may show no progress."""
+    ahead: list[str]
+    """The ids of the scans that go first on this worker. A fast sender's surplus waits even for later ones."""
 
     def is_excused_by(self, added: Scan) -> bool:
-        """Only an earlier scan takes the cores from it, and none takes the way back."""
-        return added is self.scan or (not self.returning and added.header.order < self.scan.header.order)
+        """Only a scan that goes first takes the cores from it, and none takes the way back."""
+        return added is self.scan or (not self.returning and added.id in self.ahead)
 
 
 class Lateness:
@@ -86,7 +88,7 @@ class Lateness:
             worker.late = True
 
     def _due(self, worker: Worker) -> _Due | None:
-        for lease in worker.leases.values():
+        for place, lease in enumerate(worker.leases.values()):
             windows = self._fleet.windows_of(scan := self._scan_of(lease.task.scan_id), worker)
             if scan.blocked:
                 continue
@@ -96,7 +98,8 @@ class Lateness:
                 step_s = self._costs(worker, lease, scan, returning=False).summing_s(len(lease.rows), 1)
             else:
                 continue
-            return _Due(scan, lease.is_summed(scan), _TIMEOUT_S + _STEPS_UNDER_WAY * step_s)
+            ahead = [task.scan_id for task in worker.leases][:place]
+            return _Due(scan, lease.is_summed(scan), _TIMEOUT_S + _STEPS_UNDER_WAY * step_s, ahead)
         return None
 
     def _costs(self, worker: Worker, lease: Lease | None, scan: Scan, returning: bool) -> Costs:

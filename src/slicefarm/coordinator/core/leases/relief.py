@@ -3,9 +3,13 @@
 A worker is in danger if saved frames or finished slices wait for it, and at its present pace its scan would be late.
 Its lease is overdue if workers that are quicker could do those rows from the start in clearly less time. So a cluster
 that is merely full repeats nothing, and nor does one whose link or stores slow everyone.
+
+Until a worker's first slice has arrived, its pace is only a lower bound, which shows the danger too late. So while the
+others can finish the scan in time, such a choked worker gets no more of it, and is backed up before they no longer can.
 """
 
 import heapq
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -24,6 +28,8 @@ _SAFE_ADDING, _SAFE = 0.5, 0.85
 _SLOWER, _SLOWER_ON_A_FULL_LINK = 1.25, 2.0
 """A full link is never shared quite evenly, and those who get less of it catch up once the others are done."""
 _SOONER, _SOONER_S = 0.8, 1.5
+_CHOKED_S = 1.5
+"""Slices that take less than this in all say nothing of a path."""
 
 
 class Relief:
@@ -33,6 +39,8 @@ class Relief:
         """For how many looks in a row each worker has needed relief, by the scan's id."""
         self._paces: dict[str, dict[Worker, tuple[float, float]]] = {}
         """By the scan's id, as last reported. Those that are done with it no longer report theirs."""
+        self._choked: dict[str, set[Worker]] = {}
+        """By the scan's id. They stay so when their leases end, until one of their slices is published."""
 
     def hear(self, worker: Worker) -> None:
         """With each report, since a quick worker can be done with a scan between two looks."""
@@ -49,12 +57,19 @@ class Relief:
         held, by_id = fleet.leases_by_scan(), {scan.id: scan for scan in queue}
         loads = {worker: Load(worker, by_id) for worker in fleet.healthy_workers()}
         self._paces = {scan.id: self._paces.get(scan.id, {}) for scan in queue}
-        for scan in (scan for scan in queue if held[scan.id] and not scan.blocked):
+        self._choked = {scan.id: self._choked.get(scan.id, set()) for scan in queue}
+        for scan in queue:
+            scan.shunned = set()
+        for scan in (scan for scan in queue if (held[scan.id] or self._choked[scan.id]) and not scan.blocked):
             own, paces = dict[Worker, list[Lease]](), self._paces[scan.id]
             for worker, lease in held[scan.id]:
                 if worker in loads:
                     own.setdefault(worker, []).append(lease)
-            for worker, lease in _Race(scan, fleet, own, loads, paces).overdue():
+            race = _Race(scan, fleet, own, loads, paces)
+            choked = self._choked[scan.id] = race.choked(self._choked[scan.id])
+            can_spare, last_chance = race.without(choked)
+            scan.shunned = {worker.report.boot for worker in choked if can_spare}
+            for worker, lease in last_chance or race.overdue():
                 key = worker, scan.id
                 self._looks[key] = before.get(key, 0) + 1
                 lease.overdue |= self._looks[key] >= _LOOKS
@@ -97,13 +112,42 @@ class _Race:
         waited_s = 0 if scan.unsaved else fleet.now_s - scan.last_frame_s
         self._added_by_s = self._left_s + max(0, _SAFE_ADDING * deadline_s - waited_s)
         self._done_by_s = self._left_s + max(0, _SAFE * deadline_s - waited_s)
+        self._due_s = self._left_s + deadline_s - waited_s
+        self._publishers = set(scan.publishers.values())
+
+    def choked(self, before: set[Worker]) -> set[Worker]:
+        """None of their slices has arrived, and their share of the link does not explain that."""
+
+        def is_choked(worker: Worker) -> bool:
+            rows = sum(len(lease.rows) for lease in self._own[worker] if lease.is_summed(self._scan))
+            slice_s = self._paces.get(worker, (0, 0))[1]
+            return rows * slice_s > _CHOKED_S and self._leaves_its_share(worker, 1, slice_s)
+
+        return {w for w in before.union(filter(is_choked, self._own)) if w.report.boot not in self._publishers}
+
+    def without(self, choked: set[Worker]) -> tuple[bool, list[tuple[Worker, Lease]]]:
+        """Whether quicker workers alone can meet the deadline, and the leases that they must then back up by now."""
+        if not choked:
+            return False, []
+        bar_s = min(self._pace(worker).slice_s for worker in choked) / _SLOWER_ON_A_FULL_LINK
+        failing = {w for w, leases in self._own.items() if w.late or any(e.progress.failing_s for e in leases)}
+        proven = (w for w in self._able() if w.report.boot in self._publishers and w not in failing)
+        ends_s = {w: self._end_s(w, self._own.get(w, [])) for w in proven if self._pace(w).slice_s < bar_s}
+        sound = (lease.rows for w in self._own.keys() - choked - failing for lease in self._own[w])
+        rows = len(self._scan.unpublished.difference(*sound))
+        if not (ends_s and rows):
+            return bool(ends_s), []
+        if not (more := self._redone(rows, math.ceil(rows / len(ends_s)), ends_s, self._due_s)):
+            return False, []
+        is_time = max(more.values()) + _LOOKS * _EVERY_S > self._done_by_s
+        return True, [(worker, lease) for worker in choked if is_time for lease in self._own.get(worker, ())]
 
     def overdue(self) -> list[tuple[Worker, Lease]]:
         scan, own = self._scan, {worker: leases.copy() for worker, leases in self._own.items()}
         awaited = (w for w, leases in own.items() if any(e.is_behind(scan) or e.is_summed(scan) for e in leases))
         if not (slow := {w: self._end_s(w, own[w]) for w in awaited if self._is_in_danger(w, own[w])}):
             return []
-        able = [w for w in able_to_take(scan, self._fleet.workers_in_use()) if not (w.late or w in self._relieved)]
+        able = self._able()
         ends_s, paces = {w: self._end_s(w, own.get(w, [])) for w in able}, {w: self._pace(w) for w in able}
         overdue = []
         for worker in sorted(slow, key=slow.__getitem__, reverse=True):
@@ -114,12 +158,24 @@ class _Race:
                 in_time_s = self._done_by_s - self._left_s
                 limit_s = self._left_s + min(max(_SOONER * tail_s, in_time_s), tail_s - _SOONER_S)
                 takers_s = {w: ends_s[w] for w in quicker}
-                if not self._is_in_danger(worker, own[worker]) or not (more := self._redone(lease, takers_s, limit_s)):
+                rows = len(scan.unpublished.intersection(lease.rows))
+                if not self._is_in_danger(worker, own[worker]):
+                    break
+                if not (more := self._redone(rows, len(lease.rows), takers_s, limit_s)):
                     break
                 ends_s |= more
                 own[worker].remove(lease)
                 overdue.append((worker, lease))
         return overdue
+
+    def _able(self) -> list[Worker]:
+        able = able_to_take(self._scan, self._fleet.workers_in_use())
+        return [w for w in able if not (w.late or w in self._relieved or w.report.boot in self._scan.shunned)]
+
+    def _leaves_its_share(self, worker: Worker, way: int, each_s: float) -> bool:
+        windows = self._fleet.windows_of(self._scan, worker)
+        window_bytes = windows.returning if way else windows.fetching
+        return each_s * window_bytes / WINDOW_S > _SLOWER_ON_A_FULL_LINK * self._sizes[way]
 
     def _is_in_danger(self, worker: Worker, leases: list[Lease]) -> bool:
         adding_s = _adding_s(self._scan, worker, leases, self._scan.settings.angles)
@@ -139,15 +195,13 @@ class _Race:
 
     def _bar(self, worker: Worker, is_late: bool) -> _Pace:
         """Whoever beats this at anything is quicker than the worker."""
-        own, windows = self._pace(worker), self._fleet.windows_of(self._scan, worker)
+        own = self._pace(worker)
 
-        def for_path(way: int, each_s: float, window_bytes: float) -> float:
-            leaves_its_share = each_s * window_bytes / WINDOW_S > _SLOWER_ON_A_FULL_LINK * self._sizes[way]
-            competes = len(self._tried[way]) > 1 and not leaves_its_share
+        def for_path(way: int, each_s: float) -> float:
+            competes = len(self._tried[way]) > 1 and not self._leaves_its_share(worker, way, each_s)
             return is_late * each_s / (_SLOWER_ON_A_FULL_LINK if competes else _SLOWER)
 
-        paths = for_path(0, own.byte_s, windows.fetching), for_path(1, own.slice_s, windows.returning)
-        return _Pace(own.adding_s / _SLOWER, *paths)
+        return _Pace(own.adding_s / _SLOWER, for_path(0, own.byte_s), for_path(1, own.slice_s))
 
     def _ahead_s(self, worker: Worker) -> float:
         return self._loads[worker].ahead_of(self._scan, self._added_by_s)
@@ -169,9 +223,9 @@ class _Race:
     def _slice_s(self, worker: Worker) -> float:
         return max(self._pace(worker).slice_s, Costs.of(self._scan.settings, worker.report).finishing_s)
 
-    def _redone(self, lease: Lease, ends_s: dict[Worker, float], limit_s: float) -> dict[Worker, float]:
-        """The new ends of the workers that would share its rows. Empty if they could not do them by the limit."""
-        workers, rows, settings = list(ends_s), len(lease.rows), self._scan.settings
+    def _redone(self, count: int, rows: int, ends_s: dict[Worker, float], limit_s: float) -> dict[Worker, float]:
+        """The new ends of those that would share so many rows, in tasks of `rows`. Empty if any is over the limit."""
+        workers, settings = list(ends_s), self._scan.settings
 
         def row_s(worker: Worker) -> float:
             adding_s = worker.report.speed.adding_s(settings, rows, settings.angles)
@@ -179,7 +233,7 @@ class _Race:
 
         each_s, more = list(map(row_s, workers)), dict[Worker, float]()
         heap = sorted((ends_s[worker] + each_s[number], number) for number, worker in enumerate(workers))
-        for _ in self._scan.unpublished.intersection(lease.rows):
+        for _ in range(count):
             if heap[0][0] > limit_s:
                 return {}
             end_s, number = heap[0]

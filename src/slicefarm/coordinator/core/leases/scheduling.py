@@ -101,6 +101,7 @@ def first_come(scans: list[Scan], fleet: Fleet, containing: Containing) -> Itera
 def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Worker, Lease]]) -> list[Worker]:
     """One whose transfers for the scan fail, or that is too slow for it, takes no more of its rows."""
     failing = {worker for worker, lease in leases if lease.progress.failing_s or lease.overdue}
+    failing.update(fleet.workers[boot] for boot in scan.shunned & fleet.workers.keys())
     able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
     return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)

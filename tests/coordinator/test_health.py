@@ -94,6 +94,27 @@ def test_nodes_that_report_may_still_be_of_no_use(stores, workers, codes):
     assert stage.codes() == codes
 
 
+def test_a_store_that_the_others_cannot_reach_is_no_spare_and_nor_is_a_worker_that_cannot():
+    stage = Watched()
+    stage.stores, stage.workers["w0"] = ({"reaches": frozenset(["s0", "s1", "s2"])} for _ in range(2))
+    assert not stage.codes() and (stage.margins()["store"], stage.margins()["worker"]) == (1, 1)
+    stage.workers["w0"] = {"reaches": frozenset(["s0", "s1"])}
+    assert stage.codes() == ["store_out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (1, 0)
+    stage.stores, stage.workers["w0"] = stage.workers["w0"], {}
+    assert stage.codes() == ["store_out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 1)
+    stage.farm.draining_requested("s2", True)
+    assert not stage.codes()
+
+
+def test_a_store_that_has_just_come_back_is_not_called_out_of_reach():
+    stage = Watched()
+    stage.wait(5)
+    stage.workers["w0"] = {"reaches": frozenset(["s0", "s1"])}
+    stage.farm.fleet.stores["s2"].heard_s -= 2
+    assert "store_out_of_reach" not in stage.codes(after_s=2)
+    assert stage.codes(after_s=1) == ["store_out_of_reach"]
+
+
 @pytest.mark.parametrize(("up", "voters", "can_lose"), [(5, 5, 2), (4, 5, 1), (3, 5, 0), (3, 3, 1), (2, 2, 0)])
 def test_the_ledgers_margin_follows_its_voters(up, voters, can_lose):
     members = [LedgerNode(name=f"l{n}", port=20 + n, peer_port=30 + n, data_dir="") for n in range(5)]

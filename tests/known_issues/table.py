@@ -49,10 +49,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
     ],
-    "Health can miss a node that cannot reach a store": [
-        Plain("test_health.py::test_health_warns_of_a_store_that_cannot_reach_another"),
-        Plain("test_health.py::test_health_warns_of_a_node_whose_configuration_lacks_a_store"),
-    ],
     "A missed deadline can be reported as kept": [
         Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
     ],

@@ -1,9 +1,12 @@
 """Requests to stores, which are named as in the configuration."""
 
 import asyncio
+import contextlib
 import logging
+import math
 import random
 import time
+from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 import aiohttp
@@ -29,7 +32,7 @@ from slicefarm.blobs.protocol import (
     split_bands,
 )
 from slicefarm.model.config import ClusterConfig, Placement
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import Probe, Probed
 from slicefarm.net.calls import pool_of
 from slicefarm.net.complaints import Complaints
@@ -43,8 +46,8 @@ _PROBE_GRACE_S = 2.0
 _ARCHIVE_TIMEOUT_S = _LONG_LIST_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
-_GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
-_GREET_AGAIN_S = 2.0
+GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
+_GREET_AGAIN_S, _FAILING_S = 1.0, 1.5
 
 
 class Stores:
@@ -53,6 +56,9 @@ class Stores:
         self.down: set[str] = set()
         """Those that the coordinator has not heard from just now."""
         self.crowded: dict[str, float] = {}
+        self.reachable = set(self.nodes)
+        """All but those that fail their greetings although the coordinator hears them."""
+        self._answered_s: dict[str, float] = {}
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
         self._session = session
@@ -68,17 +74,31 @@ class Stores:
     def in_zone(self, zone: Placement) -> list[str]:
         return [name for name, store in self.nodes.items() if store.zone == zone]
 
-    async def keep_connected(self, zone: Placement) -> None:
-        """Or every node would shake hands with every store just as a scan begins, and hold up its first frames."""
-        greet_at = {name: 0.0 for name in self.in_zone(zone) if self.nodes[name].uses_tls}
-        complaints = Complaints(log)
+    async def keep_connected(self, stores: Iterable[str], every_s: float = GREET_EVERY_S) -> None:
+        """Greets each store that has answered nothing for so long, which keeps `reachable` true.
+
+        Without that, every node would also shake hands with every store just as a scan begins.
+        """
+        async with asyncio.TaskGroup() as greetings:
+            for store in stores:
+                greetings.create_task(self._keep_greeting(store, every_s))
+            await asyncio.Event().wait()
+
+    async def _keep_greeting(self, store: str, every_s: float) -> None:
+        """One failure proves nothing, since either side may have been paused or restarted."""
+        complaints, failing_since_s = Complaints(log), math.inf
         while True:
-            due = [name for name, at in greet_at.items() if at < time.monotonic() and not self.is_down(name)]
-            for name in random.sample(due, len(due)):
-                with complaints.noting(f"Cannot connect to {name} ahead of a scan"):
-                    await self._call(name, "/greetings", None, type(None))
-                    greet_at[name] = time.monotonic() + _GREET_EVERY_S
-            await asyncio.sleep(_GREET_AGAIN_S)
+            began_s, is_due = time.monotonic(), time.monotonic() - self._answered_s.get(store, -math.inf) > every_s
+            if is_due and not self.is_down(store):
+                with contextlib.suppress(Problem):
+                    await self._call(store, "/greetings", None, type(None))
+            if self.is_down(store) or self._answered_s.get(store, -math.inf) >= began_s - every_s:
+                failing_since_s = math.inf
+                self.reachable.add(store)
+            elif began_s - (failing_since_s := min(failing_since_s, began_s)) > _FAILING_S:
+                self.reachable.discard(store)
+                complaints.add(f"Cannot reach {store}", f"it answers no greeting at {self._urls[store]}")
+            await asyncio.sleep(_GREET_AGAIN_S * random.uniform(0.8, 1))
 
     async def put_copy(self, store: str, scan_id: str, batch: BlobBatch, patient: bool = False) -> None:
         """One that is `patient` gives up only on silence."""
@@ -180,9 +200,7 @@ class Stores:
     ) -> Bytes:
         """With a `priority`, it waits for its turn at the store's gate."""
         headers = {} if priority is None else {PRIORITY_HEADER: str(priority)}
-        return await pool_of(self._session).request(
-            "PUT", self._urls[store], path, blob, headers, timeout_s=None if patient else _timeout_s(len(blob))
-        )
+        return await self._request("PUT", store, path, blob, None if patient else _timeout_s(len(blob)), headers)
 
     async def _call(
         self, store: str, path: str, message: object, answer: type[T], timeout_s: float | None = _TIMEOUT_S
@@ -190,8 +208,16 @@ class Stores:
         return _decoded(store, await self._post(store, path, message, timeout_s), answer)
 
     async def _post(self, store: str, path: str, message: object, timeout_s: float | None) -> Bytes:
-        body = msgspec.msgpack.encode(message)
-        return await pool_of(self._session).request("POST", self._urls[store], path, body, timeout_s=timeout_s)
+        return await self._request("POST", store, path, msgspec.msgpack.encode(message), timeout_s)
+
+    async def _request(
+        self, method: str, store: str, path: str, body: Bytes, timeout_s: float | None, headers: Mapping[str, str] = {}
+    ) -> Bytes:
+        answer = await pool_of(self._session).request(
+            method, self._urls[store], path, body, headers, timeout_s=timeout_s
+        )
+        self._answered_s[store] = time.monotonic()
+        return answer
 
 
 def _decoded(store: str, answer: Bytes, kind: type[T]) -> T:

@@ -145,6 +145,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """How much of each scan's frame feed it has heard."""
     usage: Usage = msgspec.field(default_factory=Usage)
     fails_own_test: bool = False
+    reaches: frozenset[str] | None = None
+    """As in `StoreReport`."""
 
 
 class Windows(msgspec.Struct, frozen=True, array_like=True):
@@ -291,6 +293,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """Its disk's latest write has neither failed nor hung."""
     trouble: str = ""
     """How its disk, or the ledger, has lately failed it."""
+    reaches: frozenset[str] | None = None
+    """The stores of its configuration, but for those that it cannot call."""
     to_repair: list[str] = []
     """Scans with a copy that turned out damaged or missing here."""
     to_tidy: list[str] = []

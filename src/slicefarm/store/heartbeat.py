@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
 from slicefarm.model.recipe import SOFTWARE
@@ -59,6 +60,7 @@ async def keep_reporting(
     node: StoreNode,
     cores: int,
     leader: LeaderClient,
+    stores: Stores,
     outbox: Outbox,
     disk: Disk,
     writer: CopyWriter,
@@ -95,6 +97,7 @@ async def keep_reporting(
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             saved_at=dict(outbox.saved_at.popitem() for _ in range(len(outbox.saved_at))),
+            reaches=frozenset(stores.reachable),
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )

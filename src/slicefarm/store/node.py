@@ -10,7 +10,7 @@ from typing import Any, cast
 from aiohttp import web
 from prometheus_client import Gauge
 
-from slicefarm.blobs.client import Stores
+from slicefarm.blobs.client import GREET_EVERY_S, Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import STAMP_FILE, claim_folder
@@ -44,6 +44,8 @@ from slicefarm.store.strain import Door, SpareTime
 from slicefarm.store.threads import Threads
 
 _WRITER_THREADS = 16
+_TIER_GREETS_EVERY_S = 2.0
+"""Its stores are few, and frames depend on the ways between them."""
 
 
 def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
@@ -112,7 +114,7 @@ async def _serve(
                         ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
                             lambda: keep_reporting(
-                                node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey
+                                node, cores_of(node), leader, stores, outbox, disk, writer, intake.tally, intake.obey
                             )
                         ),
                         *([places.keep_following(session, archive), places.keep_marking(ledger)] if archive else []),
@@ -128,8 +130,13 @@ async def _serve(
                         keep_scrubbing(disk, lambda: spare.is_short),
                         spare.run(),
                         door.run(),
-                        stores.keep_connected(node.zone),
+                        _keep_connected(node, stores),
                     )
+
+
+async def _keep_connected(node: StoreNode, stores: Stores) -> None:
+    peers = {*stores.in_zone("tier"), *stores.in_zone(node.zone)} - {node.name}
+    await stores.keep_connected(peers, _TIER_GREETS_EVERY_S if node.zone == "tier" else GREET_EVERY_S)
 
 
 async def _help(

@@ -98,6 +98,7 @@ class Store:
     node: StoreNode
     report: StoreReport | None = None
     heard_s: float = 0
+    up_since_s: float = 0
     silent_before_s: float = 0
     """Under earlier leaders, if this one has never heard it."""
     lost: bool = False
@@ -147,6 +148,8 @@ class Fleet:
         before = store.report if store.report and store.report.boot == report.boot else None
         if store.node.zone == "tier":
             self.meters.store_reported(None if store.lost else before, report)
+        if not (before and self.is_up(report.name)):
+            store.up_since_s = self.now_s
         returned = store.lost or not before
         store.report, store.heard_s, store.silent_before_s, store.lost = report, self.now_s, 0, False
         return returned

@@ -43,6 +43,10 @@ _WARNINGS = {
     ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
     "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, port and way to the ledger."),
+    "store_out_of_reach": (
+        "A store runs, but is not reached by every node: {names}.",
+        "Check the network between them, and that the node was restarted on the present configuration.",
+    ),
     "standby_down": (
         "The leader lacks {standby}.",
         "Start {them} again with the leader's configuration, or mend what the log names.",

@@ -1,18 +1,19 @@
 """The one judgement of the cluster, which the page, the commands and the metrics all show."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from itertools import islice
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.fleet import LEASE_S
+from slicefarm.coordinator.core.fleet import LEASE_S, Fleet
 from slicefarm.coordinator.core.health.alarms import Names, alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.health import Alarm, Health, RoleHealth
+from slicefarm.model.messages import StoreReport, WorkerReport
 from slicefarm.model.roles import Role
 
 if TYPE_CHECKING:
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
 
 _NEARLY_FULL = 0.1
 """Of a store's space is free."""
+_GREETED_AFTER_S = 2.5
+"""A store that has been up for so long has been tried again by all that could not reach it before."""
 
 
 @dataclass(frozen=True)
@@ -67,14 +70,17 @@ def judge(farm: "Farm", leader: str) -> Health:
     working = {w.report.name for w in fleet.workers_in_use()}
     able = {w.report.name for w in running if w.report.engine == farm.engine} & working
     expected = [name for name in farm.logbook.workers if name not in fleet.draining]
-    workers = _role("worker", len(working), sorted(set(expected) - working), len(able) - 1)
+    cut_workers = _out_of_reach(fleet, (worker.report for worker in running if worker.report.name in working))
+    workers = _role("worker", len(working), sorted(set(expected) - working), len(able - cut_workers.keys()) - 1)
 
     in_use = {name: store for name, store in fleet.stores.items() if name not in fleet.draining}
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
     tier = [name for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
     machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
     troubled = {name: why for name in up if (why := up[name].trouble or farm.audits.uncallable.get(name))}
-    sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in troubled})
+    cut_stores = _out_of_reach(fleet, up.values())
+    unsound = set(troubled).union(*cut_stores.values())
+    sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in unsound})
     silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
     has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
@@ -87,6 +93,9 @@ def judge(farm: "Farm", leader: str) -> Health:
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
         "scan_too_large": [scan.name for scan in farm.too_large(farm.catalog.active())],
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
+        "store_out_of_reach": [
+            f"{store} by {node}" for node, lacked in (cut_stores | cut_workers).items() for store in sorted(lacked)
+        ],
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],
         "deletions_held_up": list(islice(farm.audits.kept_in_archive.values(), 1)),
@@ -114,6 +123,13 @@ def judge(farm: "Farm", leader: str) -> Health:
             "worker_down": [name for name in workers.down if name not in boots],
         }
     return _health(alarms_for(found), roles)
+
+
+def _out_of_reach(fleet: Fleet, reports: Iterable[StoreReport | WorkerReport]) -> dict[str, set[str]]:
+    """By the node's name, the running stores of the tier that it cannot call or does not know."""
+    tier = (store for store in fleet.tier_in_use() if store.heard_s - store.up_since_s > _GREETED_AFTER_S)
+    needed = {store.node.name for store in tier if fleet.is_up(store.node.name)}
+    return {it.name: needed - it.reaches for it in reports if it.reaches is not None and not needed <= it.reaches}
 
 
 def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:

@@ -1,0 +1,36 @@
+"""Health sees each node's way to the stores."""
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.local.ports import Ports
+from tests.system.scans import random_scan
+from tests.system.test_retention import restart_with
+from tests.waiting import eventually
+
+
+def check_that_health_warns(farm, node, role):
+    """Once what the restart raises has passed."""
+
+    def settled_health():
+        health = farm.cluster()["health"]
+        return health if [alarm["code"] for alarm in health["alarms"]] == ["store_out_of_reach"] else None
+
+    farm.run(random_scan())
+    health = eventually(settled_health)
+    assert f"store-2 by {node}." in health["summary"]
+    assert [each["can_lose"] for each in health["roles"] if each["role"] == role] == [0]
+
+
+def test_health_warns_of_a_store_that_cannot_reach_another(start_farm):
+    farm = start_farm(stores=3)
+    with Ports() as ports:
+        closed = ports.claim_any()
+        restart_with(farm, "store-0", lambda c: replace(c, stores=[*c.stores[:2], replace(c.stores[2], port=closed)]))
+        check_that_health_warns(farm, "store-0", "store")
+
+
+@pytest.mark.parametrize("role", ["store", "worker"])
+def test_health_warns_of_a_node_whose_configuration_lacks_a_store(start_farm, role):
+    restart_with(farm := start_farm(stores=3, workers=2), f"{role}-0", lambda c: replace(c, stores=c.stores[:2]))
+    check_that_health_warns(farm, f"{role}-0", role)

@@ -304,3 +304,32 @@ async def test_a_scan_of_an_earlier_start_does_not_count_towards_the_scans_to_ta
     bridge.exits(4 if flats else 0)
     bridge.name(scan)
     farm.check(scan)
+
+
+async def test_frames_that_were_saved_while_the_spools_disk_was_full_are_not_called_lost(farm, bridges, monkeypatch):
+    def write_file(*_):
+        raise OSError(28, "No space left on device")
+
+    await keep(farm, bridges, [scan := new_scan()])
+    with monkeypatch.context() as patch:
+        patch.setattr(spool, "write_file", write_file)
+        assert await run(farm, bridges) == 0
+    assert await run(farm, bridges) == 0
+    await asyncio.to_thread(farm.check, scan)
+
+
+async def test_frames_are_spooled_after_the_time_to_drain_although_the_detector_is_still_read(
+    farm, bridges, monkeypatch
+):
+    class Busy(Taker):
+        async def listen(self):
+            await super().listen()
+            self._intake.stop(0)
+            while len(bridges.held_files()) < sum(map(len, scan.frames.values())):
+                await asyncio.sleep(0.02)
+
+    monkeypatch.setattr(buffer, "SPILL_AFTER_S", 600)
+    refuse(monkeypatch)
+    scan, options = new_scan(), running.RunOptions(farm.file, bridges.spool, 10**8, bridges.group)
+    async with asyncio.timeout(60):
+        assert await running.run_bridge(lambda intake: Busy([scan], intake), Choices(recipe={}), options) == 4

@@ -12,7 +12,7 @@ from slicefarm.client import ScanSettings
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, projections, send, series
 from tests.bridges.test_delivery import refuse, run
-from tests.bridges.test_sequence import with_tomoscan
+from tests.bridges.test_sequence import Beamline, with_tomoscan
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
@@ -154,6 +154,27 @@ def test_flats_that_tomoscan_took_count_as_lost_if_none_came(flats):
     assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [flats == "Start"]
 
 
+@pytest.mark.parametrize("darks", ["Start", "Both"])
+def test_without_tomoscan_flats_of_which_no_frame_came_count_as_lost(darks):
+    beamline = Beamline(darks=darks)
+    beamline.scan()
+    beamline.scan(lost=[("flats", index) for index in range(3)])
+    beamline.sequencer.stop()
+    assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [False, True]
+
+
+@pytest.mark.parametrize("unpublished", [0, 300])
+def test_without_tomoscan_flats_for_which_the_ids_leave_no_room_were_not_taken(unpublished):
+    beamline = Beamline()
+    beamline.scan()
+    beamline.next_id += unpublished
+    for kind, indexes in beamline.phases():
+        beamline.pause()
+        beamline.frames(kind, indexes if kind != "flats" else (), 1)
+    beamline.sequencer.stop()
+    assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [False, False]
+
+
 def begin(assembly, label):
     assembly.begin(label, "a test", Shape(2, 4, "uint16"), Geometry(angles_deg=(0.0,)), {})
     return assembly.scans[-1]
@@ -169,10 +190,11 @@ def test_a_kept_scan_keeps_its_lender_however_many_go_ahead():
     assert len(lenders.delivered["g/center"]) == 101
 
 
-def test_the_scans_of_an_old_spool_are_ordered_by_the_times_in_their_names():
-    assembly, lenders = Assembly(stem="g/s"), Lenders()
+@pytest.mark.parametrize("prefix", ["s", "run20270101"])
+def test_the_scans_of_an_old_spool_are_ordered_by_the_times_in_their_names(prefix):
+    assembly, lenders = Assembly(stem=f"g/{prefix}"), Lenders()
     early, late = begin(assembly, "20270105-090000-7"), begin(assembly, "20270105-110000-1")
     early.number = late.number = assembly.taken = 0
-    lenders.upgrade({"flats": "g/t-20270105-100000-9"}, assembly)
+    lenders.upgrade({"flats": f"g/t{prefix}-20270105-100000-9"}, assembly)
     assert not lenders.before(early, "flats", [])
-    assert [lender.name for lender in lenders.before(late, "flats", [])] == ["g/t-20270105-100000-9"]
+    assert [lender.name for lender in lenders.before(late, "flats", [])] == [f"g/t{prefix}-20270105-100000-9"]

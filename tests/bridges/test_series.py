@@ -388,3 +388,18 @@ def test_with_a_given_first_angle_an_invalid_image_among_the_projections_leaves_
     detector = Detector(start_deg=0, step_deg=45)
     detector.series("fppxp", "images")
     assert detector.scans() == [] and len(detector.assembly.aside) == 5
+
+
+@pytest.mark.parametrize(
+    ("stills", "counts"), [("s", {}), ("sss", {}), ("s s", {}), ("sss", {"flats": 3}), ("s " * 20, {})]
+)
+@pytest.mark.parametrize("level", [700, 701, 600])
+def test_unmarked_still_images_of_the_sample_do_not_replace_the_flats(stills, counts, level):
+    detector = unmarked("dfp", f"dd fff {stills} pppp", LEVELS | {"s": level}, **counts)
+    assert "".join(frame[0] for frame in detector.scans()[0].split()) == "ddpppp"
+    assert detector.assembly.scans[0].has_lost_flats and any(remark.is_loss for remark in detector.assembly.remarks)
+
+
+@pytest.mark.parametrize("text", ["dd fff", "dd fff fff"])
+def test_the_flats_of_a_sample_that_takes_no_counts_serve_it_unless_others_were_brighter(text):
+    assert taken_as(unmarked("dfp", f"{text} pppp", LEVELS | {"f": 700}), "flats") == "fff"

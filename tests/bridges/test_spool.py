@@ -129,3 +129,17 @@ async def test_no_wait_for_room_lets_a_backlog_outgrow_the_memory_limit(tmp_path
         held = [await intake.hold(frame, number, lambda: next(backlog)) for number in range(100)]
     assert held[0].serial and not held[-1].serial
     assert next(backlog) < 50 * len(frame.data), "it gave up once 32 MiB had queued up"
+
+
+async def test_the_copy_of_a_spooled_frame_is_on_disk_before_it_is_used(tmp_path, monkeypatch):
+    monkeypatch.setattr(buffer, "_DISK_TIMEOUT_S", 600)
+    monkeypatch.setattr(buffer, "SPILL_AFTER_S", 600)
+    held = buffer.FrameBuffer(tmp_path, 10**6, next_serial=1)
+
+    async def copy():
+        assert await held.copy([await held.add(FRAME)]) == [2]
+        assert await buffer.FrameBuffer(tmp_path, 10**6, next_serial=1).get(2) == FRAME
+        monkeypatch.setattr(buffer, "KEEP_FREE_BYTES", FULL_DISK)
+        assert await held.copy([2]) == [3], "A full disk holds nothing up."
+
+    await run_together(copy(), held.keep_spilling())

@@ -33,7 +33,7 @@ class References(msgspec.Struct):
     may_be_earlier: bool = False
     """They could also be the trailing ones of the scan before."""
     were_taken: bool = False
-    """The detector or tomoscan said so. Options alone do not prove it, if none came."""
+    """The detector, tomoscan or the ids said so. Options alone do not prove it, if none came."""
 
 
 class Geometry(msgspec.Struct, frozen=True, kw_only=True):

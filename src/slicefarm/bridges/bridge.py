@@ -170,7 +170,7 @@ class _Bridge:
 
     async def _listen_and_drain(self) -> None:
         if self._detector:
-            await run_together(self._detector.listen(), self._stop_after_scans())
+            await run_together(self._detector.listen(), self._stop_after_scans(), self._spool_when_overdue())
             self._intake.settle()
         await run_together(self._until_drained(), wait_until_set(self._intake.out_of_time, None))
 
@@ -186,6 +186,12 @@ class _Bridge:
             await asyncio.sleep(0.02)
         if not self._intake.stopping.is_set():
             self._stop()
+        await asyncio.Future()
+
+    async def _spool_when_overdue(self) -> None:
+        """The detector may have to be read for longer, and whoever stops us may not wait for that."""
+        await self._intake.out_of_time.wait()
+        await self._spool.buffer.flush()
         await asyncio.Future()
 
     async def _until_drained(self) -> None:

@@ -91,6 +91,7 @@ class FrameBuffer:
                         self.came, self.fates["lost"] = self.came - 1, self.fates["lost"] - 1
                         raise OSError("there is no room for a copy")
                     copies.append(copy)
+            await self._spill_now(copies)
         except BaseException:
             self.came -= len(copies)
             for copy in copies:
@@ -127,6 +128,16 @@ class FrameBuffer:
     @property
     def _is_crowded(self) -> bool:
         return self._flushing or self._held_bytes > self._limit_bytes / 2
+
+    async def _spill_now(self, serials: list[int]) -> None:
+        """So that a crash does not take the copies of frames that were safe. It does not wait for a failing disk."""
+        deadline_s = time.monotonic() + _DISK_TIMEOUT_S
+        for serial in self._unwritten.keys() & serials:
+            self._unwritten[serial] = -math.inf
+            self._unwritten.move_to_end(serial, last=False)
+        while self._in_memory.keys() & serials and not self._disk_fails and time.monotonic() < deadline_s:
+            self._crowded.ring()
+            await self._freed.wait(_LOOK_AGAIN_S)
 
     async def _spill_when_due(self) -> None:
         while True:

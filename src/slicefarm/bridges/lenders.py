@@ -92,4 +92,4 @@ def _took(scan: LiveScan, kind: FrameKind) -> bool:
 
 
 def _time_in(name: str) -> list[str]:
-    return re.findall(r"\d{8}-\d{6}", name)[-1:]
+    return re.findall(r"\d{8}-\d{6}(?!\d)", name)[-1:]

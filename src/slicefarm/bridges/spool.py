@@ -42,11 +42,12 @@ class State(msgspec.Struct):
 class Spool:
     def __init__(self, folder: Path, state: State, memory_bytes: int) -> None:
         self.folder, self.state = folder, state
+        self._is_stale = state.has_seal and not exists(folder / "seal")
         for scan in state.assembly.scans:
-            scan.is_unsure |= not state.is_final
+            scan.is_unsure |= self._is_stale or not state.is_final
         state.lenders.upgrade(state.previous, state.assembly)
         state.previous = {}
-        if state.has_seal and not exists(folder / "seal"):
+        if self._is_stale:
             log.warning("The last start could not write to %s, so `previous` lends nothing from before now.", folder)
             state.lenders.gaps = sorted({*state.lenders.gaps, state.assembly.taken})
         state.has_seal = True
@@ -65,7 +66,8 @@ class Spool:
         undecided = set(self.state.undecided)
         if gone := undecided - self.buffer.on_disk - assembly.gone:
             text = f"{len(gone)} frames were in memory only, and had no place in a scan yet, when the bridge ended."
-            assembly.remark(f"{text} They are lost.", is_loss=True)
+            unless = ", unless it sent them to a scan while it could not write to the spool" * self._is_stale
+            assembly.remark(f"{text} They are lost{unless}.", is_loss=True)
         assembly.gone = undecided - self.buffer.on_disk
         self.state.undecided = sorted(undecided) if self.state.protocol else []
         unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())

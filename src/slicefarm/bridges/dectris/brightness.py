@@ -9,7 +9,7 @@ from slicefarm.model.scan import FrameKind
 
 _CONTRAST = 10
 """A detector that counts photons has far more between its darks and its flats."""
-_DARK_SPREAD, _BEAM_DRIFT = 0.02, 0.1
+_DARK_SPREAD, _BEAM_DRIFT, _LEAST_SHADOW = 0.02, 0.1, 0.003
 
 
 def level_of(packed: Packed) -> float | None:
@@ -47,6 +47,9 @@ class Brightness:
     def is_clear(self) -> bool:
         """Whether some have beam and others have none."""
         return self._darkest < self._brightest / _CONTRAST
+
+    def outshines_the_sample(self, level: float | None) -> bool:
+        return level is not None and level > (1 + _LEAST_SHADOW) * self._projection
 
     def allows(self, kind: FrameKind, level: float | None) -> bool:
         if level is None or not self._can_compare:

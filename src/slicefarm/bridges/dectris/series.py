@@ -371,11 +371,11 @@ class Sorter:
         self.memory.waiting = kept
 
     def _latest_of_each_look(self) -> list[Part]:
-        """Of the unmarked series: dark or bright, and with a given count or another. No others may push these out."""
+        """Of the unmarked series: dark or bright, with a given count or another, and the brightest. None pushes these out."""
         measured, counts = [part for part in self.memory.waiting if part.levels], self._given.counts.values()
         brightness = Brightness([part.level or 0 for part in measured], None)
         latest = {(brightness.allows("darks", p.level), len(p.ids) if len(p.ids) in counts else 0): p for p in measured}
-        return list(latest.values())
+        return [*latest.values(), *sorted(measured, key=lambda part: part.level or 0)[-1:]]
 
     def _begin_scan(self, series: Series, start: Start, part: Part, first: Frame, follows: bool) -> None:
         self._end_scan()
@@ -399,11 +399,15 @@ class Sorter:
         if len(before) > len(lacking) == len(unmarked) == 1:  # The other kind has a series, so the count tells now.
             (kind_left,) = lacking
             unmarked[0].kind = kind_left if self._given.counts.get(kind_left) == len(unmarked[0].ids) else None
+        is_still = False
         for waiting in self.memory.waiting:
             by_order = self._kind_by_order(waiting, start)
             kind = waiting.kind or (None if by_order in known else by_order)
             if kind and not brightness.allows(kind, waiting.level):
                 self._unused(waiting, f"they are too {'bright' if kind == 'darks' else 'dark'} to be the {kind}")
+            elif kind == "flats" and self._may_be_a_still(waiting, guessed, brightness):
+                self._unused(waiting, "they are no brighter than the projections, and may show the sample")
+                is_still = True
             elif kind:
                 references = lead.setdefault(kind, References(0))
                 references.frames |= {references.taken + index: frame for index, frame in waiting.frames.items()}
@@ -419,7 +423,12 @@ class Sorter:
             lead.setdefault("flats", References(lost, were_taken=True))
         source = f"From Dectris series {start.series_id} {start.series_unique_id!r}."
         self._assembly.begin(series.label, source, first.shape, geometry, lead, series.owner)
-        if flats and any(self._could_replace(flats[-1], each, brightness) for each in guessed if each not in flats):
+        if is_still:
+            self._assembly.scans[-1].has_lost_flats = not self._assembly.scans[-1].placed["flats"]
+            self._assembly.scans[-1].notes.append(
+                "Several unmarked series could be the flats, and none is used, since the last may show the sample."
+            )
+        elif flats and any(self._could_replace(flats[-1], each, brightness) for each in guessed if each not in flats):
             self._assembly.scans[-1].notes.append(
                 f"Several unmarked series could be the flats, and series {flats[-1].series_id} is used. "
                 "If it shows the sample, the slices are wrong."
@@ -430,6 +439,12 @@ class Sorter:
             first_slot = self._assembly.expect(kind, count) if count else None
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
             self._assembly.scans[-1].uncounted += [] if count else [kind]
+
+    def _may_be_a_still(self, last: Part, unmarked: list[Part], brightness: Brightness) -> bool:
+        """The brighter series before it need not be the flats either: it may be a test with a longer exposure."""
+        brighter = (each for each in unmarked if brightness.outshines_the_sample(each.level))
+        is_dim = last.level is not None and not brightness.outshines_the_sample(last.level)
+        return is_dim and any(self._could_replace(last, each, brightness) for each in brighter)
 
     def _could_replace(self, flats: Part, other: Part, brightness: Brightness) -> bool:
         """Nothing tells a still image of the sample from flats in a weaker beam, but for a count that was given."""

@@ -383,7 +383,10 @@ class Sequencer:
         source = (
             f"From {self._source}, with the first projection at uniqueId {origin_id} near time {first.stamp_s:.3f}."
         )
+        firsts = [first, *(ticks[0] for ticks in self._lead.values())]
         lead = {kind: self._references(kind, acquisition) for kind in plan.before}
+        if "flats" in lead and any(_may_follow_lost_flats(tick, plan) for tick in firsts):
+            lead["flats"].were_taken = True
         self._set_lead_aside("their scan takes none")
         self._assembly.begin(f"{first.when}-{origin_id}", source, first.frame.shape, geometry, lead)
         return {"projections": 0, **{kind: self._assembly.expect(kind, n) for kind, n in plan.after.items()}}
@@ -448,6 +451,12 @@ class Sequencer:
         if numbers := self._live_view:
             self._assembly.remark(f"Ignored frames {numbers[0]} to {numbers[1]} as live view between scans.")
         self._live_view = None
+
+
+def _may_follow_lost_flats(tick: Tick, plan: Plan) -> bool:
+    """Far more ids are skipped by live view while the channel's plugin is off."""
+    has_room = plan.before["flats"] <= tick.gap <= sum(plan.before.values()) + sum(plan.after.values())
+    return has_room or (tick.reconnected and (tick.restarted or tick.gap >= plan.before["flats"]))
 
 
 def _folder(first: Tick) -> str:

@@ -17,6 +17,7 @@ from slicefarm.detector import submission
 from slicefarm.detector.schedule import Share, frames_of, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.submission import send_file
+from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.files import Choices, open_scan
@@ -234,3 +235,15 @@ async def test_of_two_seeds_that_start_at_once_one_adds_nothing(client, scan, da
     winner = SyntheticScan(settings, outcomes.index(None))
     saved = await held(client, scan)
     assert saved == {frame: read_frame(winner, *frame).tobytes() for frame in saved} != {}
+
+
+@pytest.mark.parametrize("lent", ["flats_from", "darks_from", "center_from"])
+@pytest.mark.parametrize("way", [1, -1])
+async def test_a_scan_that_was_flipped_back_and_one_that_was_not_lend_each_other_nothing(client, scan, lent, way):
+    flipped = replace(SETTINGS, notes=(f"The detector is flipped left to right, {FLIPPED_BACK}.",))
+    theirs, own = (flipped, SETTINGS)[::way]
+    await client.open(scan, replace(theirs, center=7.5))
+    with pytest.raises(Problem, match="may be mirrored"):
+        await Reuse(**{lent: scan}).settings(client, own)
+    assert (await Reuse(**{lent: scan}).settings(client, theirs)).notes != theirs.notes
+    await client.cancel(scan)

@@ -16,6 +16,7 @@ from PIL import Image
 from slicefarm import Problem
 from slicefarm.export import export_slices
 from slicefarm.model.recipe import Rerun, Sweep
+from slicefarm.model.recipe import Sweep
 from tests.export.readers import OUTS, assert_holds, read_export, read_level
 from tests.system.commands import refusal, slicefarm
 from tests.system.scans import random_scan
@@ -137,6 +138,12 @@ def test_a_given_grey_range_clips_and_says_how_much(finished, farm, tmp_path):
     assert assert_within_a_grey_level(out, scan.reference.clip(-0.01, 0.05))[1]["grey_range"] == [-0.01, 0.05]
     with Image.open(out / "recon_00000.tiff") as image:
         assert {"cf=0", "c0=-0.01"} <= set(image.tag_v2[DESCRIPTION].splitlines())
+
+
+def test_a_part_of_a_sweep_keeps_the_number_of_its_row(finished, client, tmp_path):
+    scan = finished()
+    sweep = client.rerun(scan.name, f"{scan.name}-sweep", Rerun(sweep=Sweep(row=3, centers=(9, 10, 11)))).name
+    assert export_slices(client, sweep, tmp_path / "part.h5", crop=np.s_[2:3, :, :]).first_row == 3
 
 
 def test_a_rerun_of_some_rows_keeps_their_numbers(finished, client, tmp_path):

@@ -228,3 +228,20 @@ def test_a_plain_file_lends_its_only_stack_and_otherwise_asks_which(h5, tmp_path
     for flag in ("flats", "angles"):
         with pytest.raises(Problem, match=r"two.h5::/DATASET"):
             Read(h5, **{"flats": str(beam), flag: str(write_hdf5(tmp_path / "two.h5", {"a": FLATS, "b": DARKS}))})
+
+
+@pytest.mark.parametrize("inside", ["", "::/entry0000/flats"])
+@pytest.mark.parametrize("own", [False, True])
+def test_flats_of_another_file_are_turned_if_one_file_says_that_it_is_not_flipped(h5, tmp_path, own, inside):
+    scan, other = (np.flip(STACK, 2) if flipped else STACK for flipped in (own, not own))
+    flats = write_hdf5(nxtomo(tmp_path / "o.nx", data=other, x_flipped=not own), {"entry0000/flats": other[2:4]}, "a")
+    assert Read(nxtomo(h5, data=scan, x_flipped=own), flats=f"{flats}{inside}").is_the_scan()
+
+
+@pytest.mark.parametrize("degrees", [180, 180 + np.linspace(-1e-4, 1e-4, len(STACK))], ids=["one", "for each frame"])
+def test_a_flip_is_seen_behind_a_link(h5, tmp_path, degrees):
+    turned(nxtomo(tmp_path / "camera.h5", data=np.flip(STACK, 2)), ([0, 1, 0], degrees, "deg"))
+    with h5py.File(nxtomo(h5, "entry1"), "a") as file:
+        del file["entry1/instrument/detector"]
+        file["entry1/instrument/detector"] = h5py.ExternalLink("camera.h5", "/entry0000/instrument/detector")
+    assert Read(h5).is_the_scan()

@@ -9,8 +9,8 @@ import pytest
 import tifffile
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.sources.dxchange import RECORDED
-from slicefarm.sources.files.assembly import FLIPPED_BACK
 from tests.sources.scan_files import (
     ANGLES,
     DARKS,

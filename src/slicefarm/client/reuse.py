@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from slicefarm.client.asynchronous import AsyncClient
 from slicefarm.client.tasks import all_of
 from slicefarm.model.errors import invalid
+from slicefarm.model.flips import LEFT_TO_RIGHT, require_same_flips
 from slicefarm.model.recipe import Recipe, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
@@ -77,6 +78,7 @@ def _center(name: str, earlier: Recipe, own: ScanSettings) -> float:
         raise invalid(f"The centre of {name} is not known yet.")
     if earlier.settings.columns != own.columns:
         raise invalid(f"{name} has {earlier.settings.columns} columns and not {own.columns}, so its centre is no use.")
+    require_same_flips(name, earlier.settings, own, (LEFT_TO_RIGHT,))
     return earlier.settings.center
 
 
@@ -91,4 +93,5 @@ def _lender_settings(name: str, earlier: Recipe, own: ScanSettings, kind: FrameK
             f"The {kind} of {name} are {theirs.dtype} {theirs.rows} x {theirs.columns}, "
             f"and this scan's frames are {own.dtype} {own.rows} x {own.columns}."
         )
+    require_same_flips(name, theirs, own)
     return theirs

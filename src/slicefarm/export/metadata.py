@@ -74,11 +74,13 @@ def metadata_of(
     value_range: tuple[float, float] | None = None,
     warnings: Sequence[str] = (),
 ) -> Metadata:
+    is_one_row = bool(recipe.origin and recipe.origin.asked.sweep)
+    first = request.region.start[0] if request.region and not is_one_row else 0
     return Metadata(
         scan=request.scan,
         incomplete=request.missing_frames > 0,
         warnings=incomplete_first(recipe.settings, [*warnings, *recipe.warnings]),
-        first_row=(recipe.first_slice + (request.region.start[0] if request.region else 0)) * recipe.settings.bin,
+        first_row=(recipe.first_slice + first) * recipe.settings.bin,
         grey_range=grey_range,
         value_range=value_range,
         request=request,

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from slicefarm.engine.check import check_scan, report_of, supported_angles
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.flips import FLIPPED_BACK, SIDES
 from slicefarm.model.processing import COUNTING, given, merged, require_within
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.report import MOVING
@@ -41,8 +42,6 @@ from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.views import viewed
 from slicefarm.sources.source import Pixels
 
-FLIPPED_BACK = "so the frames are flipped back"
-"""An export is known to be upright by this note."""
 FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 """As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
@@ -116,6 +115,8 @@ def assemble(
     flips, unsigned = _flips(contents, choices), are_unsigned(frames, contents.notes)
     frames = {kind: viewed(some, flips, unsigned) for kind, some in frames.items()}
     flat_value = None if frames["flats"] else _flat_value(contents, choices)
+    if not recorded and not recipe.keys() & {"skip_darks", "keep_bad_frames"}:
+        _look_for_unwritten_darks(frames, contents.notes)
     if not frames["darks"] and "darks" not in choices.reused:
         frames["darks"] = _dark_level(contents, first.frame_shape)
 
@@ -225,7 +226,7 @@ def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, l
 
 def _flips(contents: Contents, choices: Choices) -> Flips:
     flips = Flips() if choices.as_stored else contents.flips()
-    if sides := list(itertools.compress(("upside down", "left to right"), flips)):
+    if sides := list(itertools.compress(SIDES, flips)):
         contents.notes.append(
             f"The detector is flipped {' and '.join(sides)}, {FLIPPED_BACK}. Rows and the centre are "
             "counted after that."
@@ -286,6 +287,24 @@ def _usable(kind: FrameKind, frames: dict[int, Frame], found: int, notes: list[s
         notes.append(f"Of {len(frames)} {kind}, {MAX_REFERENCE_FRAMES} are used, evenly spread.")
         return dict(pairs[index * len(pairs) // MAX_REFERENCE_FRAMES] for index in range(MAX_REFERENCE_FRAMES))
     return frames
+
+
+def _look_for_unwritten_darks(frames: Mapping[FrameKind, list[Frame]], notes: list[str]) -> None:
+    """A stack that was laid out for the whole plan ends in zeros if the scan stopped. A photon counter's darks are
+    zeros too, so the engine takes them for the true ones wherever they are in the majority."""
+    darks, last = frames["darks"], frames["projections"][-1]
+    blank = len(list(itertools.takewhile(Frame.is_blank, reversed(darks))))
+    if 1 < blank == len(darks) and darks[0].stack.name == last.stack.name and darks[0].number > last.number:
+        notes.append("The darks come last and hold nothing but zeros, so the dark level is taken as zero.")
+    if not 1 < (written := len(darks) - blank) < blank:
+        return
+    first, other, sample = (np.median(one.read()) for one in (darks[0], darks[written - 1], frames["projections"][0]))
+    if abs(float(first) - float(other)) < first / 10 and first < 0.9 * sample:
+        raise invalid(
+            f"Counting from 0, darks {written} to {len(darks) - 1} hold nothing but zeros, and the others about "
+            f"{first:g} counts. If those were never written, add --skip-darks {written}-{len(darks) - 1}. If the "
+            f"detector counts photons and the first ones are lit, add --skip-darks 0-{written - 1}."
+        )
 
 
 def _closing(count: int, found: int, flats: Mapping[int, Frame]) -> int:

@@ -154,6 +154,10 @@ class Contents:
     def flips(self) -> Flips:
         return Flips()
 
+    def records_flips(self) -> bool:
+        """Whether it says what they are, even if that is none."""
+        return False
+
     def refuse_motion(self, pixel_um: float | None) -> None:
         """If the file says that the sample moved, and did not only turn."""
 

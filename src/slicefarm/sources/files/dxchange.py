@@ -1,5 +1,7 @@
 """DXchange files: HDF5 with each kind of frame in a dataset of its own, under /exchange."""
 
+import functools
+
 import h5py
 import msgspec
 import numpy as np
@@ -10,6 +12,7 @@ from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Reco
 from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.hdf5_frames import frames_of
+from slicefarm.sources.files.places import places_of
 
 _ROTATION = "/process/acquisition/rotation"
 _LEVELS = {"flats": FLAT_VALUE, "darks": "/process/acquisition/dark_fields/dark_field_value"}
@@ -40,7 +43,12 @@ class Dxchange(Contents):
         dataset = hdf5.find(self._file, FRAMES[kind])
         if dataset is None or (kind != "projections" and dataset.size == 1 and not np.any(dataset)):
             return []
-        return frames_of(dataset, self._files)
+        frames = frames_of(dataset, self._files)
+        if kind == "projections" and (ids := self._ids) and _have_gaps(ids):
+            came, spare = frames[: len(ids.projections)], frames[len(ids.projections) :]
+            if all(frame is None or frame.is_blank() for frame in spare):  # The stack was sized for the plan.
+                return came
+        return frames
 
     def angles(self) -> AngleList | None:
         theta = hdf5.find(self._file, THETA)
@@ -55,6 +63,18 @@ class Dxchange(Contents):
         return Rotation(start, step, int(count) if count and 0 < count <= 10 * MAX_ANGLES else None)
 
     def frame_ids(self) -> FrameIds | None:
+        if (ids := self._ids) is None:
+            return None
+        frames = self.frames("projections")
+        if len(ids.projections) == len(frames) and (np.diff(ids.projections) > 0).all():
+            return ids
+        if _have_gaps(ids) and all(frames[: len(ids.projections) + 1]) and len(ids.projections) < len(frames):
+            return FrameIds((), (), doubt=f"{_IDS} shows lost frames, but ends before the projections do.")
+        self.notes.append(f"{_IDS} does not match the projections, so lost frames cannot be told from it.")
+        return None
+
+    @functools.cached_property
+    def _ids(self) -> FrameIds | None:
         if not isinstance(dataset := hdf5.get(self._file, _IDS), h5py.Dataset) or dataset.dtype.kind not in "uif":
             return None
         with np.errstate(invalid="ignore"):
@@ -64,14 +84,10 @@ class Dxchange(Contents):
                 is_projection = np.array(
                     [hdf5.text(to) == FRAMES["projections"] for to in hdf5.values(destinations)], bool
                 )
-                return self._usable(FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True))
-        return None if (np.diff(ids) == 1).all() else self._usable(FrameIds(ids.tolist(), [], True))
-
-    def _usable(self, ids: FrameIds) -> FrameIds | None:
-        if len(ids.projections) == len(self.frames("projections")) and (np.diff(ids.projections) > 0).all():
-            return ids
-        self.notes.append(f"{_IDS} does not match the projections, so lost frames cannot be told from it.")
-        return None
+                return FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True)
+        if len(came := np.trim_zeros(ids, "b")) > 1 and _have_gaps(own := FrameIds(came.tolist(), [], True)):
+            return own
+        return None if (np.diff(ids) == 1).all() else FrameIds(ids.tolist(), [], True)
 
     def refuse_motion(self, pixel_um: float | None) -> None:
         if hdf5.text(hdf5.get(self._file, _SCAN_TYPE)).lower() == "helical":
@@ -94,3 +110,11 @@ class Dxchange(Contents):
     def recorded(self) -> Recorded | None:
         json = hdf5.text(hdf5.get(self._file, RECORDED))
         return msgspec.json.decode(json, type=Recorded) if json else None
+
+
+def _have_gaps(ids: FrameIds) -> bool:
+    """Whether they rise, and frames were lost between the projections."""
+    if len(ids.projections) < 2 or np.diff(ids.projections).min() < 1:
+        return False
+    places = places_of(ids, len(ids.projections), None)
+    return places is None or bool(places[-1] >= len(places))

@@ -21,6 +21,7 @@ from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres,
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
 SLAB_BYTES = 1 << 28
+MAX_NESTING = 8
 _MAX_LIST = 1 << 22
 _MAX_LINKS = 16
 _LEAST_SPREAD = 0.02
@@ -134,6 +135,18 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
     return next(filter(is_file, places), None)
 
 
+def selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:
+    """The indexes along one axis that a selection takes, of the first `length`."""
+    if space.get_select_type() != h5py.h5s.SEL_HYPERSLABS:
+        return list(range(length))
+    if space.is_regular_hyperslab():
+        start, stride, count, block = (part[axis] for part in space.get_regular_hyperslab())
+        blocks = [(first, first + block) for first in range(start, length, stride)[: min(count, length)]]
+    else:
+        blocks = [(int(first[axis]), int(last[axis]) + 1) for first, last in space.get_select_hyper_blocklist()]
+    return sorted({index for first, stop in blocks for index in range(first, min(stop, length))})
+
+
 def require_whole(dataset: h5py.Dataset) -> None:
     """A dataset may be kept in raw files. HDF5 reads zeros, with no error, past the end of one."""
     left = dataset.nbytes
@@ -159,11 +172,40 @@ def values(dataset: h5py.Dataset) -> np.ndarray:
     if dataset.size > _MAX_LIST or sum(side > 1 for side in dataset.shape) > 1:
         raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
     require_whole(dataset)
+    _written(dataset)  # Refuses one whose source is missing.
     return np.ravel(dataset[()])
 
 
+def floats(dataset: h5py.Dataset) -> np.ndarray:
+    """Such a list, with NaN where nothing was written. HDF5 would answer with its fill value."""
+    found = values(dataset).astype(np.float64)
+    return np.where(_written(dataset), found, np.nan)
+
+
+def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
+    """For each value of a list. A source of another form counts as written."""
+    if not dataset.shape or not (dataset.chunks or dataset.is_virtual):
+        return np.ones(dataset.size, bool)
+    axis, written = int(np.argmax(dataset.shape)), np.zeros(dataset.size, bool)
+    if dataset.chunks:
+        dataset.id.chunk_iter(lambda chunk: written[chunk.chunk_offset[axis] :][: dataset.chunks[axis]].fill(True))
+        return written
+    for space, file_name, name, source_space in dataset.virtual_sources():
+        places = selected(space, dataset.size, axis)
+        written[places] = True
+        if "%b" in file_name + name or nesting > MAX_NESTING:
+            continue
+        if (path := source_file(file_name.replace("%%", "%"), dataset)) is None:
+            raise invalid(f"{dataset.name} takes values from {file_name}, which is missing. Put that file back.")
+        with h5py.File(path, "r") as file:
+            if (source := require(file, name.replace("%%", "%"))).ndim == 1 and source.size <= _MAX_LIST:
+                theirs = _written(source, nesting + 1)[selected(source_space, source.size)][: len(places)]
+                written[places] = np.pad(theirs, (0, len(places) - len(theirs)))
+    return written
+
+
 def angle_list(dataset: h5py.Dataset) -> AngleList:
-    return AngleList(values(dataset).astype(np.float64), units(dataset), dataset.name)
+    return AngleList(floats(dataset), units(dataset), dataset.name)
 
 
 def number(group: h5py.Group, name: str) -> float | None:

@@ -20,7 +20,6 @@ from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.source import Pixels
 
 MAX_STORED_FRAMES = 200_000
-_MAX_NESTING = 8
 _AXIS_LABELS = [
     re.compile(r"theta\w*|\w*angles?|rot(ation)?|omega|phi|(frame|projection)s?"),
     re.compile(r"y|(detector|pixel)_?y|y_\w+|vertical|rows?|slices?"),
@@ -127,7 +126,7 @@ def _virtual_frames(
     dataset: h5py.Dataset, stack: DatasetStack, files: hdf5.Hdf5Files, wanted: Sequence[int], nesting: int
 ) -> Frames:
     """A frame that is one whole frame of a source is read from there. One that is pieced together is left to HDF5."""
-    if nesting > _MAX_NESTING:
+    if nesting > hdf5.MAX_NESTING:
         raise invalid(f"{dataset.name} is a virtual dataset whose sources lead round in a circle.")
     needed, frames = set(wanted), dict[int, Frame | None]()
     for file_name, name, places, space, source_space in _mappings(dataset):
@@ -137,7 +136,7 @@ def _virtual_frames(
             raise invalid(f"{dataset.name} takes frames from {file_name}, which is missing. Put that file back.")
         source = hdf5.require(files.open(path), name)
         hdf5.require_whole(source)
-        numbers = _selected(source_space, source.shape[0]) if source.ndim == 3 else [0]
+        numbers = hdf5.selected(source_space, source.shape[0]) if source.ndim == 3 else [0]
         if _axes(dataset) != (0, 1, 2) or source.ndim not in (2, 3) or len(numbers) > len(places):
             pairs, whole = [(place, Frame(stack, place)) for place in places], False
         else:
@@ -156,7 +155,7 @@ def _mappings(dataset: h5py.Dataset) -> Iterator[tuple[str, str, list[int], h5py
     """Each source's file and dataset, the frames that it fills, and the selections here and there."""
     frame_axis = _axes(dataset)[0]
     for space, file_name, name, source_space in dataset.virtual_sources():
-        places = _selected(space, dataset.shape[frame_axis], frame_axis) if dataset.ndim == 3 else [0]
+        places = hdf5.selected(space, dataset.shape[frame_axis], frame_axis) if dataset.ndim == 3 else [0]
         if "%b" not in file_name + name:
             yield file_name.replace("%%", "%"), name.replace("%%", "%"), places, space, source_space
             continue
@@ -166,20 +165,8 @@ def _mappings(dataset: h5py.Dataset) -> Iterator[tuple[str, str, list[int], h5py
             yield next(numbered), next(numbered), places[start : start + block], space, source_space
 
 
-def _selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:
-    """The indexes along one axis that a selection takes, of the first `length`."""
-    if space.get_select_type() != h5py.h5s.SEL_HYPERSLABS:
-        return list(range(length))
-    if space.is_regular_hyperslab():
-        start, stride, count, block = (part[axis] for part in space.get_regular_hyperslab())
-        blocks = [(first, first + block) for first in range(start, length, stride)[: min(count, length)]]
-    else:
-        blocks = [(int(first[axis]), int(last[axis]) + 1) for first, last in space.get_select_hyper_blocklist()]
-    return sorted({index for first, stop in blocks for index in range(first, min(stop, length))})
-
-
 def _has_whole_frames(space: h5py.h5s.SpaceID, shape: tuple[int, int]) -> bool:
-    return all(len(_selected(space, side, axis)) == side for axis, side in enumerate(shape, 1))
+    return all(len(hdf5.selected(space, side, axis)) == side for axis, side in enumerate(shape, 1))
 
 
 def _axes(dataset: h5py.Dataset) -> tuple[int, ...]:

@@ -106,6 +106,9 @@ class KeyedFrames(Contents):
     def flips(self) -> Flips:
         return nexus_geometry.flips(self._entry, self.notes)
 
+    def records_flips(self) -> bool:
+        return nexus_geometry.records_flips(self._entry)
+
     def refuse_motion(self, pixel_um: float | None) -> None:
         nexus_geometry.refuse_motion(self._entry, self._keys == _KEYS["projections"], pixel_um, self.notes)
 

@@ -20,7 +20,8 @@ def flips(entry: h5py.Group, notes: list[str]) -> Flips:
     """Half a turn about one axis reverses the two others."""
     signs = np.ones(2)
     for rotation in _transformations(entry, "instrument/detector", "rotation"):
-        degrees = hdf5.number(entry, rotation.name) or 0.0
+        readings = hdf5.floats(rotation)  # There may be one for each frame.
+        degrees = float(np.median(readings[np.isfinite(readings)])) if np.isfinite(readings).any() else 0.0
         degrees = float(np.degrees(degrees)) if hdf5.units(rotation).lower().startswith("rad") else degrees
         halves, axis = round(degrees / 180), np.ravel(rotation.attrs.get("vector", ())) != 0
         tilt = degrees - 180 * halves
@@ -32,6 +33,11 @@ def flips(entry: h5py.Group, notes: list[str]) -> Flips:
             signs *= np.where(axis[_across_and_up(entry, rotation.parent)], 1, -1)
     across, down = (_is_set(entry, f"instrument/detector/{axis}_flipped") for axis in "xy")
     return Flips(rows=down or bool(signs[1] < 0), columns=across or bool(signs[0] < 0))
+
+
+def records_flips(entry: h5py.Group) -> bool:
+    has_field = any(hdf5.get(entry, f"instrument/detector/{axis}_flipped") is not None for axis in "xy")
+    return has_field or bool(list(_transformations(entry, "instrument/detector", "rotation")))
 
 
 def _across_and_up(entry: h5py.Group, transformations: h5py.Group) -> list[int]:
@@ -63,7 +69,7 @@ def refuse_motion(entry: h5py.Group, projections: NDArray[np.bool_], pixel_um: f
     for field in (*fields, *_transformations(entry, "sample", "translation")):
         if not hdf5.is_numbers(field) or field.size not in (len(projections), projections.sum()):
             continue
-        places = hdf5.values(field).astype(np.float64)
+        places = hdf5.floats(field)
         places = places[projections] if len(places) == len(projections) else places
         if not np.isfinite(places).any() or not (travel := float(np.ptp(places[np.isfinite(places)]))):
             continue

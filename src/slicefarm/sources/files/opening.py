@@ -13,11 +13,12 @@ import h5py
 import numpy as np
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import hdf5, tiff
 from slicefarm.sources.files.angle_text import read_angles
-from slicefarm.sources.files.assembly import FLIPPED_BACK, FRAME_RANGES, FileScan, assemble
+from slicefarm.sources.files.assembly import FRAME_RANGES, FileScan, assemble
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
@@ -118,7 +119,13 @@ class _Opening:
         if len(entries) > 1:
             raise invalid(f"{file.filename} holds {len(entries)} scans: {listed(entries)}. Choose one with --entry.")
         if entries:
-            return KeyedFrames(next(iter(entries.values())), self._files, choices)
+            only = KeyedFrames(next(iter(entries.values())), self._files, choices)
+            if "/" not in entries and (gone := [name for name in file if hdf5.broken_link(file, name)]):
+                raise invalid(
+                    f"{file.filename} holds {listed(entries)}, and may hold other scans behind links that cannot be "
+                    f"opened: {listed(gone)}. Put their files back, or choose a scan with --entry."
+                )
+            return only
         for name in file:
             hdf5.find(file, f"{name}/definition")  # Names the file, if the entry is behind a broken link.
         images = _images(file)
@@ -146,7 +153,12 @@ class _Opening:
             notes.append(
                 f"The {kind} are {inside or listed(names)}" + ("." if path == self._path else f" of {path.name}.")
             )
-            return _flipped_like(flips, Dxchange(file, self._files), self._frames(file, names))
+            owners = (
+                KeyedFrames(entry, self._files, Choices(projections=f"/{names[0]}"))
+                for name, entry in find_entries(file).items()
+                if PurePath("/", names[0]).is_relative_to(name)
+            )
+            return _flipped_like(flips, next(owners, Dxchange(file, self._files)), self._frames(file, names))
         notes.append(f"The {kind} are from {path.name}.")
         if not exists(path) and (paths := self._tiffs(locator)):
             return [frame for one in paths for frame in frames_in(one)]
@@ -212,9 +224,9 @@ class _Opening:
 
 
 def _known_flips(contents: Contents) -> Flips | None:
-    """A file that records no flip may just be silent about it, and so may an export of frames that came as they are."""
+    """None if a file is silent about them, as an export is of frames that came as they are."""
     is_upright = (recorded := contents.recorded()) and any(FLIPPED_BACK in note for note in recorded.notes)
-    return flips if any(flips := contents.flips()) or is_upright else None
+    return flips if any(flips := contents.flips()) or is_upright or contents.records_flips() else None
 
 
 def _flipped_like(own: Flips | None, other: Contents, frames: Frames) -> Frames:

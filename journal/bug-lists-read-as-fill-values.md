@@ -1,0 +1,14 @@
+# Angles and keys were zeros where nothing was written
+
+Found by a model testing the file readers from outside, with `lists_with_missing_source_read_as_zeros`.
+
+**How it showed.** A source of a virtual `rotation_angle` or `image_key` was missing, or chunks of the angles were never written. Those projections got the angle 0, or darks became projections.
+
+**Cause.** HDF5 answers with its fill value. That was looked for in frames only.
+
+**Fix.** Every list is refused by name if a source is missing. Unwritten angles and translations are NaN, so they are refused only if a written projection needs them.
+Unwritten keys stay 0, since a writer may leave the projections' keys to the fill value.
+
+**Cost.** None is known.
+
+**Tests.** The first two in `tests/sources/test_unwritten.py`.

@@ -1,0 +1,96 @@
+"""What HDF5 makes up for a part that is missing, or was never written, does not pass for the scan's."""
+
+import h5py
+import numpy as np
+import pytest
+
+from slicefarm.model.errors import Problem
+from tests.sources.scan_files import (
+    ANGLES,
+    DARKS,
+    FLATS,
+    KEYS,
+    PROJECTIONS,
+    STACK,
+    STACK_ANGLES,
+    Read,
+    dxchange,
+    nxtomo,
+    write_hdf5,
+)
+
+CAME = [0, 1, 2, 5, 6, 7, 8, 9, 10, 11]
+
+
+def in_two_files(folder, values):
+    layout = h5py.VirtualLayout(values.shape, values.dtype)
+    for name, part in ("a.h5", np.s_[:8]), ("b.h5", np.s_[8:]):
+        write_hdf5(folder / name, {"x": values[part]})
+        layout[part] = h5py.VirtualSource(name, "x", values[part].shape)
+    return layout
+
+
+@pytest.mark.parametrize(("name", "values"), [("angles", STACK_ANGLES), ("image_key", KEYS)])
+def test_a_list_whose_source_is_missing_is_refused_by_name(h5, tmp_path, name, values):
+    assert Read(nxtomo(h5, **{name: in_two_files(tmp_path, values)})).is_the_scan()
+    (tmp_path / "b.h5").unlink()
+    with pytest.raises(Problem, match=r"takes values from b\.h5, which is missing"):
+        Read(h5)
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+@pytest.mark.parametrize("frames", [12, 16])
+def test_angles_that_were_never_written_are_refused_if_their_frames_were(h5, tmp_path, frames, is_virtual):
+    angles = unwritten = {"shape": (16,), "dtype": float, "chunks": (4,)}
+    if is_virtual:
+        angles = h5py.VirtualLayout((16,), float)
+        angles[:] = h5py.VirtualSource(write_hdf5(tmp_path / "a.h5", {"x": unwritten}).name, "x", (16,))
+    nxtomo(h5, data={"shape": STACK.shape, "dtype": "u2", "chunks": (1, 5, 7)}, angles=angles)
+    with h5py.File(h5, "a") as file, h5py.File(tmp_path / "a.h5", "a") as source:
+        file["entry0000/instrument/detector/data"][:frames] = STACK[:frames]
+        (source["x"] if is_virtual else file["entry0000/sample/rotation_angle"])[:12] = STACK_ANGLES[:12]
+    if frames == 12:
+        assert Read(h5).is_the_scan(slice(8))
+    else:
+        with pytest.raises(Problem, match="gives projection 8 the angle nan"):
+            Read(h5)
+
+
+def test_a_scan_is_not_taken_for_the_only_one_if_another_is_behind_a_broken_link(h5, tmp_path):
+    nxtomo(tmp_path / "rod.nx")
+    write_hdf5(h5, {name: h5py.ExternalLink(f"{name}.nx", "entry0000") for name in ("bone", "rod")})
+    with pytest.raises(Problem, match=r"cannot be opened: bone\..*--entry"):
+        Read(h5)
+    assert Read(h5, entry="rod").is_the_scan()
+
+
+@pytest.mark.parametrize("spare_ids", [0, 2])
+@pytest.mark.parametrize("chunks", [None, (1, 5, 7), (4, 5, 7)])
+def test_the_ids_place_the_frames_of_a_stack_that_was_sized_for_the_plan(h5, chunks, spare_ids):
+    ids = {"defaults/NDArrayUniqueId": [*np.add(CAME, 1), *[0] * spare_ids]}
+    with h5py.File(dxchange(h5, ids, data={"shape": PROJECTIONS.shape, "dtype": "u2", "chunks": chunks}), "a") as file:
+        file["exchange/data"][: len(CAME)] = PROJECTIONS[CAME]
+    assert Read(h5).is_the_scan(CAME)
+
+
+def test_ids_that_show_lost_frames_and_end_early_leave_even_angles_in_doubt(h5):
+    dxchange(h5, {"defaults/NDArrayUniqueId": np.add(CAME[:6], 1)}, data=PROJECTIONS[CAME], theta=ANGLES[:10])
+    with pytest.raises(Problem, match="shows lost frames, but ends before"):
+        Read(h5)
+
+
+def with_closing_darks(path, darks):
+    keys = np.r_[[2] * len(darks), KEYS[2:], [2] * 3]
+    data = np.concatenate([darks, FLATS, PROJECTIONS, np.zeros((3, 5, 7), "u2")])
+    return nxtomo(path, data=data, image_key=keys, angles=(ANGLES, "degree"))
+
+
+def test_darks_that_may_never_have_been_written_do_not_outvote_the_others(h5):
+    with pytest.raises(Problem, match="If those were never written, add --skip-darks 2-4"):
+        Read(with_closing_darks(h5, DARKS))
+    assert list(Read(h5, skip_darks=(2, 3, 4)).settings.used("darks")) == [0, 1]
+    assert len(Read(with_closing_darks(h5, FLATS)).darks) == 5, "Lit darks are left to the engine."
+
+
+def test_closing_darks_of_zeros_get_a_note_if_there_are_no_others(h5):
+    assert "dark level is taken as zero" in Read(with_closing_darks(h5, DARKS[:0])).notes

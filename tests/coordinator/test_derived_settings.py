@@ -13,7 +13,8 @@ from slicefarm.coordinator.core.reruns import keeps_center, plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Recipe, Rerun, Sweep
+from slicefarm.model.flips import FLIPPED_BACK
+from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, LeftOut, Recipe, Rerun, Sweep
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
 from tests.coordinator.stage import HOLDERS, Stage
@@ -165,3 +166,17 @@ def test_a_found_centre_outlasts_sweeps_that_try_others(sweep):
         assert (settings.center == 41, doubt in settings.notes) == (not asked.sweep,) * 2
         stored = msgspec.json.decode(msgspec.json.encode(origin), type=type(origin))
         earlier = Scan("g/c", source.header, settings, {}, stored)
+
+
+def test_a_rerun_takes_no_flats_that_were_flipped_otherwise():
+    source = saved("g/a", replace(TURN, notes=(f"The detector is flipped upside down, {FLIPPED_BACK}.",)))
+    with pytest.raises(Problem, match="may be mirrored"):
+        plan_rerun(source, Rerun(flats_from="g/3"), lender=LENDERS["g/3"])
+
+
+def test_the_frames_that_an_incomplete_rerun_left_out_have_the_originals_numbers(monkeypatch):
+    source = saved("g/a", TURN, missing=projections(range(20, 30)))
+    settings, origin = plan_rerun(source, Rerun(incomplete=True))
+    monkeypatch.setattr(Scan, "flaws", Flaws(left_out=(LeftOut("projections", "no_beam", ((19, 21),)),)))
+    (some,) = Scan("g/b", source.header, settings, {}, origin).recipe().left_out
+    assert some.frames == [19, 30, 31]

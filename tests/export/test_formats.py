@@ -16,7 +16,6 @@ from PIL import Image
 from slicefarm import Problem
 from slicefarm.export import export_slices
 from slicefarm.model.recipe import Rerun, Sweep
-from slicefarm.model.recipe import Sweep
 from tests.export.readers import OUTS, assert_holds, read_export, read_level
 from tests.system.commands import refusal, slicefarm
 from tests.system.scans import random_scan

@@ -21,9 +21,8 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],
     "A bridge can mistake unlabelled frames": [
-        Plain("test_bridge.py::test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats"),
-        Plain("test_bridge.py::test_without_tomoscan_flats_of_which_no_frame_came_count_as_lost"),
-        Plain("test_bridge.py::test_unmarked_still_images_of_the_sample_do_not_replace_as_many_flats"),
+        Plain("test_bridge.py::test_an_unmarked_still_image_of_a_part_of_the_sample_does_not_replace_the_flats"),
+        Plain("test_bridge.py::test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart"),
         Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
         Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
         Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),

@@ -67,24 +67,16 @@ def test_very_slow_live_view_does_not_complete_a_step_scan():
 
 
 @open_bug
-def test_unmarked_still_images_of_the_sample_do_not_replace_as_many_flats():
-    detector = Detector("dfp").take("dd fff sss", marked=None, goniometer={}, levels=LEVELS)
+def test_an_unmarked_still_image_of_a_part_of_the_sample_does_not_replace_the_flats():
+    detector = Detector("dfp").take("dd fff s", marked=None, goniometer={}, levels=LEVELS | {"s": 900})
     (scan,) = detector.take("pppp", marked=None, levels=LEVELS).assembly.scans
     with the_bug():
         assert [detector.truth[serial][0] for serial in scan.placed["flats"].values()] == list("fff")
 
 
 @open_bug
-def test_an_unmarked_still_image_of_the_sample_does_not_replace_the_flats():
-    detector = Detector("dfp").take("dd fff s", marked=None, goniometer={}, levels=LEVELS)
-    (scan,) = detector.take("pppp", marked=None, levels=LEVELS).assembly.scans
-    with the_bug():
-        assert [detector.truth[serial][0] for serial in scan.placed["flats"].values()] == list("fff")
-
-
-@open_bug
-def test_without_tomoscan_flats_of_which_no_frame_came_count_as_lost():
-    beamline = Beamline()
+def test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart():
+    beamline = Beamline(restart_at=1)
     beamline.scan(lost=[("flats", index) for index in range(3)])
     beamline.sequencer.stop()
     (scan,) = beamline.assembly.scans

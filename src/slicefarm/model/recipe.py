@@ -13,7 +13,7 @@ from slicefarm.model.phase import check_optics
 from slicefarm.model.processing import COUNTING, QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
-from slicefarm.model.selection import Run, numbers_of, runs
+from slicefarm.model.selection import Run, numbers_of, runs, runs_of
 from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
@@ -61,9 +61,14 @@ class LeftOut(msgspec.Struct, frozen=True):
     def frames(self) -> list[int]:
         return numbers_of(self.runs)
 
+    def as_in_the_original(self, origin: "Origin | None") -> "LeftOut":
+        if not origin or not origin.missing_frames.get(self.kind):
+            return self
+        return msgspec.structs.replace(self, runs=runs_of(origin.numbers(self.kind, self.frames)))
+
     def sentence(self, rows: int, origin: "Origin | None" = None) -> str:
         """`rows` is the number of all rows so far. A re-run's frames are called by their numbers in the original."""
-        frames = origin.numbers(self.kind, self.frames) if origin else self.frames
+        frames = self.as_in_the_original(origin).frames
         named = f"{self.kind} {runs(frames)} were" if len(frames) > 1 else f"{self.kind[:-1]} {frames[0]} was"
         where = f" of {self.rows:,} of {rows:,} slices" if self.rows < rows else ""
         return f"Counting from 0, {named} left out{where} for {_REASONS[self.reason]}."

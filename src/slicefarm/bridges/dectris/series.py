@@ -371,7 +371,7 @@ class Sorter:
         self.memory.waiting = kept
 
     def _latest_of_each_look(self) -> list[Part]:
-        """Of the unmarked series: dark or bright, with a given count or another, and the brightest. None pushes these out."""
+        """Unmarked series that stay: dark or bright, with a given count or another. And the brightest."""
         measured, counts = [part for part in self.memory.waiting if part.levels], self._given.counts.values()
         brightness = Brightness([part.level or 0 for part in measured], None)
         latest = {(brightness.allows("darks", p.level), len(p.ids) if len(p.ids) in counts else 0): p for p in measured}

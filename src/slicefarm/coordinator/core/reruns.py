@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.flips import require_same_flips
 from slicefarm.model.processing import QUANTITIES, given
 from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
@@ -118,6 +119,7 @@ def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[
             f"The flats of {lender.name!r} are {theirs.dtype} {theirs.rows} x {theirs.columns}, "
             f"and the frames of {source.name!r} are {own.dtype} {own.rows} x {own.columns}."
         )
+    require_same_flips(lender.name, theirs, own)
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
     fields = theirs.lending("flats") | theirs.lending("darks")

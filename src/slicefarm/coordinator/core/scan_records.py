@@ -287,7 +287,7 @@ class ScanRecords:
             search=self.search,
             origin=self.origin,
             flaws=self.flaws.of_pixels,
-            left_out=self.flaws.left_out,
+            left_out=tuple(some.as_in_the_original(self.origin) for some in self.flaws.left_out),
             report=report,
             warnings=warnings,
         )

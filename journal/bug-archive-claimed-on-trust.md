@@ -7,7 +7,7 @@
 | A copy that was upgraded before its original erased the original's archived scans | Up to 0.6.0 an archive named no ledger, so the first to come owned it | Such an archive is noted as inherited. It is read and added to, but no scan of an earlier release is erased from it |
 | A clone with the same host names and paths did the same | It has the same places | Each member also has seals: its folder's inode with each built-in network card. Erasing needs one in common with the note |
 | A block-for-block clone with the same addresses, or in a like container, did the same | It has the same seals too | The stores note a recent mark of the ledger in the identity file. Two clusters that go on from one state fork, so the ledger of the one that comes second lacks that mark |
-| Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` says is unmounted, nor an empty one on the root file system while the stores are on another, or under `/mnt` or `/media` |
+| Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` or a mount unit says is unmounted, nor an empty one on the root file system while the stores are on another, or under `/mnt` or `/media` |
 
 In the first three cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
 In a shared folder any cluster could take it for its own, as a model that read the code saw. There it must now name the identity.
@@ -45,10 +45,10 @@ after most upgrades, or after the identity file was emptied. Each store reads th
 
 **The stores' seals let a plain copy erase.** A model testing the fixes from outside copied a stopped cluster with `cp -a` to new disks, and ran it in a like container
 (`file_copy_erases_originals_archive`). It erased all 51 frames and slices of the original's scan. Each `data_dir` was a mount point, the root of every ext4 is inode 2,
-and one seal in common is enough. A seal now names the file system too, by the id that `statvfs` gives. A birth time would not do: `mkfs` sets it to the second.
+and one seal in common is enough. A seal now names the file system too, by the id that `statvfs` gives. A birth time alone would not do: `mkfs` sets it to the second.
 The test is `test_a_copy_with_the_same_inode_on_another_file_system_erases_nothing`, and the script now keeps the scan.
 The cost is that XFS takes its id from the device's number, so if all of a cluster's disks are renumbered, deletions wait for `sole-owner`.
-For the same reason a copy on XFS can still pass, if a folder has the same inode, device number and cards as the original's. XFS was not tried.
+For the same reason [a copy on XFS still passed](bug-copy-on-xfs-erases-archive.md).
 
 **An exception for upgrades was undone.** 0.7.0 noted the inode of a ledger's folder, and that was taken for proof if the archive lay on the same file system.
 The same model put a copy at its original's path and started it once with 0.7.0, which noted the copy's inode. After its upgrade it erased (`upgraded_copy_erases_after_one_old_start`).

@@ -2,6 +2,8 @@
 
 import asyncio
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -131,6 +133,51 @@ def test_a_copy_with_the_same_inode_on_another_file_system_erases_nothing(archiv
     assert may_erase(archive, ledger)
 
 
+def test_a_copy_with_the_same_inode_and_device_erases_nothing(archive, ledger, monkeypatch):
+    """As on XFS, when another disk takes the place of the first."""
+    stat, first = Path.stat, ledger.stat()
+    while (copy := ledger.with_name("copy")).mkdir() or copy.stat().st_ctime_ns == first.st_ctime_ns:
+        copy.rmdir()
+    copy.rename(ledger)
+    monkeypatch.setattr(Path, "stat", lambda path, **more: first if path == ledger else stat(path, **more))
+    assert not may_erase(archive, ledger)
+
+
+def test_a_folder_keeps_its_seal_when_its_owner_or_mode_is_changed(archive, ledger):
+    ledger.chmod(0o700)
+    (ledger / "file").touch()
+    assert may_erase(archive, ledger)
+
+
+@pytest.mark.parametrize("step", ["before its draft", "after its draft", "before its rename"])
+def test_a_store_that_wakes_does_not_undo_the_operators_word(archive, monkeypatch, step):
+    def pause(is_here=True):
+        if is_here:
+            monkeypatch.undo()
+            (archive / "sole-owner").touch()
+            assert may_erase_from(archive, running(Mark("first", 30)), is_of_earlier_release=True)
+
+    def write(draft, content):
+        pause(step == "before its draft")
+        draft.write_bytes(content)
+        pause(step == "after its draft")
+
+    monkeypatch.setattr("slicefarm.ledger.archive_owner.write_synced", write)
+    monkeypatch.setattr(Path, "replace", lambda draft, target: pause() or draft.replace(target))
+    assert may_erase_from(archive, running(Mark("first", 20)), is_of_earlier_release=True)
+    assert [file.name for file in archive.iterdir()] == ["identity-0"]
+    assert owner_of(archive / "identity-0").mark == Mark("first", 30)
+
+
+def test_stores_that_note_their_seals_at_the_same_time_lose_none(archive):
+    def note(name):
+        claim_archive(archive / "identity-0", archive, Places({"original"}, {"ledger": {"seal"}, name: {name}}))
+
+    with ThreadPoolExecutor(8) as stores:
+        list(stores.map(note, names := [f"store-{number}" for number in range(16)]))
+    assert owner_of(archive / "identity-0").seals.keys() == {"ledger", *names}
+
+
 def test_the_operators_word_counts_once(archive, ledger):
     assert not may_erase(archive, ledger, is_of_earlier_release=True)
     shutil.copytree(ledger.rename(ledger.with_name("before the restore")), ledger)
@@ -161,9 +208,24 @@ def may_erase_from(archive, places, is_of_earlier_release=False):
     return not why_not_to_erase(archive / "identity-0", archive, places, is_of_earlier_release)
 
 
-def seen_by_store(ledger, store):
+def seen_by_store(ledger, store, name="store", others=()):
     members = [LedgerNode(name="ledger", port=1, data_dir=str(ledger))]
-    return LedgerPlaces(members, Node(name="store", port=2, data_dir=str(store))).current()
+    stores = [Node(name=each, port=2, data_dir=str(store)) for each in (name, *others)]
+    return LedgerPlaces(members, stores[0], stores).current()
+
+
+@pytest.mark.parametrize(
+    ("name", "others", "vouches"),
+    [("store", [], False), ("successor", [], False), ("second", ["store"], True)],
+    ids=["replaced", "removed", "silent"],
+)
+def test_a_store_s_disk_vouches_only_until_it_is_retired(archive, ledger, tmp_path, name, others, vouches):
+    for folder in (old := tmp_path / "old", new := tmp_path / "new"):
+        folder.mkdir()
+    assert may_erase_from(archive, seen_by_store(ledger, old))
+    follow_move(archive, seen_by_store(ledger, new, name, others))
+    shutil.copytree(ledger.rename(tmp_path / "original"), ledger)
+    assert may_erase_from(archive, seen_by_store(ledger, old)) == vouches
 
 
 def test_a_store_on_its_own_disk_vouches_for_a_restored_ledger_and_a_copied_one_does_not(archive, ledger, tmp_path):
@@ -192,7 +254,7 @@ def test_a_new_cluster_in_a_renamed_one_s_place_leaves_its_identity_file_alone(a
 
 def running(mark, **earlier):
     """All such clusters have the same places and seals."""
-    return Places({"original"}, {"seal"}, earlier | {mark.token: 1000}, mark)
+    return Places({"original"}, {"ledger": {"seal"}}, earlier | {mark.token: 1000}, mark)
 
 
 def test_a_perfect_clone_erases_nothing_once_its_original_has_gone_on(archive):
@@ -201,7 +263,7 @@ def test_a_perfect_clone_erases_nothing_once_its_original_has_gone_on(archive):
     assert may_erase_from(archive, original := running(Mark("second", 30), first=25))
     assert not may_erase_from(archive, running(Mark("clone", 99), first=25))
     with pytest.raises(Problem, match="has not said"):
-        may_erase_from(archive, Places({"original"}, {"seal"}))
+        may_erase_from(archive, Places({"original"}, {"ledger": {"seal"}}))
     (archive / "sole-owner").touch()
     assert may_erase_from(archive, clone) and not may_erase_from(archive, original)
 

@@ -151,4 +151,4 @@ async def test_a_copy_that_cannot_be_read_is_set_aside_when_a_new_cluster_starts
     assert etcd.flip_bits(0, inside=b"value of")
     etcd.start(*ALL)
     await assert_every_member_has(etcd, records)
-    assert [path.name for path in etcd.set_aside(0)[0].iterdir()] == ["etcd"]
+    assert {path.name for path in etcd.set_aside(0)[0].iterdir()} == {"etcd", "receipt"}

@@ -84,7 +84,7 @@ async def test_a_trial_s_disk_waits_for_a_witness_and_the_copy_that_it_replaces_
     await assert_not_served(rig)
     (rig.data_dir(0) / ACCEPT_LOSS_FILE).write_text("ledger-2")
     await rig.serving(0, 1)
-    assert [[path.name for path in place.iterdir()] for place in rig.set_aside(1)] == [["salvaged"]]
+    assert [{path.name for path in place.iterdir()} for place in rig.set_aside(1)] == [{"salvaged", "receipt"}]
 
 
 async def test_a_member_that_wakes_without_its_vote_serves_nothing_stale_and_then_counts_again(impatient):

@@ -33,6 +33,16 @@ def test_a_mount_point_that_fstab_lists_must_be_mounted(mount_point, tmp_path):
     assert not why_unmounted(tmp_path / "archive", tmp_path)
 
 
+def test_so_must_one_that_has_a_mount_unit(mount_point, tmp_path, monkeypatch):
+    monkeypatch.setattr(mounts, "_UNITS", tmp_path)
+    (tmp_path / "gone.mount").symlink_to("nothing")
+    (tmp_path / "proc.mount").write_text(f"[Mount]\n#Where={tmp_path}\nWhere=/proc\n")
+    (tmp_path / "facility.mount").write_text(f"[Mount]\nWhat=server:/\nWhere={mount_point}\n")
+    assert "facility.mount lists" in why_unmounted(mount_point / "archive", tmp_path)
+    assert not why_unmounted(OTHER_FILE_SYSTEM, tmp_path)
+    assert not why_unmounted(tmp_path / "archive", tmp_path)
+
+
 def test_no_scan_moves_from_a_data_disk_to_an_empty_folder_of_the_root_file_system(mount_point, tmp_path, monkeypatch):
     monkeypatch.setattr(mounts, "_ROOT", tmp_path)
     for archive in (mount_point, mount_point / "archive"):

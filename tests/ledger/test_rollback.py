@@ -9,6 +9,8 @@ import pytest
 
 from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
+from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE, Reply
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import TIMEOUT_S, eventually, everything, running_rig, write_records
@@ -209,6 +211,33 @@ async def test_a_ledger_that_has_lost_a_write_serves_nobody_while_the_writer_is_
     async with rig.caller("b") as writer, rig.caller("a") as reader:
         await assert_refused(writer)
         await assert_refused(reader)
+
+
+async def test_a_node_that_a_put_back_ledger_does_not_list_waits_like_the_others(tmp_path):
+    with running_rig(tmp_path, 1) as rig:
+        async with nodes_of(rig) as (_, _, writer):
+            rig.copy_disks(0)
+            await write_records(writer, "late", 1)
+        await restart(rig, rig.put_copies_back)
+        await assert_waits_for_b(rig)
+        added = msgspec.structs.replace(rig.config.stores[0], name="added", port=2, data_dir="added")
+        rig.config = msgspec.structs.replace(rig.config, stores=[*rig.config.stores, added])
+        async with rig.caller("added") as reader:
+            with pytest.raises(Problem):
+                await reader.read_prefix("")
+            await restart(rig, lambda _: (rig.data_dir(0) / ACCEPT_LOSS_FILE).touch())
+            assert await everything(reader) == {}
+
+
+@pytest.mark.parametrize("keep", [Disk.set_aside, Disk.link_aside])
+async def test_a_copy_that_was_set_aside_counts_as_put_back_until_it_has_served(tmp_path, keep):
+    disk = Disk(tmp_path)
+    await disk.keep_salvaged(Contents())
+    assert not await disk.is_put_back()
+    aside = Disk(await keep(disk))
+    assert [await each.is_put_back() for each in (disk, aside, aside)] == [False, True, True]
+    await aside.renew_receipt()
+    assert not await aside.is_put_back()
 
 
 async def test_a_database_that_is_copied_over_the_present_one_counts_as_put_back(tmp_path):

@@ -26,6 +26,9 @@ _IDENTITIES = "identity-*"
 _SOLE_OWNER_FILE = "sole-owner"
 """An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
 
+Seals = dict[str, set[str]]
+"""By member or store. Each stands for its very folder on its very machine. A restored or cloned one has others."""
+
 
 class Mark(msgspec.Struct, frozen=True):
     """A call that the ledger has acknowledged."""
@@ -40,18 +43,19 @@ class Places(msgspec.Struct):
     """Where the ledger's members are."""
 
     paths: set[str]
-    seals: set[str] = set()
-    """Each stands for a member's or a store's very folder on its very machine. A restored or cloned one has others."""
+    seals: Seals = {}
     generations: dict[str, int] = {}
     """By token, the last stamp that the ledger holds of each."""
     mark: Mark | None = None
+    nodes: set[str] = set()
+    """The names of all members and stores, if a store tells."""
 
 
 class Owner(msgspec.Struct):
     archive: set[str]
     """The path by which it knows the archive. 0.7.0 also noted an inode."""
     ledgers: set[str]
-    seals: set[str] = set()
+    seals: Seals = {}
     is_inherited: bool = True
     """The archive was there before it had seals, so it may hold another cluster's scans."""
     mark: Mark | None = None
@@ -137,7 +141,7 @@ def refuse_second_identity(identity: Path, archive: Path, places: Places, is_in_
 def follow_move(archive: Path, places: Places) -> None:
     """Notes the ledger's present places, if the archive is already its own. Another may have had the same path."""
     for identity in archive.glob(_IDENTITIES):
-        if (owner := owner_of(identity)) and owner.ledgers & places.paths and owner.seals & places.seals:
+        if (owner := owner_of(identity)) and owner.ledgers & places.paths and _share_a_seal(owner, places):
             _note(identity, archive, places)
 
 
@@ -171,8 +175,12 @@ def _are_apart(folder: Path, other: Path) -> bool:
         return True  # Nothing can be erased from it.
 
 
+def _share_a_seal(owner: Owner, places: Places) -> bool:
+    return any(noted & present for noted in owner.seals.values() for present in places.seals.values())
+
+
 def _has_other_seals(owner: Owner, places: Places) -> bool:
-    return bool(owner.seals) and owner.seals.isdisjoint(places.seals)
+    return bool(owner.seals) and not _share_a_seal(owner, places)
 
 
 def _has_forked(owner: Owner, places: Places) -> bool:
@@ -192,7 +200,8 @@ def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) 
     if is_stranger and not is_proven:
         new.seals, new.mark = owner.seals, owner.mark
     elif not is_stranger:
-        new.seals = owner.seals | places.seals
+        staying = {name: seals for name, seals in owner.seals.items() if name in places.nodes or not places.nodes}
+        new.seals = staying | places.seals  # A disk that has been retired may be given a copy of the cluster.
         marks = [mark for mark in (None if is_proven else owner.mark, places.mark) if mark]
         new.mark = max(marks, key=lambda mark: (mark.loss_at, mark.stamp), default=None)
     new.is_inherited = owner.is_inherited and not is_proven
@@ -201,18 +210,36 @@ def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) 
 
 def _note(identity: Path, archive: Path, places: Places, is_proven: bool = False) -> bool:
     """Returns whether the file is up to date."""
-    if (noted := _noted(owner := owner_of(identity), archive, places, is_proven)) == owner:
-        return True
-    draft = identity.with_name(f".draft-{secrets.token_hex(8)}")
+    while (noted := _noted(owner := owner_of(identity), archive, places, is_proven)) != owner:
+        try:
+            if _swap(identity, owner, noted):
+                break
+        except OSError as error:
+            # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.
+            if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places.paths):
+                raise
+            return False
+    return True
+
+
+def _swap(identity: Path, old: Owner | None, new: Owner) -> bool:
+    """Compare-and-swap, with no lock that a paused store could hold. Each writer removes the others' drafts."""
+    drafts = identity.with_name(f".draft-{identity.name}")  # The archive's own folder may be slow to list.
+    draft = drafts / secrets.token_hex(8)
+    with contextlib.suppress(FileExistsError):
+        drafts.mkdir()
     try:
-        write_synced(draft, msgspec.msgpack.encode(noted))
+        write_synced(draft, msgspec.msgpack.encode(new))
+        for other in {*drafts.iterdir()} - {draft}:
+            other.unlink(missing_ok=True)
+        if owner_of(identity) != old:
+            return False
         draft.replace(identity)
-        sync_directory(identity.parent)
-    except OSError as error:
-        with contextlib.suppress(OSError):
-            draft.unlink()
-        # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.
-        if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places.paths):
-            raise
+    except FileNotFoundError:
         return False
+    finally:
+        with contextlib.suppress(OSError):  # Another writer has a draft there.
+            draft.unlink(missing_ok=True)
+            drafts.rmdir()
+    sync_directory(identity.parent)
     return True

@@ -69,8 +69,10 @@ class Ledger:
         caller: str,
         watermark: Watermark,
         machine: str | None = None,
+        is_node: bool = False,
     ) -> None:
         self._urls, self._caller, self._watermark, self._machine = urls, caller, watermark, machine
+        self._is_node = is_node
         self._connections = {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
@@ -183,6 +185,7 @@ class Ledger:
                     round=self._round,
                     replicated=len(self._urls) > 1,
                     machine=self._machine,
+                    is_node=self._is_node,
                     txn=txn,
                 )
                 try:
@@ -260,9 +263,10 @@ class Ledger:
 async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = "tier") -> AsyncIterator[Ledger]:
     """The ledger as `node` sees it. Nothing is sent until the first call."""
     urls = [config.url(member, seen_from) for member in config.ledgers]
+    is_node = any(each.name == node.name for each in (*config.coordinators, *config.stores))
     async with (
         kept_watermark(Path(node.data_dir) / MARK_FILE, node.name) as watermark,
         node_session(config) as session,
-        contextlib.aclosing(Ledger(session, urls, node.name, watermark, machine_of(config, node))) as ledger,
+        contextlib.aclosing(Ledger(session, urls, node.name, watermark, machine_of(config, node), is_node)) as ledger,
     ):
         yield ledger

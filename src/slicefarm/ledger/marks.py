@@ -71,7 +71,7 @@ class MarkJudge:
         if self._roll_call.token != (token := lineage.token):
             self._roll_call = _RollCall(token, self._clock())
         roll_call = self._roll_call
-        if roll_call.is_over or request.caller not in self._machines:
+        if roll_call.is_over or not (request.is_node or request.caller in self._machines):
             return
         roll_call.heard.add(request.caller)
         missing = [name for name in self._machines if name not in roll_call.heard]

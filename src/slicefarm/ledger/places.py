@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import ctypes
 import logging
 import os
 import socket
+import struct
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NoReturn
@@ -12,7 +14,7 @@ from typing import NoReturn
 import aiohttp
 import msgspec
 
-from slicefarm.ledger.archive_owner import Mark, Places, follow_move
+from slicefarm.ledger.archive_owner import Mark, Places, Seals, follow_move
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.config import LedgerNode, Node, is_loopback
@@ -24,19 +26,31 @@ PLACES_CALL = "/places"
 _ASK_EVERY_S = _ANSWER_S = 1.0
 _NEW_MARK_EVERY_S = 10.0
 _NETWORK = Path("/sys/class/net")
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX = struct.Struct("=80xqI164x")
+"""The seconds and nanoseconds of `stx_btime`."""
 
 
 def places_of(node: LedgerNode) -> Places:
     """As its own machine knows them."""
-    return Places(_paths_of(node), _seals_of(Path(node.data_dir)))
+    return Places(_paths_of(node), _seals_of(node))
 
 
-def _seals_of(folder: Path) -> set[str]:
-    """A copy of the files has another inode or file system, and a clone of the machine other cards. One may change."""
+def _seals_of(node: Node) -> Seals:
+    """A copy of the files is in another folder, and a clone of the machine has other cards. One card may change."""
+    folder = Path(node.data_dir)
     with contextlib.suppress(OSError):  # It may not exist yet.
-        place = f"inode {folder.stat().st_ino} of {os.statvfs(folder).f_fsid:x}"
-        return {f"{place} with {card}" for card in _network_cards() or ["no card"]}
-    return set()
+        place = f"inode {folder.stat().st_ino} of {os.statvfs(folder).f_fsid:x} born {_birth_of(folder)}"
+        return {node.name: {f"{place} with {card}" for card in _network_cards() or ["no card"]}}
+    return {}
+
+
+def _birth_of(folder: Path) -> str:
+    """XFS gives the same id and inodes to any disk on the same device. It is 0 where the file system keeps none."""
+    found = ctypes.create_string_buffer(_STATX.size)
+    if ctypes.CDLL(None, use_errno=True).statx(_AT_FDCWD, bytes(folder), 0, _STATX_BTIME, found):
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    return "{}.{:09}".format(*_STATX.unpack(found))
 
 
 def _network_cards() -> list[str]:
@@ -65,13 +79,14 @@ def _paths_of(node: LedgerNode) -> set[str]:
 class LedgerPlaces:
     """As the members themselves last said, since they can be moved while a store runs on its old configuration."""
 
-    def __init__(self, members: Iterable[LedgerNode], store: Node | None = None) -> None:
+    def __init__(self, members: Iterable[LedgerNode], store: Node | None = None, stores: Iterable[Node] = ()) -> None:
         self._told: dict[LedgerNode, Places | None] = dict.fromkeys(members)
+        self._nodes = {node.name for node in (*self._told, store, *stores)} if store else set()
         self._store, self._is_cut_off = store, False
         self._mark: Mark | None = None
 
     def current(self) -> Places:
-        places = Places(set())
+        places = Places(set(), nodes=self._nodes)
         for member, told in self._told.items():
             known = told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
             places.paths |= known.paths
@@ -79,7 +94,7 @@ class LedgerPlaces:
             for token, stamp in known.generations.items():  # A silent member's may have ended since.
                 places.generations[token] = min(stamp, places.generations.get(token, stamp))
         if self._store and places.seals:  # It stays when the ledger is restored, but not in a copy of the cluster.
-            places.seals |= {f"{self._store.name}: {seal}" for seal in _seals_of(Path(self._store.data_dir))}
+            places.seals |= _seals_of(self._store)
         if self._mark and self._mark.token in places.generations and not self._is_cut_off:
             places.mark = self._mark  # To a store that is cut off, a ledger that has restarted would look like a fork.
         return places

@@ -74,6 +74,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """The caller knows several members. One that runs alone, on another configuration, is not their ledger."""
     machine: str | None = None
     """As the caller's configuration has it. The ledger's may be from before the caller was added."""
+    is_node: bool = False
+    """A store or a coordinator, by the same."""
     txn: Txn
 
 

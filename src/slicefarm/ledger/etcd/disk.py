@@ -146,9 +146,10 @@ class Disk:
             await asyncio.to_thread(_unlink, path)
 
     async def is_put_back(self) -> bool:
-        """A disk with no receipt cannot tell, and gets its first."""
-        if saved := await asyncio.to_thread(self._saved_receipt):
-            return await asyncio.to_thread(is_put_back, self._data_dir, saved)
+        """A disk with no receipt cannot tell, and gets its first. One that is void or damaged proves nothing."""
+        if await asyncio.to_thread(exists, self._receipt):
+            saved = await asyncio.to_thread(self._saved_receipt)
+            return not saved or await asyncio.to_thread(is_put_back, self._data_dir, saved)
         await self.renew_receipt()
         return False
 
@@ -169,7 +170,7 @@ class Disk:
         def move() -> Path | None:
             if not (parts := [self.etcd_dir] * self.has_voted() + [self._salvaged] * self.has_salvaged()):
                 return None
-            place = place_aside(self._data_dir)
+            place = self._place_aside()
             for part in parts:
                 part.rename(place / part.name)
             for directory in (place, self._data_dir):
@@ -184,12 +185,18 @@ class Disk:
         def link() -> Path | None:
             if any(map(self._salvaged.samefile, self._data_dir.glob("set-aside/*/salvaged"))):
                 return None
-            place = place_aside(self._data_dir)
+            place = self._place_aside()
             (place / self._salvaged.name).hardlink_to(self._salvaged)
             sync_directory(place)
             return place
 
         return await asyncio.to_thread(link)
+
+    def _place_aside(self) -> Path:
+        """With a void receipt, since its copy can only ever be put back."""
+        place = place_aside(self._data_dir)
+        (place / self._receipt.name).touch()
+        return place
 
     async def clear_etcd_dir(self) -> None:
         def clear() -> None:

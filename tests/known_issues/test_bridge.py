@@ -1,6 +1,5 @@
 """Frames that a detector does not label pass for others."""
 
-import contextlib
 import errno
 
 import pytest
@@ -89,7 +88,7 @@ async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_
     def refuse(*_):
         raise OSError(errno.EROFS, "Read-only file system")
 
-    with contextlib.closing(Bridges(tmp_path)) as bridges:
+    with Bridges(tmp_path) as bridges:
         assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(spool.Spool, "_write_state", refuse)

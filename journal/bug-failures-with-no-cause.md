@@ -9,9 +9,9 @@ Each run had the seed's own layout, faults and rules, with that version's checke
 
 | Seed | Added to it | 0.7.0 | a980d6d |
 |---|---|---|---|
-| 78 | Nothing | PLAIN78 | |
+| 78 | Nothing | One run kept every promise | |
 | 78 | A store is killed and restarted while it has a draft open beside a `scan.json` | It broke `archive_matches` and no other rule. One `draft-` file stayed | Every promise was kept, after the same kill |
-| 89 | Nothing | PLAIN89 | |
+| 89 | Nothing | One run kept every promise | |
 | 89 | Every re-run borrows flats, and waits until its lender is unreachable | Two runs kept every promise. In one, the seed's own faults made a lender unreachable, but the request came just too late | |
 | 89 | The same, and two stores of the tier are paused for 8 s | It broke `reruns_admitted` and no other rule, with 36 answers of 409 `frames_missing` | Every promise was kept, with two such requests |
 

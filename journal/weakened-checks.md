@@ -1,6 +1,7 @@
 # Sixteen checks that had been weakened
 
 A model that read the history of 0.7.0 listed them as K1 to K16. Another, which had made none of those changes, gave these verdicts.
+A third, which wrote none of the code, checked each against the rules, the tests and their history. It agrees with all sixteen, and finished K10 and K12.
 
 | | What had changed | Verdict |
 |---|---|---|
@@ -13,9 +14,9 @@ A model that read the history of 0.7.0 listed them as K1 to K16. Another, which 
 | K7 | A day reads back 64 scans at a time | **Kept.** Every scan is still read, in the same time, and the usual day never reaches 64. Hundreds at once timed the checker's handshakes. That was not measured again |
 | K8 | Workers get one BLAS thread, and forced cuts | **Not weaker** for BLAS: the `slicefarm` command sets the same. The worker's own choice of cuts now runs again, after the forced ones. These scans are too small for it to cut any, so its cuts meet faults only in `tests/system/test_layers.py` |
 | K9 | Admission lost its rule on the stores' CPU | **Back, in a narrower form.** Beside a scan that is still sending, frames may not wait over 2 s for the stores' CPU, unless all the work takes under 6 s, which must be accepted. Its test is `test_frames_queue_for_the_stores_cpu_beside_a_live_scan_only_if_all_is_soon_done`. `overload --scarce stores` now meets every deadline, with a worst tail of 10 s. It [still fails](#the-overload-checks-batch-of-nine), since only one of its three pairs can be compared |
-| K10 | Bounds in the scheduler's tests | The 36 rows are **stricter** than the 40 of 0.5.0. The bound of 64 workers was never released: a team has 92 since layers. The short scan's tail of 1.2 s is **still weaker** than 0.3. It is [the cost of one order for all scans](teams.md#what-it-cost), and only a change to the scheduler could restore it. The stores' deleted rule [gained nothing](store-gate.md) |
+| K10 | Bounds in the scheduler's tests | The 36 rows are **stricter** than the 40 of 0.5.0. The bound of 64 workers was never released: a team has 92 since layers, and the test now **demands that**, where it allowed 127. The same commit had turned a bound on every task into one on the largest. That is **replaced**: every worker has 32 rows, and only one share is split. The short scan's 0.3 s [was wrong](forecasts-and-short-scans.md) once no scan may take an earlier one's cores. 1.2 s is the least that this order allows. The stores' deleted rule [gained nothing](store-gate.md) |
 | K11 | Two bridge cases stall, the window for the first cut moved, and 200 bytes became 480 | The bridge cases **were wrong**: a scan that lacks a projection gives the same stream. The window kept its width, and its end got an upper bound too. It records the code's choice, and proves no promise. The 480 is the range of bytes that a fuzzer changes, so it covers **more** |
-| K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of 16 slices. It peaks at about six. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` is said to reach no other native code, which was not checked |
+| K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of 16 slices. It peaks at about six. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` takes seven minutes of CPU there. Run once on a980d6d, it raised no report. 22 of its tests passed, and the property test ran out of its 300 s on crowded cores |
 | K13 | Four promises got weaker after 0.5.0 | The miss for a full link is **gone** from the promises. The exception is K6. The need for spare processors is **still there**, since no limit in seconds holds without them. Readers now give way to scans. That they can still delay one on stores with far less than a core is **still weaker**, and a known issue |
 | K14 | Promises that got weaker before 0.5.0 | The condition on clock rates is **gone**. The 6 s are for disks and stores, which the older promise's check never made short. The ten minutes of grace, the longer wait for a stall under overload, the 503 for a manifest out of reach and the misses on slow stores and disks are **still weaker**. The miss on slow stores has shrunk from any first burst to one in the first seconds after a limit is set. They are the product's behaviour, which no check can undo |
 | K15 | `overload --scarce memory` hardly overloads | **Closed for memory.** That rush is reckoned from a timed batch, which can make it too light. It stays as it was. The new `--scarce sums` has the same cluster, and takes its rush from the workers' caps, so accepting all of it must miss deadlines. Its first run refused 77 of 162 scans, and [found a bug](bug-short-memory-makes-a-rush-late.md). Faults on separate machines are **still a gap**: none were available |
@@ -77,6 +78,32 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 - The known miss on slow disks is about 3 s, where 0.7.0 gave 2.4 s.
 - A bridge's stop no longer ends after `--drain-s` during a fast Dectris series. That is [the cost of losing no image](bug-dectris-stop-on-a-busy-link.md). A second signal still ends it.
 - `expected_tail_s` and `time_left_s` are still "on the long side", but the manual adds that only the deadline is a bound. None was stated before, so this narrows only a generous reading.
+
+A later comparison of all the manual with that of 0.7.0 found these too. Each is the cost of a fix, and its entry has the reason.
+
+| Promise | Now |
+|---|---|
+| N9, H1 | A scan also fails if it [kills its workers](bug-rows-that-kill-workers.md), [needs a lost frame](bug-admission-ignores-the-archive.md) or [an engine that is gone](bug-half-published-scan-never-ends-after-an-upgrade.md). One that [cannot be loaded](bug-found-centre-off-detector.md) gets 500 |
+| L2, L6, L8 | With two voters, [one old disk](bug-trial-ledger-disk-wins.md) can make the ledger wait. [A foreign ledger](bug-one-stale-ledger-disk-wins.md) raises its alarm only at a second machine's call, and most members need their right disks back |
+| U6, U17 | After [a move to another mount point or host name](bug-snapshot-erases-archive.md), the archive's identity file must be emptied. A ledger member [changes its address](bug-moved-ledger-crashes-the-others.md) only in a full stop |
+| S11, S14 | A worker with [little memory](bug-overview-kills-workers.md) makes no preview, and a sketch [borrows only what is read in time](bug-hung-archive-stops-previews.md) |
+| R10, R17 | [A sweep of the tilt](bug-rerun-of-rerun-wrong-settings.md) of a half acquisition can have wider slices than a re-run. [Some turns](bug-turn-joins-time-steps.md) are refused |
+| E21 | [Stripes on a moving wall](bug-ring-removal-splits-a-tube.md), or [faint ones near the axis](bug-ring-strength-changes-grains.md), may stay |
+| I13 | [A table of two counting columns](bug-angles-with-two-readings.md) is refused |
+| K14 | [Live view at a scan's edges](bug-pva-frames-dropped-as-live-view.md) is set aside, and not dropped |
+| N15, H6 | Lists [cut long warnings](bug-long-notes-stop-repair.md), and a packed read gives [40 blobs](bug-packed-link-too-long.md) for 64 |
+| G14, O13 | A greedy group's [slow transfers can be dropped](bug-one-group-uses-up-a-node.md). Only [failed fetches](bug-waiting-scan-called-blocked.md) send a scan to the back |
+
+## Where the documents disagreed
+
+The list of promises named 22 such places. Two had been settled by fixes, for the stronger promise: where a stalled scan resumes, and that readers give way. The rest were settled in a0c3703, which changed no behaviour.
+
+| Kind | Cases | Now |
+|---|---|---|
+| The promise holds, and its misses are open bugs | Deadlines; growth over a day | It stands, and points to them. The page on the shift names the runs that it covers |
+| One page left out an exception that another had | SQLite's one disk; `failed`; work that fits; a group that holds nothing; the 200 scans; a stall under overload; nodes that exit; an index of 0.5.0; a group's commands; helical scans; a search with no overlap | Both have it. The stronger reading could not be kept: it is impossible, or it contradicts another promise |
+| Both were true, of different things | The start of a tail; how long to wait; a batch job's memory | Each says which |
+| One was wrong | The status's `rows`; what a link opens; slow readers; Neuroglancer | It is corrected |
 
 ## Expected failures that were removed or swapped
 

@@ -111,6 +111,7 @@ showed, its cause, its fix and its test.
 
 - [checker](checker.md): The outside checker, and what it found.
 - [fault-runs](fault-runs.md): Results of fault runs.
+- [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.
 - [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.
 - [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
 - [bugs](bugs.md): Each bug that was found up to 0.7.0, with its test.

@@ -4,8 +4,11 @@ A regression from [an earlier fix](bug-other-scans-flats.md). A model testing th
 
 **Cause.** The note about shared flats names a file of another scan, and was part of the settings. So the second run was refused for "other settings".
 
-**Fix.** `submit` prints that note, and leaves it out of the settings. An earlier attempt left it out only for scans that were opened without it, and is deleted.
+**Fix.** A scan that is begun keeps its notes about other files in its folder, whatever is there now. That includes the note on a stray image, which stopped a resume likewise (`stray_image_stops_resume`).
 
-**Cost.** The scan's status does not show the note.
+**Failed attempts.** The first covered only scans that were opened without the note. The second left it out of the settings, so no status or export told of the shared flats (`shared_flats_note_not_recorded`).
+Ignoring all notes was rejected: a scan could then name another lender than its frames came from.
 
-**Test.** `test_a_scan_resumes_once_its_neighbours_have_changed` in `tests/detector/test_one_name.py`.
+**Cost.** `submit` makes one more request.
+
+**Tests.** `test_a_scan_resumes_once_its_neighbours_have_changed`, and those before and after it, in `tests/detector/test_one_name.py`.

@@ -108,7 +108,7 @@ async def test_a_scan_outlives_its_lender_once_it_has_the_lent_frames(client, sc
     flags = [part for name in ("center", "flats", "darks") for part in (f"--{name}-from", lender)]
     with open_scan(file, Choices(reused=frozenset({"flats", "darks"}))) as source:
         reuse = Reuse(center_from=lender, flats_from=lender, darks_from=lender)
-        settings = await submission.declared_settings(client, source, reuse)
+        settings = await submission.declared_settings(client, scan, source, reuse)
     await interrupted(client, scan, FRAMES[:20], settings)
     await interrupted(client, early := f"{scan}-early", FRAMES[:3], settings)
     await client.delete(lender)
@@ -136,7 +136,7 @@ async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, 
         stem = name if kind == "projections" else kind
         tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
     with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
-        settings = await submission.declared_settings(client, source, Reuse())
+        settings = await submission.declared_settings(client, scan, source, Reuse())
     notes = tuple(note for note in source.settings.notes if "elm" not in note)
     assert len(notes) == len(source.settings.notes) - 2
     await interrupted(client, scan, FRAMES[:20], replace(settings, notes=notes))
@@ -146,7 +146,7 @@ async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, 
     for name in scan, f"{scan}-new", f"{scan}-new":
         succeeds(*submit, "--scan", name, "--center", 7.5)
         assert await held(client, name) == File().pixels()
-    assert (await client.recipe(f"{scan}-new")).settings.notes == settings.notes
+    assert (await client.recipe(f"{scan}-new")).settings.notes == source.settings.notes
 
 
 @pytest.mark.parametrize("neighbour", [None, "ash"])
@@ -155,7 +155,7 @@ async def test_a_scan_resumes_once_its_neighbours_have_changed(client, scan, clu
         stem = name if kind == "projections" else kind
         tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
     with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
-        await interrupted(client, scan, FRAMES[:20], await submission.declared_settings(client, source, Reuse()))
+        await interrupted(client, scan, FRAMES[:20], await submission.declared_settings(client, scan, source, Reuse()))
     for file in list(tmp_path.glob("elm_*")):
         if neighbour:
             file.rename(tmp_path / file.name.replace("elm", neighbour))
@@ -164,6 +164,16 @@ async def test_a_scan_resumes_once_its_neighbours_have_changed(client, scan, clu
     flags = "--projections", "oak_*", "--angle-range", 0, 178.8, "--center", 7.5
     done = slicefarm("submit", tmp_path, "--cluster", cluster_file, "--scan", scan, *flags)
     assert (done.returncode, "ash_0.tif" in done.stderr) == (0, bool(neighbour))
+    assert await held(client, scan) == File().pixels()
+
+
+async def test_a_scan_resumes_once_a_stray_image_has_joined_its_folder(client, scan, cluster_file, tmp_path):
+    for kind, index in FRAMES:
+        tifffile.imwrite(tmp_path / f"{kind}_{index}.tif", read_frame(File(), kind, index))
+    with open_scan(tmp_path, Choices(angle_range=(0, 178.8), center=7.5)) as source:
+        await interrupted(client, scan, FRAMES[:20], await submission.declared_settings(client, scan, source, Reuse()))
+    tifffile.imwrite(tmp_path / "snapshot.tif", read_frame(File(), "projections", 0))
+    succeeds("submit", tmp_path, "--cluster", cluster_file, "--scan", scan, "--angle-range", 0, 178.8, "--center", 7.5)
     assert await held(client, scan) == File().pixels()
 
 

@@ -152,10 +152,15 @@ def test_any_text_is_read_or_refused(text):
         ]
     ),
 )
+@example(start=1, step=1, count=4, style="{:.3f}", point=".", layout="{0};{1}\n", title="")
 def test_a_saved_list_is_never_misread(start, step, count, style, point, layout, title):
     texts = [style.format(start + step * index) for index in range(count)]
     text = title + "".join(layout.format(index, text.replace(".", point)) for index, text in enumerate(texts))
     try:
-        assert np.array_equal(parse_angles(text, "a.txt").values, [float(text) for text in texts])
+        found, listed = parse_angles(text, "a.txt"), [float(text) for text in texts]
+        if layout.startswith("{0}") and listed == list(range(1, count + 1)):  # Either column may be the counter.
+            assert found.doubt
+            (found,) = found.rivals
+        assert np.array_equal(found.values, listed)
     except Problem as problem:
         assert point == "," and "decimal comma" in str(problem)

@@ -224,6 +224,8 @@ def test_one_set_of_flats_serves_scans_whose_files_are_named_alike(tmp_path, own
         ("rod2/img", ["rod/img"], "flats_rod/img"),
         ("scan2/rod2", ["scan/rod"], "flats/rod"),
         ("wet/rod", ["rod"], "rod_flat"),
+        ("proj_002", ["proj_001"], "flat_001"),
+        ("proj_20270107_113000", ["proj_20270107_101500"], "flat_20270107_101500"),
     ],
 )
 def test_the_only_set_of_flats_is_refused_if_it_is_named_for_one_of_the_others(tmp_path, own, others, flats):

@@ -64,6 +64,22 @@ def test_a_scan_is_not_taken_for_the_only_one_if_another_is_behind_a_broken_link
     assert Read(h5, entry="rod").is_the_scan()
 
 
+@pytest.mark.parametrize("is_virtual", [False, True])
+def test_a_missing_file_is_not_taken_from_another_data_set_in_the_working_directory(tmp_path, monkeypatch, is_virtual):
+    data = h5py.ExternalLink("raw/a.h5", "x")
+    if is_virtual:
+        data = h5py.VirtualLayout(STACK.shape, STACK.dtype)
+        data[:] = h5py.VirtualSource("raw/a.h5", "x", STACK.shape)
+    for folder in "bone/raw", "rod":
+        (tmp_path / folder).mkdir(parents=True)
+    monkeypatch.chdir(tmp_path / "bone")
+    write_hdf5(tmp_path / "bone/raw/a.h5", {"x": STACK})
+    with pytest.raises(Problem, match=r"raw/a\.h5, which"):
+        Read(nxtomo(tmp_path / "rod/rod.nx", data=data))
+    for folder in "bone", "bone/raw":  # The second has its path from where it was written.
+        assert Read(nxtomo(tmp_path / folder / "bone.nx", data=data)).is_the_scan()
+
+
 @pytest.mark.parametrize("spare_ids", [0, 2])
 @pytest.mark.parametrize("chunks", [None, (1, 5, 7), (4, 5, 7)])
 def test_the_ids_place_the_frames_of_a_stack_that_was_sized_for_the_plan(h5, chunks, spare_ids):

@@ -152,7 +152,7 @@ def submit(
         reuse = await reuse_for(client, scan, asked)
         await vet_frames(client, source, source.packed, reuse, trust_angles)
         if dry_run:
-            settings = await declared_settings(client, source, reuse)
+            settings = await declared_settings(client, scan, source, reuse)
             if (tail_s := await client.dry_run(scan, settings)) is None:
                 typer.echo(f"{scan} exists with these settings. Nothing was sent.")
             else:

@@ -28,7 +28,7 @@ from slicefarm.detector.stream import stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
-from slicefarm.sources.files.neighbours import SHARED
+from slicefarm.sources.files.neighbours import SHARED, STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 
 log = logging.getLogger(__name__)
@@ -84,7 +84,7 @@ async def send_file(
     reuse: Reuse = _NOTHING,
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan."""
-    settings = await declared_settings(client, source, reuse)
+    settings = await declared_settings(client, scan, source, reuse)
     saved: list[Frame] = []
     if not await when_there_is_room(lambda: client.open(scan, settings)):
         await until_quiet(client, scan)
@@ -96,11 +96,22 @@ async def send_file(
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers)
 
 
-async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -> ScanSettings:
-    """Without the notes that name another scan's files, since those may move before this one is resumed."""
-    notes = tuple(note for note in source.settings.notes if SHARED not in note)
-    own = msgspec.structs.replace(source.settings, notes=notes)
-    return msgspec.structs.replace(await reuse.settings(client, own), deadline_s=MAX_DEADLINE_S)
+async def declared_settings(client: AsyncClient, scan: str, source: Source, reuse: Reuse) -> ScanSettings:
+    """A scan that is begun keeps its notes about other files in its folder, since those may have moved."""
+    settings = msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
+    try:
+        begun = (await client.recipe(scan)).settings.notes
+    except Problem as problem:
+        if problem.code not in ("unknown_scan", "deleted"):
+            raise
+        return settings
+    own = [note for note in settings.notes if not _is_of_other_files(note)]
+    notes = tuple(note for note in begun if note in own or _is_of_other_files(note))
+    return msgspec.structs.replace(settings, notes=notes) if set(own) <= set(notes) else settings
+
+
+def _is_of_other_files(note: str) -> bool:
+    return SHARED in note or note.startswith(STRAYS)
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:

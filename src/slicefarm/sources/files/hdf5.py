@@ -92,8 +92,15 @@ def require(group: h5py.Group, name: str) -> h5py.Dataset:
 def get(group: h5py.Group, name: str) -> h5py.HLObject | None:
     """Whatever has that name, if it can be opened."""
     with contextlib.suppress(OSError, *FAILURES):
-        return group[name]
+        node = group[name]
+        if node.id.fileno == group.id.fileno or not _is_astray(Path(node.file.filename), Path(group.file.filename)):
+            return node
     return None
+
+
+def _is_astray(found: Path, master: Path) -> bool:
+    """HDF5 also looks in the working directory, which may be another data set's, with the same names inside."""
+    return not found.is_absolute() and not found.resolve().is_relative_to(master.resolve().parent)
 
 
 def walk(group: h5py.Group, path: str = "") -> Iterator[tuple[str, h5py.Dataset | None]]:
@@ -124,14 +131,15 @@ def broken_link(group: h5py.Group, name: str, hops: int = 0) -> h5py.ExternalLin
 
 
 def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
-    """Looks for a source of a virtual dataset where HDF5 does."""
+    """Looks for a source of a virtual dataset where HDF5 does, unless that leads astray."""
     here, path = Path(dataset.file.filename), Path(name)
     if name == ".":
         return here
     prefixes = os.environ.get("HDF5_VDS_PREFIX", "").replace("${ORIGIN}", str(here.parent)).split(os.pathsep)
-    folders: list[str | Path] = [*filter(None, prefixes), here.parent, ".", here.resolve().parent]
+    folders: list[str | Path] = [*filter(None, prefixes), here.parent, here.resolve().parent]
     places = [path] if path.is_absolute() else []
-    places += [Path(folder, path.name if path.is_absolute() else path) for folder in folders]
+    relative = Path(path.name) if path.is_absolute() else path
+    places += [Path(folder, relative) for folder in folders] + [relative] * (not _is_astray(relative, here))
     return next(filter(is_file, places), None)
 
 

@@ -11,7 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
-from slicefarm.sources.files.neighbours import SHARED, Neighbours
+from slicefarm.sources.files.neighbours import SHARED, STRAYS, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files
 from slicefarm.sources.files.takings import are_one_taking
 
@@ -114,7 +114,7 @@ class NamedFrames(Contents):
                 "Choose the images with --projections 'PATTERN'."
             )
         if series:
-            self.notes.append(f"Left out, as not of the series: {listed(some[0] for some in series.values())}.")
+            self.notes.append(f"{STRAYS}: {listed(some[0] for some in series.values())}.")
         return main
 
     def _is_one_taking(self, series: Sequence[PurePath]) -> bool:

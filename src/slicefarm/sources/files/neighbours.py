@@ -24,7 +24,8 @@ _CLOCK = re.compile(
 )
 """Only plain forms, since a scan's number must not pass for an hour, as in `scan05_11-30-00` or `scan_05-11-30`."""
 SHARED = "are taken as this scan's, though there are also images like"
-"""The note about one set of flats or darks for several scans is known by this."""
+STRAYS = "Left out, as not of the series"
+"""The notes about what else is in a scan's folder are known by these two."""
 
 
 class Neighbours:
@@ -41,6 +42,7 @@ class Neighbours:
         """Of other scans. Neither a stray image is one, nor a part of this scan's series that was not chosen."""
         self._theirs = frozenset().union(*map(_marks, self.projections)).difference(*map(_marks, own))
         self._theirs |= frozenset().union(*map(_naming, scans)) - _naming(own)  # `rod2_7` is no `rod_2`.
+        self._their_numbers = _numbers(frozenset().union(*map(_naming, scans))) - _numbers(_naming(own))
         shorter = [some for some in scans if some[0] not in alike and _common(some) < self._common]
         self._shorter = [(_common(some), _telling(some, own)) for some in shorter]
         """Of scans such as `rod` beside `rod2`, which have no mark of their own."""
@@ -56,13 +58,15 @@ class Neighbours:
         """Of these flats or darks. Where other scans show, both names and frames must prove a series to be one set."""
         series = list(names.by_series(found).values())
         are_before_and_after = len({names.lateness(some[0]) for some in series}) == len(series)
-        if any(map(self._claim_series, series)) or (self.projections and not are_before_and_after):
+        if any(map(self.claim_series, series)) or (self.projections and not are_before_and_after):
             return True
         doubtful = (some for some in series if len(some) > 1 and (self.projections or self._numbers_scans(some)))
         return any(self._is_several_sets(some) or not is_one_taking(some) for some in doubtful)
 
-    def _claim_series(self, series: Sequence[PurePath]) -> bool:
+    def claim_series(self, series: Sequence[PurePath]) -> bool:
         """A counter may pass through another scan's number, as `flat_rod_2` does beside `rod2`."""
+        if _numbers(_common(series)) & self._their_numbers:  # After any word, as in `flat_001_7` beside `proj_001_7`.
+            return True
         claimed = sum(map(self.claim, series))
         return 2 * claimed >= len(series) if len(names.changing_numbers(series)) == 1 else claimed > 0
 
@@ -83,6 +87,10 @@ class Neighbours:
 
 def _common(series: Sequence[PurePath]) -> frozenset[_Mark]:
     return frozenset.intersection(*map(_marks, series)) if series else frozenset()
+
+
+def _numbers(marks: frozenset[_Mark]) -> set[int]:
+    return {number for _, _, number in marks if number is not None}
 
 
 def _naming(series: Sequence[PurePath]) -> frozenset[_Mark]:

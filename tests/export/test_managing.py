@@ -1,5 +1,6 @@
 """`scans`, `status`, `cancel`, `delete`, `rerun` and `sweep`, as a user runs them."""
 
+import asyncio
 import dataclasses
 import json
 import os
@@ -8,12 +9,14 @@ import uuid
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from slicefarm import AsyncClient, Problem
 from slicefarm.cli import app
 from slicefarm.cli.reports import runs
 from slicefarm.export.sweep import plan_sweep
+from slicefarm.model.api import Absent
 from tests.export.readers import read_tiff, snapshot
 from tests.system import commands
 from tests.system.scans import random_scan
@@ -88,6 +91,31 @@ def test_a_refused_scan_is_explained(farm, says, refusal):
     assert reply.json()["detail"] in refusal("status", f"{group}/huge")
     assert f"{group}/huge was refused at" in says("scans", group)
     assert "No scan named" in refusal("status", f"{group}/other")
+
+
+def test_a_refusal_is_found_behind_many_later_ones(farm, refusal):
+    group = uuid.uuid4().hex
+    for name in "mine", *range(25):
+        assert farm.ask("PUT", f"/v1/scans/{group}/{name}", json={"rows": 0}).status_code == 422
+    assert "was refused" in refusal("status", f"{group}/mine")
+
+
+@pytest.mark.parametrize("flags", [[], ["--json"]])
+def test_the_status_of_a_scan_whose_recipe_is_out_of_reach_is_shown(finished, farm, monkeypatch, flags):
+    scan, status = finished(), AsyncClient.status
+
+    async def unreachable(*asked):
+        return replace(await status(*asked), unreachable=Absent(1, 0, []), warnings=["Mount the archive."])
+
+    async def waiting(*_):
+        await asyncio.sleep(60)
+        raise Problem(503, "manifest_missing", "No store has it.")
+
+    monkeypatch.setattr(AsyncClient, "status", unreachable)
+    monkeypatch.setattr(AsyncClient, "recipe", waiting)
+    monkeypatch.setattr("slicefarm.cli.manage._RECIPE_WAIT_S", 0.01)
+    result = CliRunner().invoke(app, ["status", scan.name, *flags, "--cluster", str(farm.file)])
+    assert (result.exit_code, "Mount the archive." in result.output) == (0, True)
 
 
 def test_cancel_spares_a_complete_scan_and_delete_is_for_good(finished, says, refusal):

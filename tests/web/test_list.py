@@ -7,6 +7,7 @@ import pytest
 import requests
 from playwright.sync_api import expect
 
+from slicefarm.web import _policy
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_refusals import HUGE
@@ -93,3 +94,7 @@ def test_names_stay_text_and_fit_a_narrow_window(farm, visitor, name):
     expect(page.get_by_text("re-run of")).to_be_visible()
     assert farm.get(scan_path(f"{name}/{name[:94]}-rerun")).json()["rerun_of"] == scan.name
     expect(page.locator("main img, main b")).to_have_count(0)
+
+
+def test_the_page_may_reach_hosts_that_a_policy_cannot_name():
+    assert "connect-src 'self' https://*:7 https://a-1:8;" in _policy(["https://tier_1:7", "https://a-1:8"])

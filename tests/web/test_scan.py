@@ -188,6 +188,17 @@ def test_figures_and_advice_that_the_page_has_never_heard_of_are_shown(farm, vis
     )
 
 
+def test_a_scan_whose_recipe_is_out_of_reach_shows_its_warnings_until_it_is_back(farm, visitor):
+    farm.run(scan := random_scan())
+    missing = {"unreachable": {"frames": 1, "slices": 0, "some": []}, "warnings": ["Mount the archive."]}
+    status = farm.status(scan) | missing
+    visitor.page.route(f"**{scan_path(scan.name)}", lambda route: route.fulfill(json=status))
+    visitor.page.route("**/recipe", lambda route: route.fulfill(status=503, json=TAKING_OVER))
+    expect(visitor.open(farm, scan.name).get_by_text("Mount the archive.")).to_be_visible()
+    visitor.page.unroute("**/recipe")
+    expect(visitor.part("state")).to_have_text("complete, out of reach")
+
+
 def test_a_rerun_that_cannot_start_says_why(farm, visitor):
     farm.run(scan := random_scan())
     page = visitor.open(farm, scan.name)

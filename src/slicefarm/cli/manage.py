@@ -9,12 +9,15 @@ import msgspec
 import typer
 
 from slicefarm.cli.connecting import Json, Scan, answer, connected
-from slicefarm.cli.reports import check_report, refusal_line, scan_report, scan_table, warn
+from slicefarm.cli.reports import bare_report, check_report, refusal_line, scan_report, scan_table, warn
 from slicefarm.model.api import MAX_LISTED_SCANS, MAX_OVERVIEW_SIZE, OVERVIEW_SIZE, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
+    from slicefarm.model.recipe import Recipe
+
+_RECIPE_WAIT_S = 5
 
 
 @connected
@@ -38,14 +41,31 @@ async def scans(
 async def status(client: "AsyncClient", scan: Scan, as_json: Json = False) -> None:
     """Show how far a scan is, what it lacks, and its centre and warnings."""
     try:
-        found, recipe = await client.status(scan), await client.recipe(scan)
+        found = await client.status(scan)
     except Problem as problem:
         if problem.code == "unknown_scan":
-            for refusal in (await client.scans(scan.partition("/")[0], limit=1)).refusals:
+            group, _, name = scan.partition("/")
+            for refusal in (await client.scans(group, match=name, limit=1)).refusals:
                 if refusal.name == scan:
                     raise Problem(404, "refused", refusal_line(refusal)) from problem
         raise
-    answer(as_json, msgspec.structs.asdict(found) | {"recipe": recipe}, scan_report(scan, found, recipe))
+    recipe = await _recipe_if_any(client, scan, found)
+    text = scan_report(scan, found, recipe) if recipe else bare_report(scan, found)
+    answer(as_json, msgspec.structs.asdict(found) | {"recipe": recipe}, text)
+
+
+async def _recipe_if_any(client: "AsyncClient", scan: str, found: ScanStatus) -> "Recipe | None":
+    """It may be among what is lost or out of reach. The status that says so must not wait for it."""
+    import asyncio
+
+    is_whole = not (found.lost or found.unreachable)
+    try:
+        async with asyncio.timeout(None if is_whole else _RECIPE_WAIT_S):
+            return await client.recipe(scan)
+    except (Problem, TimeoutError):
+        if is_whole:
+            raise
+        return None
 
 
 @connected

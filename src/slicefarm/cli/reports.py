@@ -52,6 +52,11 @@ def refusal_line(refusal: Refusal) -> str:
     return f"{refusal.name} was refused at {local_time(refusal.at)}: {printable(refusal.detail)}"
 
 
+def bare_report(scan: str, status: ScanStatus) -> str:
+    facts = [["Scan", scan], ["State", _state(status)], ["Recipe", "cannot be read"]]
+    return "\n".join(aligned([*facts, *(["Warning", printable(warning)] for warning in status.warnings)]))
+
+
 def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
     settings = recipe.settings
     left = "" if status.time_left_s is None else f", about {_duration(status.time_left_s)} left"

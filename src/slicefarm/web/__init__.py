@@ -1,5 +1,6 @@
 """The web page. Its files, in `page/`, hold no data, so every coordinator serves them to anyone."""
 
+import re
 from importlib.resources import files
 from pathlib import PurePath
 
@@ -53,7 +54,8 @@ def _described(name: str) -> dict[str, object]:
 
 def _policy(node_urls: list[str]) -> str:
     """Only our own files run, no text can become markup, and the page can talk to this cluster alone."""
-    origins = {"*" if "[" in url else url for url in node_urls}  # A policy has no way to name an IPv6 address.
+    # A policy has no way to name an IPv6 address, or a host with an underscore.
+    origins = {"*" if "[" in url else re.sub(r"//[^:/]*_[^:/]*", "//*", url) for url in node_urls}
     return "; ".join(
         [
             "default-src 'none'",

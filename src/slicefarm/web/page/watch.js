@@ -142,8 +142,9 @@ export class Watch extends EventTarget {
   }
 
   async #look() {
+    let status = null;
     try {
-      const status = await this.#ask("");
+      status = await this.#ask("");
       const recipeFor = `${status.state} ${status.center}`; // A recipe is long, and changes only with these.
       if (recipeFor !== this.#recipeFor) this.recipe = await this.#ask("/recipe");
       this.#recipeFor = recipeFor;
@@ -153,6 +154,12 @@ export class Watch extends EventTarget {
       if (status.state !== "complete" && status.final_slices > this.#finalRows.size) await this.#followPublications();
       this.status = status;
     } catch (problem) {
+      if (problem.status === 503 && (status?.lost || status?.unreachable)) {
+        // Its recipe is among what is missing. The status says why, and what to do.
+        const detail = { code: "manifest_missing", message: status.warnings.join(" ") };
+        this.dispatchEvent(new CustomEvent("gone", { detail }));
+        return RESTING_REFRESH_MS;
+      }
       if (![403, 404, 410, 422, 500].includes(problem.status)) throw problem;
       this.dispatchEvent(new CustomEvent("gone", { detail: problem }));
       return problem.status === 404 ? UNKNOWN_REFRESH_MS : Infinity; // A link may be opened before its scan starts.

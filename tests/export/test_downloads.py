@@ -227,6 +227,7 @@ async def test_an_export_trusts_the_clusters_own_authority(start_cluster, tmp_pa
                 return (await pool.exchange("GET", *server_and_path(url))).status
 
     assert await status(own, link) == 200
+    assert await status(stranger * (200_000 // len(stranger)) + own, link) == 200  # As large as a system's bundle.
     for authority, url in [(stranger, link), (None, link), (own, link.replace("127.0.0.1", "localhost"))]:
         with pytest.raises(Problem, match="closed"):
             await status(authority, url)

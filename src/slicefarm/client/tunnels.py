@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 _MOST_PROCESSES = 4
 _PIECE_BYTES = 1 << 20
 _CONNECT_S = 5.0
+_VARIABLE_CHARACTERS = 100_000
 
 
 class Tunnels:
@@ -50,16 +51,17 @@ class Tunnels:
 
     def _start(self) -> tuple[subprocess.Popen[bytes], socket.socket]:
         near, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        # A variable holds only 128 KiB, which a bundle of authorities can exceed.
+        starts = range(0, len(self._authority), _VARIABLE_CHARACTERS)
+        pieces = {f"AUTHORITY_{start}": self._authority[start : start + _VARIABLE_CHARACTERS] for start in starts}
         with far:  # In a session of its own, Ctrl-C reaches only the client.
-            command = [sys.executable, "-I", "-S", __file__]
-            process = subprocess.Popen(
-                command, stdin=far.fileno(), env=os.environ | {"AUTHORITY": self._authority}, start_new_session=True
-            )
+            command = [sys.executable, "-I", "-S", __file__, *pieces]
+            process = subprocess.Popen(command, stdin=far.fileno(), env=os.environ | pieces, start_new_session=True)
         return process, near
 
 
 def _serve() -> None:
-    context = ssl.create_default_context(cadata=os.environ["AUTHORITY"] or None)
+    context = ssl.create_default_context(cadata="".join(os.environ[name] for name in sys.argv[1:]) or None)
     with socket.socket(fileno=sys.stdin.fileno()) as orders:
         while (order := socket.recv_fds(orders, 1024, 1))[0]:
             (host, port), plain = order[0].decode().split(), socket.socket(fileno=order[1][0])

@@ -28,12 +28,14 @@ def test_a_node_goes_by_the_certificate_that_it_started_with(tmp_path, monkeypat
 
 @pytest.mark.parametrize(
     ("roots_days", "intermediates_days", "has_passed"),
-    [([9], [9], False), ([1], [9], True), ([9], [1], True), ([1, 9], [9, 1], False)],
+    [([9], [9], False), ([1], [9], True), ([9], [1], True), ([1, 9], [9, 1], False), ([9, "new key", 1], [9], True)],
 )
 def test_a_certificate_ends_with_its_issuers(tmp_path, monkeypatch, roots_days, intermediates_days, has_passed):
     def make(name, days, issuer=None):
         """The same name keeps its key."""
         key, file = tmp_path / f"{name}.key", tmp_path / f"{name}.pem"
+        if days == "new key":
+            return key.unlink() or ""
         flags = ["-key", key] if key.exists() else ["-newkey", "ed25519", "-nodes", "-keyout", key]
         flags += ["-CA", tmp_path / f"{issuer}.pem", "-CAkey", tmp_path / f"{issuer}.key"] if issuer else []
         flags += ["-x509", "-subj", f"/CN={name}", "-days", str(days), "-out", file]

@@ -42,6 +42,18 @@ def _valid_until(certificate: "Certificate", others: list["Certificate"]) -> flo
     """By the chain of issuers that lasts longest, since a renewed authority is often listed beside its old self."""
     is_root = certificate.issuer == certificate.subject
     issuers = [] if is_root else [each for each in others if each.subject == certificate.issuer]
+    issuers = [each for each in issuers if _has_signed(each, certificate)] or issuers
     further = [each for each in others if each not in issuers]
     vouched_until = max((_valid_until(each, further) for each in issuers), default=math.inf)
     return min(certificate.not_valid_after_utc.timestamp(), vouched_until)
+
+
+def _has_signed(issuer: "Certificate", certificate: "Certificate") -> bool:
+    """A renewed authority may have the same name and another key."""
+    from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (InvalidSignature, TypeError, ValueError, UnsupportedAlgorithm):
+        return False
+    return True

@@ -44,6 +44,7 @@ def test_check_names_what_this_machine_lacks(farm, tmp_path):
     assert result.returncode == 1
     for words in ("can read the secret", "The data_dir of store-1 cannot be used", "Is it mounted?"):
         assert words in result.stderr
+    assert slicefarm("check", "--config", file.rename(tmp_path / "coordinator.toml")).returncode == 0
 
 
 def test_ready_names_a_silent_store_even_while_the_ledger_is_down(farm, tmp_path):

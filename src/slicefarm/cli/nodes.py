@@ -81,7 +81,7 @@ def check(config: ConfigFile) -> None:
     from slicefarm.local.inspection import nodes_here, obstacles, risks
 
     cluster = load_config(config)
-    here = nodes_here(cluster)
+    here = nodes_here(cluster, config)
     for node in cluster.nodes:
         typer.echo(f"{node.name} at {node.url}{', on this machine' if node in here else ''}")
     for risk in risks(cluster, config):

@@ -40,10 +40,12 @@ def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
                 yield f"{role} are on fewer than {least} machines, so the loss of one {effect}."
 
 
-def nodes_here(config: ClusterConfig) -> list[Node]:
-    """A role's file can start only the nodes that it has keys for."""
+def nodes_here(config: ClusterConfig, file: Path) -> list[Node]:
+    """A role's file can start only the nodes that it has keys for. A coordinator's has all, so its name tells."""
     keys = config.keys
     nodes = [node for node in config.nodes if not keys or (node.role, node.host) == (keys.role, keys.host)]
+    if not keys and file.name == "coordinator.toml":
+        nodes = config.coordinators
     return [node for node in nodes if any(map(_is_ours, _addresses(node.host)))]
 
 

@@ -591,6 +591,17 @@ async def test_new_trouble_at_a_store_is_a_pending_repair_until_its_copies_have_
         assert bool(stage.farm.repairs_pending) == is_due
 
 
+async def test_an_old_scan_is_archived_although_a_failing_store_makes_every_reconciliation_thorough():
+    stage = await ended(archive_dir="/archive", archive_after_s=1)
+    stage.settle()
+    stage.term.history = History(stage.farm.catalog, MemoryLedger(stage.ledger))
+    stage.farm.audits.reconciling, asked = True, []
+    for _ in range(4):
+        await stage.auditor._reconciler._reconcile(thorough=True)
+        asked.append(stage.scan.header.archive)
+    assert asked == [None, None, None, "asked"]
+
+
 async def test_an_archive_that_has_gone_is_noticed_between_passes_with_no_reader(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.scrubber._TRY_ARCHIVE_S", 0.001)
     stage = await ended(archive_dir="/archive")

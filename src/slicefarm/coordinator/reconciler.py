@@ -32,6 +32,8 @@ _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 1.0, 6 * 3600.0, 50
 _LONGEST_REST_S_A_SCAN = 0.04
 _LEFTOVERS_EVERY_S = 15.0
 _SCANS_A_PAGE = 250
+_MOST_PASSES_WITHOUT_ARCHIVING = 3
+"""Thorough ones leave old scans for later, but a store that keeps failing makes every pass thorough."""
 _IDLE_S = 0.1
 _LOOK_AT_DRAINS_S = DRAINS_VALID_S
 """From one look to the next, every store comes to know of a drain."""
@@ -46,6 +48,7 @@ class Reconciler:
         """The ids of deleted scans that were seen there, whatever their headers say."""
         self.ended_in_archive: set[str] = set()
         """Likewise those that were running, by a ledger which must be from a backup."""
+        self._passes_without_archiving = 0
         self._excused = term.farm.fleet.excused_stores()
         self._troubled: set[tuple[str, bool]] = set()
         """The stores that report trouble, and whether each takes writes."""
@@ -88,6 +91,8 @@ class Reconciler:
     async def _reconcile(self, thorough: bool) -> None:
         """Running scans go first, and then the newest."""
         audits, page = self._farm.audits, dict[str, Header]()
+        archives = not thorough or self._passes_without_archiving >= _MOST_PASSES_WITHOUT_ARCHIVING
+        self._passes_without_archiving += 1
         if thorough:
             for scan in self._farm.catalog.active():
                 for each in (*scan.sources, scan):
@@ -97,16 +102,18 @@ class Reconciler:
             if header.id not in self._farm.catalog.open:  # An active one is missing there if it cannot be loaded.
                 page[name] = header
             if len(page) == _SCANS_A_PAGE:
-                await self._compare(page)
+                await self._compare(page, archives)
                 page = {}
                 while audits.routine_waiting > _SCANS_A_PAGE:
                     await asyncio.sleep(_IDLE_S)
         if page:
-            await self._compare(page)
+            await self._compare(page, archives)
+        if archives:
+            self._passes_without_archiving = 0
         if thorough or time.monotonic() > self._leftovers_due_at:
             await self._find_leftovers()
 
-    async def _compare(self, headers: dict[str, Header]) -> None:
+    async def _compare(self, headers: dict[str, Header], archives: bool = True) -> None:
         audits, scan_ids = self._farm.audits, [header.id for header in headers.values()]
         answers, all_told = await self._broadcast.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
         self._all_told &= all_told
@@ -114,7 +121,7 @@ class Reconciler:
             # If that store has just stopped, a thorough reconciliation is about to be due.
             self._failed_last_time = True
             await asyncio.sleep(STORE_LOST_S)
-            return await self._compare(headers)
+            return await self._compare(headers, archives)
         self._failed_last_time = not all_told
         for name, header in headers.items():
             unchanged = has_layout(header, answers, self._stores.nodes)
@@ -124,7 +131,7 @@ class Reconciler:
                 audits.add(header.id, repair=audits.reconciling or news, routine=True)
             # The wall clock decides only when.
             is_old = time.time() - (header.accepted_at or 0) > (self._farm.config.archive_after_s or math.inf)
-            if is_old and header.ended and not header.archive and not audits.reconciling:
+            if is_old and header.ended and not header.archive and archives:
                 with self._complaints.noting("Cannot begin to archive an old scan", Exception):
                     self._farm.archiving_requested(await self._term.scan(name))
         return None

@@ -5,16 +5,19 @@ import os
 import threading
 import weakref
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.messages import StoreOrders
 from slicefarm.store import copies
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.drains import Drains
+from slicefarm.store.intake import Intake
 from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
@@ -82,3 +85,20 @@ async def test_a_write_that_nobody_cancels_gives_up_on_a_hung_disk(tmp_path, mon
                 await writer.write_here("5c", BlobBatch.of({"flats.0.a": b"x"}))
         finally:
             disk.woken.set()
+
+
+async def test_a_peer_that_was_down_by_the_last_orders_is_trusted_again_once_it_has_taken_a_copy():
+    cluster = config()
+    writer = CopyWriter(cluster.stores[0], None, stores := WillingPeers(None, cluster, "tier"), no_drains(), Mock())
+    intake = Mock(_stores=stores, orders=StoreOrders([]))
+    Intake.obey(intake, last := StoreOrders(["s2"], asked_s=1))
+
+    async def write(store):
+        if store == "s1":
+            raise unavailable("It has stopped.")
+
+    assert set(await writer.on_two(write, 1)) == {"s0", "s2"}
+    Intake.obey(intake, last)
+    assert not stores.is_down("s2")
+    Intake.obey(intake, StoreOrders(["s2"], asked_s=2))
+    assert stores.is_down("s2")

@@ -56,7 +56,9 @@ class Writer(abc.ABC):
         draining = await self.drains.current()
         stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in draining])
         stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name, store != peer))
-        return tuple(await self._hedger.ask(one_a_machine(stores, self._stores.nodes), write, size_bytes, need=2))
+        holders = tuple(await self._hedger.ask(one_a_machine(stores, self._stores.nodes), write, size_bytes, need=2))
+        self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
+        return holders
 
 
 class CopyWriter(Writer):

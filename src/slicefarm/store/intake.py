@@ -86,8 +86,9 @@ class Intake:
         return Front(routes, [self.meter.measure, *checks(self._guard)], pass_on, self._crowd)
 
     def obey(self, orders: StoreOrders) -> None:
-        self.orders, self._stores.down = orders, set(orders.stores_down)
-        self._stores.crowded = orders.crowding
+        if orders.asked_s > self.orders.asked_s:  # Without a leader, a helper is told the last ones again and again.
+            self._stores.down = set(orders.stores_down)
+        self.orders, self._stores.crowded = orders, orders.crowding
         self.urgency.hear(orders.order)
         self.writer.drains.hear(orders.draining, orders.asked_s)
 

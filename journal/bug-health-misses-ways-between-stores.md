@@ -6,7 +6,7 @@ Suspected by a model that read the health's verdict.
 
 **Cause.** The leader tested only its own way to each store. Reports did not say which stores a node knew or reached.
 
-**Fix.** Nodes already greeted the stores, to keep TLS connections open. They now do so without TLS too, and report which stores they know and reach. Health warns with `store_out_of_reach`,
+**Fix.** Nodes already greeted the stores, to keep TLS connections open. They now do so without TLS too, and report which stores they know and reach. Health warns with `out_of_reach`,
 `ready` waits for that to end, and neither a store that another cannot reach nor a worker that cannot reach one counts as a spare. Against false alarms:
 
 - Any answer counts, so a busy node sends no greeting.
@@ -19,4 +19,4 @@ A node counts as reaching all that it knows for its first 2 s. The ways to store
 **No bug: a draining store with a dead disk raises no `store_trouble`.** On a real cluster with 60 scans, its file system was shut down just as the drain began.
 Within 1.5 s health said `repairing` and `can_lose` was 0, until the last blob had two copies elsewhere. The store's status showed the error throughout, and the drain ended. The manual now says so.
 
-**Tests.** `tests/system/test_health.py`, the last in `tests/blobs/test_greetings.py`, and those with `reach` in their names in `tests/coordinator/test_health.py`.
+**Tests.** `tests/system/test_health.py`, `tests/net/test_greeter.py`, and those with `reach` in their names in `tests/coordinator/test_health.py`.

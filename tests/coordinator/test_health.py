@@ -99,9 +99,9 @@ def test_a_store_that_the_others_cannot_reach_is_no_spare_and_nor_is_a_worker_th
     stage.stores, stage.workers["w0"] = ({"reaches": frozenset(["s0", "s1", "s2"])} for _ in range(2))
     assert not stage.codes() and (stage.margins()["store"], stage.margins()["worker"]) == (1, 1)
     stage.workers["w0"] = {"reaches": frozenset(["s0", "s1"])}
-    assert stage.codes() == ["store_out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (1, 0)
+    assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (1, 0)
     stage.stores, stage.workers["w0"] = stage.workers["w0"], {}
-    assert stage.codes() == ["store_out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 1)
+    assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 1)
     stage.farm.draining_requested("s2", True)
     assert not stage.codes()
 
@@ -111,8 +111,8 @@ def test_a_store_that_has_just_come_back_is_not_called_out_of_reach():
     stage.wait(5)
     stage.workers["w0"] = {"reaches": frozenset(["s0", "s1"])}
     stage.farm.fleet.stores["s2"].heard_s -= 2
-    assert "store_out_of_reach" not in stage.codes(after_s=2)
-    assert stage.codes(after_s=1) == ["store_out_of_reach"]
+    assert "out_of_reach" not in stage.codes(after_s=2)
+    assert stage.codes(after_s=1) == ["out_of_reach"]
 
 
 @pytest.mark.parametrize(("up", "voters", "can_lose"), [(5, 5, 2), (4, 5, 1), (3, 5, 0), (3, 3, 1), (2, 2, 0)])

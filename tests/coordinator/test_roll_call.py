@@ -7,10 +7,12 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.coordinator.roll_call import RollCaller
+from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.model.config import Node
 from slicefarm.model.errors import unavailable
-from tests.coordinator.stage import config
+from tests.coordinator.stage import Stage, config
 
 
 @pytest.mark.parametrize(
@@ -45,3 +47,16 @@ async def test_a_standby_whose_certificate_has_expired_could_not_lead(monkeypatc
     for expired in (False, True):
         monkeypatch.setattr("slicefarm.net.expiry.Expiry.has_passed", lambda _, expired=expired: expired)
         assert msgspec.msgpack.decode((await standby.route().handler(None)).body)["could_lead"] != expired
+
+
+@pytest.mark.parametrize(
+    ("could_lead", "steps_down"), [(["standby"], True), (["leader", "standby"], False), ([], False)]
+)
+async def test_a_leader_whose_certificate_has_expired_steps_down_only_for_a_sound_standby(could_lead, steps_down):
+    farm, ticks = Stage().farm, asyncio.Queue()
+    farm.roll_called(RollCall("leader", could_lead))
+    farm.time_passed = ticks.put_nowait
+    clock = asyncio.create_task(Term(farm, SimpleNamespace(probably_leads=True), None, None, 0).keep_time())
+    await asyncio.wait_for(ticks.get(), 20)
+    assert (clock.done() and isinstance(clock.exception(), IsolatedError)) == steps_down
+    clock.cancel()

@@ -199,7 +199,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
         monkeypatch.setattr(f"slicefarm.store.{name}", 0.001)
     disk.pulse = Pulse(disk.folder, clock := Mock(return_value=0))
     (stamp := disk.folder / "stamp").write_text("5")
-    node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=AsyncMock(return_value=StoreOrders([])))
+    node, leader = StoreNode(name="s", port=1, data_dir=""), MagicMock(call=AsyncMock(return_value=StoreOrders([])))
 
     async def until(condition):
         async with asyncio.timeout(60):
@@ -220,6 +220,29 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
             assert leader.call.await_count == reports
             answers.set()
         await until(lambda: leader.call.await_count > reports)
+
+
+async def test_a_disk_that_takes_writes_and_answers_no_reads_is_dead_after_a_long_while(disk, monkeypatch):
+    asked, answers = threading.Event(), threading.Event()
+    monkeypatch.setattr(Extent, "read_uncached", lambda _: (asked.set(), answers.wait(60)))
+    monkeypatch.setattr("slicefarm.store.pulse._EVERY_S", 0.001)
+    pulse = Pulse(disk.folder, clock := Mock(return_value=0))
+    (stamp := disk.folder / "stamp").write_text("5")
+    monkeypatch.setattr(pulse, "try_a_write", pulse.note_written)
+
+    def is_read_in_time():
+        clock.return_value += 0 if asked.is_set() else 0.5
+        return asked.is_set()
+
+    with ThreadPoolExecutor(2) as threads, contextlib.ExitStack() as stack:
+        stack.callback(answers.set)
+        stack.callback(asyncio.create_task(pulse.run(threads, stamp)).cancel)
+        await asyncio.to_thread(eventually, is_read_in_time, 20)
+        for more_s, trouble in (10, ""), (30, "The disk answers no reads"):
+            clock.return_value += more_s
+            assert (pulse.trouble, pulse.is_dead) == (trouble, bool(trouble))
+        answers.set()
+        await asyncio.to_thread(eventually, lambda: not pulse.is_dead)
 
 
 async def test_the_trial_read_is_of_a_whole_page_that_no_file_system_keeps_with_its_metadata(disk, monkeypatch):
@@ -264,7 +287,7 @@ def test_remains_never_replace_a_copy_that_is_sent_again_meanwhile(disk, monkeyp
 async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_ledger(disk, monkeypatch):
     for name in ("ledger.client._PAUSE_S", "ledger.client._CHECK_MARK_EVERY_S", "store.heartbeat.HEARTBEAT_S"):
         monkeypatch.setattr(f"slicefarm.{name}", 0.001)
-    outbox, leader = Outbox(), Mock(call=AsyncMock(return_value=StoreOrders([])))
+    outbox, leader = Outbox(), MagicMock(call=AsyncMock(return_value=StoreOrders([])))
     ledger = Mock(transact=AsyncMock(side_effect=Problem(503, "unavailable", "Cut off.")))
     node = StoreNode(name="s", port=1, data_dir="")
     with contextlib.ExitStack() as stack:

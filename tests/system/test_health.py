@@ -1,4 +1,4 @@
-"""Health sees each node's way to the stores."""
+"""Health sees each node's way to the stores and the standbys."""
 
 import pytest
 from msgspec.structs import replace
@@ -9,16 +9,16 @@ from tests.system.test_retention import restart_with
 from tests.waiting import eventually
 
 
-def check_that_health_warns(farm, node, role):
+def check_that_health_warns(farm, node, role, peer="store-2"):
     """Once what the restart raises has passed."""
 
     def settled_health():
         health = farm.cluster()["health"]
-        return health if [alarm["code"] for alarm in health["alarms"]] == ["store_out_of_reach"] else None
+        return health if [alarm["code"] for alarm in health["alarms"]] == ["out_of_reach"] else None
 
     farm.run(random_scan())
     health = eventually(settled_health)
-    assert f"store-2 by {node}." in health["summary"]
+    assert f"{peer} by {node}." in health["summary"]
     assert [each["can_lose"] for each in health["roles"] if each["role"] == role] == [0]
 
 
@@ -34,3 +34,17 @@ def test_health_warns_of_a_store_that_cannot_reach_another(start_farm):
 def test_health_warns_of_a_node_whose_configuration_lacks_a_store(start_farm, role):
     restart_with(farm := start_farm(stores=3, workers=2), f"{role}-0", lambda c: replace(c, stores=c.stores[:2]))
     check_that_health_warns(farm, f"{role}-0", role)
+
+
+def test_a_standby_that_a_worker_cannot_reach_is_no_spare(start_farm):
+    farm = start_farm(coordinators=2, workers=1)
+    eventually(lambda: farm.cluster()["health"]["roles"][0]["can_lose"])
+    standby = ({"coordinator-0", "coordinator-1"} - {farm.cluster()["leader"]}).pop()
+    with Ports() as ports:
+
+        def cut(config):
+            nodes = [replace(it, port=ports.claim_any()) if it.name == standby else it for it in config.coordinators]
+            return replace(config, coordinators=nodes)
+
+        restart_with(farm, "worker-0", cut)
+        check_that_health_warns(farm, "worker-0", "coordinator", standby)

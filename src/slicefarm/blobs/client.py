@@ -1,12 +1,6 @@
 """Requests to stores, which are named as in the configuration."""
 
-import asyncio
-import contextlib
-import logging
-import math
-import random
-import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import TypeVar
 
 import aiohttp
@@ -32,22 +26,18 @@ from slicefarm.blobs.protocol import (
     split_bands,
 )
 from slicefarm.model.config import ClusterConfig, Placement
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Probe, Probed
 from slicefarm.net.calls import pool_of
-from slicefarm.net.complaints import Complaints
-from slicefarm.net.pool import KEEP_IDLE_S
+from slicefarm.net.greeter import Greeter
 
 T = TypeVar("T")
-log = logging.getLogger(__name__)
 
 _TIMEOUT_S = 5.0
 _PROBE_GRACE_S = 2.0
 _ARCHIVE_TIMEOUT_S = _LONG_LIST_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
-GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
-_GREET_AGAIN_S, _FAILING_S = 1.0, 1.5
 
 
 class Stores:
@@ -56,9 +46,10 @@ class Stores:
         self.down: set[str] = set()
         """Those that the coordinator has not heard from just now."""
         self.crowded: dict[str, float] = {}
-        self.reachable = set(self.nodes)
-        """All but those that fail their greetings although the coordinator hears them."""
-        self._answered_s: dict[str, float] = {}
+        self.greeter = Greeter(
+            self.nodes, lambda store: self._call(store, "/greetings", None, type(None)), self.is_down
+        )
+        """Its greetings also keep connections open, or every node would shake hands just as a scan begins."""
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
         self._session = session
@@ -73,32 +64,6 @@ class Stores:
 
     def in_zone(self, zone: Placement) -> list[str]:
         return [name for name, store in self.nodes.items() if store.zone == zone]
-
-    async def keep_connected(self, stores: Iterable[str], every_s: float = GREET_EVERY_S) -> None:
-        """Greets each store that has answered nothing for so long, which keeps `reachable` true.
-
-        Without that, every node would also shake hands with every store just as a scan begins.
-        """
-        async with asyncio.TaskGroup() as greetings:
-            for store in stores:
-                greetings.create_task(self._keep_greeting(store, every_s))
-            await asyncio.Event().wait()
-
-    async def _keep_greeting(self, store: str, every_s: float) -> None:
-        """One failure proves nothing, since either side may have been paused or restarted."""
-        complaints, failing_since_s = Complaints(log), math.inf
-        while True:
-            began_s, is_due = time.monotonic(), time.monotonic() - self._answered_s.get(store, -math.inf) > every_s
-            if is_due and not self.is_down(store):
-                with contextlib.suppress(Problem):
-                    await self._call(store, "/greetings", None, type(None))
-            if self.is_down(store) or self._answered_s.get(store, -math.inf) >= began_s - every_s:
-                failing_since_s = math.inf
-                self.reachable.add(store)
-            elif began_s - (failing_since_s := min(failing_since_s, began_s)) > _FAILING_S:
-                self.reachable.discard(store)
-                complaints.add(f"Cannot reach {store}", f"it answers no greeting at {self._urls[store]}")
-            await asyncio.sleep(_GREET_AGAIN_S * random.uniform(0.8, 1))
 
     async def put_copy(self, store: str, scan_id: str, batch: BlobBatch, patient: bool = False) -> None:
         """One that is `patient` gives up only on silence."""
@@ -216,7 +181,7 @@ class Stores:
         answer = await pool_of(self._session).request(
             method, self._urls[store], path, body, headers, timeout_s=timeout_s
         )
-        self._answered_s[store] = time.monotonic()
+        self.greeter.answered(store)
         return answer
 
 

@@ -31,7 +31,7 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.roles import Role, require_call
+from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import node_session
 from slicefarm.net.loops import run_together, wait_until_set
@@ -177,6 +177,8 @@ class _Coordinator:
 
     async def _answer_node(self, caller: Role, path: str, message: msgspec.Raw) -> object:
         require_call(caller, path)
+        if path == GREETING:
+            return None
         if not self._term or not self._term.fence.probably_leads:
             raise unavailable("This coordinator does not lead.")
         kind, hear = internal.CALLS[path]

@@ -27,6 +27,7 @@ T = TypeVar("T")
 
 _PATH = "/status"
 _EVERY_S, _ANSWER_S = 1.0, 2.0
+_GREETED_AFTER_S = 5.0
 _CUT_OFF_S = 3.0
 """A coordinator that the ledger has not answered for so long could not take over."""
 
@@ -62,7 +63,7 @@ class RollCaller:
         return web.post(_PATH, could_lead)
 
     async def keep_calling(self, leading: Callable[[], Farm | None]) -> NoReturn:
-        config = self._config
+        config, able_since = self._config, dict[str, float]()
         while True:
             leads = leading() is not None
             others = [node for node in config.coordinators if node.name != self._name and leads]
@@ -74,7 +75,9 @@ class RollCaller:
             needed = _described([*(it for it in config.stores if farm and farm.fleet.is_up(it.name)), *config.ledgers])
             coordinators = [] if self._expiry.has_passed() else [self._name]
             coordinators += [name for name, it in standbys.items() if it.could_lead and it.nodes >= needed]
-            self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers), leads)
+            able_since = {name: able_since.get(name, time.monotonic()) for name in coordinators if name != self._name}
+            greeted = [name for name, since in able_since.items() if time.monotonic() - since > _GREETED_AFTER_S]
+            self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers), leads, greeted)
             if farm:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)

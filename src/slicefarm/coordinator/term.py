@@ -51,7 +51,7 @@ STATUS_LAG_S = 1.5
 
 
 class IsolatedError(DeposedError):
-    """It reaches the ledger but hears no store, so another coordinator may do better."""
+    """It reaches the ledger, but hears no store or cannot be called. So another coordinator may do better."""
 
 
 class Term:
@@ -302,6 +302,8 @@ class Term:
                 self.act()
             if len(self.farm.config.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
                 raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
+            if self.farm.roll_call.has_a_better_leader:
+                raise IsolatedError("its certificate has expired")
 
     async def keep_looking_for_frames(self) -> None:
         """A scan that is about to end is looked at often, since a missed one would add to its tail."""

@@ -28,7 +28,7 @@ _TIMEOUT_S_PER_PROCESS = 1
 _NAMED = 10
 _STEADY_S = 1.5
 """Longer than it takes the leader to miss a store, or a standby to miss the leader."""
-_NOTHING_TO_SPARE = {"taking_over", "ledger_down", "standby_down", "cannot_save", "store_trouble", "store_out_of_reach"}
+_NOTHING_TO_SPARE = {"taking_over", "ledger_down", "standby_down", "cannot_save", "store_trouble", "out_of_reach"}
 """Codes of alarms about nodes that run, but could not stand in for another."""
 
 

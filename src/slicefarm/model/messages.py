@@ -294,7 +294,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     trouble: str = ""
     """How its disk, or the ledger, has lately failed it."""
     reaches: frozenset[str] | None = None
-    """The stores of its configuration, but for those that it cannot call."""
+    """The stores and coordinators of its configuration, but for those that it cannot call."""
     to_repair: list[str] = []
     """Scans with a copy that turned out damaged or missing here."""
     to_tidy: list[str] = []

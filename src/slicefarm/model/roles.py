@@ -15,6 +15,8 @@ _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("ledger", "ledger"): {"status", "seats", "copy"},
 }
 """By caller and server, the first parts of the paths."""
+GREETING = "/greetings"
+"""Any coordinator answers this call, of a store or a worker."""
 _CALLS_OF_STORES = {"/stores"}
 """All other calls to a coordinator are those of workers."""
 
@@ -25,7 +27,7 @@ def require_route(caller: Role, server: Role, path: str) -> None:
 
 
 def require_call(caller: Role, path: str) -> None:
-    if caller != ("store" if path in _CALLS_OF_STORES else "worker"):
+    if path != GREETING and caller != ("store" if path in _CALLS_OF_STORES else "worker"):
         raise forbidden(caller, "make this call to a coordinator")
 
 

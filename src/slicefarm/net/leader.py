@@ -10,6 +10,8 @@ import aiohttp
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.roles import GREETING
+from slicefarm.net.greeter import Greeter
 from slicefarm.net.rpc import RpcConnection
 
 T = TypeVar("T")
@@ -28,6 +30,8 @@ class LeaderClient:
         self._connections = [
             RpcConnection(session, config.url(node, seen_from), _SILENCE_S) for node in config.coordinators
         ]
+        self._names = dict(zip(self._connections, (node.name for node in config.coordinators), strict=True))
+        self.greeter = Greeter(self._names.values(), self._greet)
         self._leader = self._connections[0]
         self._refusing: set[RpcConnection] = set()
         """Those that go by another secret."""
@@ -54,9 +58,17 @@ class LeaderClient:
             for attempt in attempts:
                 attempt.cancel()
 
+    async def keep_greeting(self) -> None:
+        """A standby is otherwise first called when it is needed."""
+        await self.greeter.keep_greeting(self._names.values())
+
     async def aclose(self) -> None:
         for connection in self._connections:
             await connection.aclose()
+
+    async def _greet(self, name: str) -> None:
+        connection = next(each for each in self._connections if self._names[each] == name)
+        await connection.call(GREETING, None, type(None), _TIMEOUT_S)
 
     async def _keep_asking(self, connection: RpcConnection, path: str, message: object, answer: type[T]) -> T:
         failures = 0
@@ -74,4 +86,5 @@ class LeaderClient:
                 await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
             else:
                 self._leader, self._was_let_in = connection, True
+                self.greeter.answered(self._names[connection])
                 return reply

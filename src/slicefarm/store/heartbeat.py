@@ -97,7 +97,7 @@ async def keep_reporting(
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             saved_at=dict(outbox.saved_at.popitem() for _ in range(len(outbox.saved_at))),
-            reaches=frozenset(stores.reachable),
+            reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )

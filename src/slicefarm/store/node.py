@@ -10,7 +10,7 @@ from typing import Any, cast
 from aiohttp import web
 from prometheus_client import Gauge
 
-from slicefarm.blobs.client import GREET_EVERY_S, Stores
+from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import STAMP_FILE, claim_folder
@@ -20,6 +20,7 @@ from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
 from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
 from slicefarm.net.expiry import Expiry
+from slicefarm.net.greeter import GREET_EVERY_S
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
@@ -130,13 +131,14 @@ async def _serve(
                         keep_scrubbing(disk, lambda: spare.is_short),
                         spare.run(),
                         door.run(),
-                        _keep_connected(node, stores),
+                        _keep_greeting(node, stores),
+                        leader.keep_greeting(),
                     )
 
 
-async def _keep_connected(node: StoreNode, stores: Stores) -> None:
+async def _keep_greeting(node: StoreNode, stores: Stores) -> None:
     peers = {*stores.in_zone("tier"), *stores.in_zone(node.zone)} - {node.name}
-    await stores.keep_connected(peers, _TIER_GREETS_EVERY_S if node.zone == "tier" else GREET_EVERY_S)
+    await stores.greeter.keep_greeting(peers, _TIER_GREETS_EVERY_S if node.zone == "tier" else GREET_EVERY_S)
 
 
 async def _help(

@@ -1,7 +1,7 @@
 """Whether the disk takes writes just now. One that hangs gives no error, and an idle store would meet none.
 
 While writes hang, a read is tried too. If that hangs as well, the store's copies are as good as gone, although it could
-go on listing them from memory. So they are if both fail.
+go on listing them from memory. So they are if both fail, and if reads alone hang for much longer.
 """
 
 import asyncio
@@ -13,16 +13,20 @@ import os
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from pathlib import Path
+from typing import Any
 
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.loops import run_together
 from slicefarm.store.lines import PAGE_BYTES
 from slicefarm.store.pack import Extent
 
 log = logging.getLogger(__name__)
 
 _EVERY_S, _HUNG_S = 1.0, 5.0
+_READ_EVERY_S, _READS_ALONE_HUNG_S = 5.0, 30.0
+"""On a busy disk a read may wait long behind writes."""
 _SAMPLE_FILE = "pulse"
 """A page of noise. Btrfs keeps a smaller file among its metadata, and so reads it from memory."""
 
@@ -43,13 +47,13 @@ class Pulse:
 
     @property
     def is_dead(self) -> bool:
-        return self.is_hung and self._clock() - self._reading_since > _HUNG_S
+        return self._clock() - self._reading_since > (_HUNG_S if self.is_hung else _READS_ALONE_HUNG_S)
 
     @property
     def trouble(self) -> str:
         """It ends only when a write has worked."""
         if self.is_dead:
-            return "The disk answers neither writes nor reads"
+            return "The disk answers neither writes nor reads" if self.is_hung else "The disk answers no reads"
         if self.is_hung:
             return f"The disk has not finished a write for over {_HUNG_S:g} s"
         return self._failure
@@ -59,18 +63,30 @@ class Pulse:
         self._failure, self._written_at, self.is_unreadable = "", self._clock(), False
 
     async def run(self, threads: Executor, old_file: Path) -> None:
-        """A store that is busy writing needs no trial. It takes two threads, which no other work may fill."""
-        reading, self._old_file, self._unwritten_sample = None, old_file, old_file.with_name(_SAMPLE_FILE)
+        """A store that is busy writing needs no trial write. It takes two threads, which no other work may fill."""
+        self._old_file, self._unwritten_sample = old_file, old_file.with_name(_SAMPLE_FILE)
+        await run_together(self._keep_writing(threads), self._keep_reading(threads, old_file))
+
+    async def _keep_writing(self, threads: Executor) -> None:
         while True:
             await asyncio.sleep(_EVERY_S)
             if self._clock() - self._written_at > _EVERY_S or self._unwritten_sample:
-                trial = asyncio.wrap_future(threads.submit(self.try_a_write))
-                while not trial.done():
-                    await asyncio.wait([trial], timeout=_EVERY_S)
-                    if self.is_hung and (not reading or reading.done()):
-                        reading = threads.submit(self._try_a_read, old_file)
-                    if trouble := self.trouble:
-                        self._complaints.add(f"This store {'is down' if self.is_dead else 'cannot save'}", trouble)
+                await self._attend(threads.submit(self.try_a_write))
+
+    async def _keep_reading(self, threads: Executor, old_file: Path) -> None:
+        read_at = self._clock()
+        while True:
+            await asyncio.sleep(_EVERY_S)
+            if self.is_hung or self._clock() - read_at > _READ_EVERY_S:
+                await self._attend(threads.submit(self._try_a_read, old_file))
+                read_at = self._clock()
+
+    async def _attend(self, job: Future[Any]) -> None:
+        trial = asyncio.wrap_future(job)
+        while not trial.done():
+            await asyncio.wait([trial], timeout=_EVERY_S)
+            if trouble := self.trouble:
+                self._complaints.add(f"This store {'is down' if self.is_dead else 'cannot save'}", trouble)
 
     def try_a_write(self) -> None:
         self._trying_since = self._clock()

@@ -137,7 +137,8 @@ class _Worker:
         await self._computer.calibrate()
         await run_together(
             self._keep_in_touch(),
-            self._stores.keep_connected(self._stores.in_zone("tier")),
+            self._stores.greeter.keep_greeting(self._stores.in_zone("tier")),
+            self._leader.keep_greeting(),
             *(self._keep_stepping(partial(self._fetch_a_chunk, archive)) for archive in [False, True] * _FETCH_LANES),
             *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),
             self._keep_timing_starvation(),
@@ -382,6 +383,6 @@ class _Worker:
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,
-            reaches=frozenset(self._stores.reachable),
+            reaches=frozenset(self._stores.greeter.reached | self._leader.greeter.reached),
             fails_own_test=self._engine != self._first_engine,
         )

@@ -43,9 +43,9 @@ _WARNINGS = {
     ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
     "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, port and way to the ledger."),
-    "store_out_of_reach": (
-        "A store runs, but is not reached by every node: {names}.",
-        "Check the network between them, and that the node was restarted on the present configuration.",
+    "out_of_reach": (
+        "A store or a standby runs, but is not reached by every node: {names}.",
+        "Check the network between them, and that the caller was restarted on the present configuration and authority.",
     ),
     "standby_down": (
         "The leader lacks {standby}.",

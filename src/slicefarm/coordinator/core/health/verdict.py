@@ -1,7 +1,7 @@
 """The one judgement of the cluster, which the page, the commands and the metrics all show."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
 from itertools import islice
 from typing import TYPE_CHECKING
@@ -39,15 +39,22 @@ class RollCall:
     """The ledger's members that count towards a majority, whether or not they run."""
     asked_standbys: bool = True
     """Only a leader does."""
+    greeted: Collection[str] = ()
+    """The standbys that have been up for so long that every node has tried them."""
 
-    def roles(self, config: ClusterConfig) -> tuple[RoleHealth, RoleHealth]:
+    @property
+    def has_a_better_leader(self) -> bool:
+        """No client can call the caller, and a standby could lead."""
+        return bool(self.coordinators) and self.caller not in self.coordinators
+
+    def roles(self, config: ClusterConfig, out_of_reach: Set[str] = frozenset()) -> tuple[RoleHealth, RoleHealth]:
         coordinators, ledgers = (
             [node.name for node in nodes if node.name not in up]
             for nodes, up in ((config.coordinators, self.coordinators), (config.ledgers, self.ledgers))
         )
         spare = len(self.ledgers) - (self.voters // 2 + 1)
         return (
-            _role("coordinator", len(self.coordinators), coordinators, len(self.coordinators) - 1),
+            _role("coordinator", len(self.coordinators), coordinators, len({*self.coordinators} - out_of_reach) - 1),
             _role("ledger", len(self.ledgers), ledgers, spare),
         )
 
@@ -70,22 +77,24 @@ def judge(farm: "Farm", leader: str) -> Health:
     working = {w.report.name for w in fleet.workers_in_use()}
     able = {w.report.name for w in running if w.report.engine == farm.engine} & working
     expected = [name for name in farm.logbook.workers if name not in fleet.draining]
-    cut_workers = _out_of_reach(fleet, (worker.report for worker in running if worker.report.name in working))
-    workers = _role("worker", len(working), sorted(set(expected) - working), len(able - cut_workers.keys()) - 1)
+    needed = _greeted_stores(fleet).union(called.greeted)
+    cut_workers = _out_of_reach(needed, (worker.report for worker in running if worker.report.name in working))
+    cut_from_stores = {name for name, lacked in cut_workers.items() if not lacked.isdisjoint(fleet.stores)}
+    workers = _role("worker", len(working), sorted(set(expected) - working), len(able - cut_from_stores) - 1)
 
     in_use = {name: store for name, store in fleet.stores.items() if name not in fleet.draining}
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
     tier = [name for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
     machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
     troubled = {name: why for name in up if (why := up[name].trouble or farm.audits.uncallable.get(name))}
-    cut_stores = _out_of_reach(fleet, up.values())
+    cut_stores = _out_of_reach(needed, up.values())
     unsound = set(troubled).union(*cut_stores.values())
     sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in unsound})
     silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
     has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
     stores = _role("store", len(up), silent, min(sound_machines - 2, has_two_copies))
-    coordinators, ledgers = called.roles(farm.config)
+    coordinators, ledgers = called.roles(farm.config, set[str]().union(*(cut := cut_stores | cut_workers).values()))
 
     found: dict[str, Collection[str]] = {
         "data_lost": farm.losses.lost,
@@ -93,9 +102,7 @@ def judge(farm: "Farm", leader: str) -> Health:
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
         "scan_too_large": [scan.name for scan in farm.too_large(farm.catalog.active())],
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
-        "store_out_of_reach": [
-            f"{store} by {node}" for node, lacked in (cut_stores | cut_workers).items() for store in sorted(lacked)
-        ],
+        "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],
         "deletions_held_up": list(islice(farm.audits.kept_in_archive.values(), 1)),
@@ -125,10 +132,13 @@ def judge(farm: "Farm", leader: str) -> Health:
     return _health(alarms_for(found), roles)
 
 
-def _out_of_reach(fleet: Fleet, reports: Iterable[StoreReport | WorkerReport]) -> dict[str, set[str]]:
-    """By the node's name, the running stores of the tier that it cannot call or does not know."""
+def _greeted_stores(fleet: Fleet) -> set[str]:
     tier = (store for store in fleet.tier_in_use() if store.heard_s - store.up_since_s > _GREETED_AFTER_S)
-    needed = {store.node.name for store in tier if fleet.is_up(store.node.name)}
+    return {store.node.name for store in tier if fleet.is_up(store.node.name)}
+
+
+def _out_of_reach(needed: set[str], reports: Iterable[StoreReport | WorkerReport]) -> dict[str, set[str]]:
+    """By the node's name, those that it cannot call or does not know."""
     return {it.name: needed - it.reaches for it in reports if it.reaches is not None and not needed <= it.reaches}
 
 

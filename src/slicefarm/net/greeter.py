@@ -1,0 +1,61 @@
+"""Which peers a node can call. The leader sees only its own way to each, so nodes tell it theirs."""
+
+import asyncio
+import logging
+import math
+import random
+import time
+from collections.abc import Awaitable, Callable, Iterable
+
+from slicefarm.model.errors import Problem
+from slicefarm.net.complaints import Complaints
+from slicefarm.net.pool import KEEP_IDLE_S
+
+GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
+_GREET_AGAIN_S, _FAILING_S = 1.0, 1.5
+
+
+class Greeter:
+    def __init__(
+        self,
+        peers: Iterable[str],
+        greet: Callable[[str], Awaitable[object]],
+        is_down: Callable[[str], bool] = lambda _: False,
+    ) -> None:
+        self.reached = set(peers)
+        """All but those that keep failing their greetings, although they are not known to be down."""
+        self._greet, self._is_down, self._complaints = greet, is_down, Complaints(logging.getLogger(__name__))
+        self._answered_s: dict[str, float] = {}
+
+    def answered(self, peer: str) -> None:
+        self._answered_s[peer] = time.monotonic()
+
+    async def keep_greeting(self, peers: Iterable[str], every_s: float = GREET_EVERY_S) -> None:
+        """Each of these, once it has answered nothing for so long."""
+        async with asyncio.TaskGroup() as greetings:
+            for peer in peers:
+                greetings.create_task(self._keep_greeting(peer, every_s))
+            await asyncio.Event().wait()
+
+    async def _keep_greeting(self, peer: str, every_s: float) -> None:
+        """One failure proves nothing, since either side may have been paused or restarted."""
+        failing_since_s, failure = math.inf, ""
+
+        def is_due() -> bool:
+            return not self._is_down(peer) and self._answered_s.get(peer, -math.inf) < began_s - every_s
+
+        while True:
+            began_s = time.monotonic()
+            try:
+                if is_due():
+                    await self._greet(peer)
+                    self.answered(peer)
+            except Problem as problem:
+                failure = problem.detail
+            if not is_due():
+                failing_since_s = math.inf
+                self.reached.add(peer)
+            elif began_s - (failing_since_s := min(failing_since_s, began_s)) > _FAILING_S:
+                self.reached.discard(peer)
+                self._complaints.add(f"Cannot reach {peer}", failure)
+            await asyncio.sleep(_GREET_AGAIN_S * random.uniform(0.8, 1))

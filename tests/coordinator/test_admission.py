@@ -1,4 +1,5 @@
 import contextlib
+import random
 
 import pytest
 
@@ -212,6 +213,20 @@ def test_a_slow_detectors_sums_do_not_keep_a_small_scan_out(cold):
     stage.stream("other/quick", settings(rows=8, columns=1024, angles=60))
     stage.run(10)
     assert stage.tails_s["other/quick"] < 3
+
+
+@pytest.mark.parametrize("seed", [8, 16, 23, 45])
+def test_scans_that_count_on_borrowing_slower_ones_memory_meet_their_deadlines(seed):
+    rng, scans = random.Random(seed), []
+    stage = BusyStage(3, gups=0.05, memory_gb=rng.choice([0.008, 0.004]))
+    for group in range(8):
+        angles, rows = rng.choice([100, 300]), rng.choice([12, 24, 48])
+        timing = {"fps": angles / rng.choice([2, 8, 20, 40]), "deadline_s": rng.choice([10, 20, 30])}
+        with contextlib.suppress(Problem):
+            scans.append(stage.stream(f"g{group}/a", settings(rows, 256, angles, flats_last=False, **timing)))
+        stage.run(rng.choice([0, 0, 1, 3]))
+    stage.run(150)
+    assert len(scans) > 2 and all(stage.tails_s[scan.name] <= scan.settings.deadline_s for scan in scans)
 
 
 @pytest.mark.parametrize("shared", [False, True])

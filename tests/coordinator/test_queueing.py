@@ -1,6 +1,8 @@
 """Where a new scan goes in the queue."""
 
+import contextlib
 import math
+import random
 
 import pytest
 
@@ -80,6 +82,57 @@ def test_a_silent_scan_is_passed_only_once_it_is_overdue_and_never_after_its_fir
         stage.save(large, ["flats/0"] * sends)
         stage.wait(2)
         assert refusal(stage, "other/a", JOB) if sends else stage.accept("other/a", JOB)
+
+
+@pytest.mark.parametrize("declared", [1, 2])
+def test_scans_that_are_declared_two_seconds_early_meet_their_deadlines(declared):
+    stage, each = BusyStage(3, gups=50), settings(rows=128 // declared, angles=3000, fps=1000, deadline_s=20)
+    early = [stage.accept(f"a/early{number}", each) for number in range(declared)]
+    stage.run(2)
+    with contextlib.suppress(Problem):
+        for group in range(6):
+            stage.stream(f"b{group}/later", JOB)
+    for scan in early:
+        stage.begin(scan)
+    stage.run(200)
+    assert len(stage.tails_s) > declared and all(stage.tails_s[scan.name] <= 20 for scan in early)
+
+
+@pytest.mark.parametrize("seed", [27, 50])
+def test_silent_scans_are_not_passed_by_those_that_would_hold_their_memory_for_too_long(seed):
+    rng, early = random.Random(seed), []
+    stage = BusyStage(3, gups=0.05, memory_gb=rng.choice([8, 0.008, 0.004]))
+
+    def drawn():
+        angles, rows = rng.choice([100, 300]), rng.choice([12, 24, 48])
+        timing = {"fps": angles / rng.choice([2, 8, 20]), "deadline_s": rng.choice([10, 20, 30])}
+        return settings(rows, 256, angles, flats_last=False, **timing)
+
+    for number in range(rng.choice([1, 3])):
+        with contextlib.suppress(Problem):
+            early.append(stage.accept(f"a/{number}", drawn()))
+    stage.run(2)
+    for group in range(8):
+        with contextlib.suppress(Problem):
+            stage.stream(f"b{group}/later", drawn())
+    stage.run(rng.choice([0, 3]))
+    for scan in early:
+        stage.begin(scan)
+    stage.run(150)
+    assert early and all(stage.tails_s[scan.name] <= scan.settings.deadline_s for scan in early)
+
+
+def test_a_group_that_keeps_declaring_scans_does_not_keep_others_out():
+    stage, accepted = Stage(workers=3), []
+    for second in range(40):
+        for group in "hog", "hog", "hog", f"other{second}":
+            with contextlib.suppress(Problem):
+                accepted.append((second, stage.accept(f"{group}/{second}-{len(accepted)}", JOB)))
+        for _, scan in accepted:
+            if scan.group != "hog" and scan.unsaved:
+                stage.finish(scan)
+        stage.wait(1)
+    assert {second for second, scan in accepted if scan.group != "hog"} == set(range(40))
 
 
 def test_a_storm_of_refusals_forecasts_the_queue_only_once(monkeypatch):

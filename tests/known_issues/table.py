@@ -52,7 +52,6 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
     ],
     "Accepted scans can be late": [
-        Plain("test_coordinator.py::test_a_scan_that_is_declared_two_seconds_early_meets_its_deadline"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),

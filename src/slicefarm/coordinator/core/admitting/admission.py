@@ -154,7 +154,7 @@ class Admission:
         if not (scan.origin and inserted):
             return None
         as_forecast = [other for other in queue if other not in self._inserted] + inserted
-        for place in places(scan, as_forecast, outlooks[0], self._fleet, unix_s, fixed=self._inserted):
+        for place in places(scan, as_forecast, outlooks, self._fleet, unix_s, fixed=self._inserted):
             if all(outlook.late_s([*place.ahead, scan]) <= 0 for outlook in outlooks):
                 behind = set(place.behind)
                 return Place([other for other in queue if other not in behind], place.behind)
@@ -163,7 +163,7 @@ class Admission:
     def _find_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place:
         """The first place at which it is quick, or else the first at which it meets its deadline."""
         usual, tried, fitting = outlooks[0], list[Scan](), list[Place]()
-        for place in places(scan, queue, usual, self._fleet, unix_s):
+        for place in places(scan, queue, outlooks, self._fleet, unix_s):
             tried = [*place.ahead, scan]
             if all(outlook.late_s(tried) <= 0 for outlook in outlooks):
                 if scan.origin or usual.tail_s(tried) <= usual.usable * USUAL_DEADLINE_S:

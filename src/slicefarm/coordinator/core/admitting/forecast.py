@@ -37,6 +37,8 @@ _TIMES_S: Curve = 5 * (1.03 ** np.arange(545) - 1)
 """From now until the slowest scan that can be declared would end. Each step is 3% longer than the last."""
 _WHOLE = 1 - 1e-9
 _NO_COST_S = 1e-6
+_NEARLY_ALL = 0.9
+"""Of the memory. A scan that could borrow less might get only a few of the workers."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,6 +53,8 @@ class Demand:
     saving: Costs
     fetching: Costs
     computing_s: float
+    workers: int = 1
+    """Those that would take so long over it together."""
     returning: Costs
     unevenness: float = 1
     """Its busiest worker's rows over an even share, since a row has only one worker."""
@@ -77,6 +81,12 @@ class Demand:
             [computing_s.get(s, 0) + sum(costs.get(s, 0) * (1 - done) for costs, done in stages) for s in _SUPPLIES]
         )
 
+    @property
+    def redoing_s(self) -> float:
+        """The longest that one worker could take to make again the sums that it has room for."""
+        part = max(self.unevenness, self.crowding, 1 / max(self.sums, 1 / self.workers))
+        return part * max(self.computing_s, self.fetching.get("fetching", 0))
+
     def work_of(self, supply: Supply) -> float:
         return float(self.work_s[_SUPPLIES.index(supply)])
 
@@ -88,8 +98,8 @@ class Forecast:
     supplies_s: NDArray[np.float64]
     """As (supply, time): how much is left over from now until then."""
     free_memory: Curve
-    lends_until_s: float = 0
-    """Until then, some slow detector could still make its sums again."""
+    lendable: Curve
+    """The share of the memory with slow detectors' sums, while those could still be made again twice over."""
     tail_s: float = 0
     finish_s: float = 0
     waits_s: Mapping[Resource, float] = field(default_factory=dict)
@@ -99,29 +109,42 @@ class Forecast:
 
     @classmethod
     def idle(cls, share: float = 1) -> "Forecast":
-        return cls(np.tile(share * _TIMES_S, (len(_SUPPLIES), 1)), np.ones_like(_TIMES_S))
+        return cls(np.tile(share * _TIMES_S, (len(_SUPPLIES), 1)), np.ones_like(_TIMES_S), np.zeros_like(_TIMES_S))
 
     def then(self, demand: Demand) -> "Forecast":
-        """With one more scan, behind all others."""
+        """With one more scan, behind all others.
+
+        It borrows memory only if that is lent until it has ended, with the margin that `Load.can_wait` asks for.
+        """
+        lent = (self.lendable >= _NEARLY_ALL) & (self.free_memory <= 0)
+        lent[: _step_at(demand.acquiring_s)] = False
+        if lent.any():
+            borrowing = self._then(demand, lent)
+            until_s = borrowing.finish_s + 2 * (demand.computing_s * demand.workers + LOOKAHEAD_S)
+            if (lent | (self.free_memory > 0))[lent.argmax() : _step_at(until_s) + 2].all():
+                return borrowing
+        return self._then(demand, np.zeros_like(lent))
+
+    def _then(self, demand: Demand, lent: NDArray[np.bool_]) -> "Forecast":
         end = _step_at(demand.acquiring_s)  # Rounded down, which only makes the frames come a little faster.
         flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]), demand.unevenness, demand.crowding)
         taken = np.minimum(1, demand.saved + (1 - demand.saved) * _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
         saved = flow.through(demand.saving, taken, demand.saved)
         saving_waits_s, saved_s = flow.waits_s.copy(), _TIMES_S[_first_whole(saved)]
-        alone_s = demand.computing_s * max(demand.unevenness, demand.crowding)
-        borrows = self.lends_until_s > demand.acquiring_s + 2 * (alone_s + LOOKAHEAD_S)
         fitting = np.clip(self.free_memory / max(demand.sums, 1e-12), 0, 1)
-        workable = np.where(saved_s < _TIMES_S, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
+        workable = np.where(saved_s < _TIMES_S, lent | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
         fetched = flow.through(demand.fetching, workable, demand.computed)
         begun = saved_s + demand.search_s < _TIMES_S
         computable = np.where(begun, fetched, np.minimum(fetched, demand.in_order) * demand.early)
         computed = flow.through({"compute": demand.computing_s + demand.refilling_s}, computable, demand.computed)
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
+        wanted = demand.sums * (1 - returned)
+        lends = demand.acquiring_s - 2 * demand.redoing_s > _TIMES_S
         return Forecast(
             supplies_s=flow.supplies_s,
-            free_memory=self.free_memory - demand.sums * (1 - returned),
-            lends_until_s=max(self.lends_until_s, demand.acquiring_s - 2 * alone_s),
+            free_memory=self.free_memory - wanted,
+            lendable=self.lendable + np.clip(self.free_memory, 0, wanted) * lends,
             tail_s=tail_s,
             finish_s=demand.acquiring_s + tail_s,
             waits_s=flow.waits_s,

@@ -177,6 +177,7 @@ class Outlook:
                 "fetching": fetched_bytes / meters.fetching.rate,
             },
             computing_s=computing_s,
+            workers=max(1, workers - loses_sums),
             returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
             unevenness=unevenness,
             crowding=crowding,

@@ -1,10 +1,10 @@
 """Where in the queue a new scan may go. All that is scarce is then shared out in the queue's order.
 
 Scans go in the order of acceptance, except that a live scan passes re-runs. Nothing is passed unless it would still
-meet its deadline, or has not sent a frame.
+meet its deadline. One that has not sent a frame gives up only its slack for a lost machine.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
@@ -23,9 +23,10 @@ class Place:
 
 
 def places(
-    new: Scan, queue: list[Scan], outlook: Outlook, fleet: Fleet, unix_s: float, fixed: Container[Scan] = ()
+    new: Scan, queue: list[Scan], outlooks: Sequence[Outlook], fleet: Fleet, unix_s: float, fixed: Container[Scan] = ()
 ) -> Iterator[Place]:
     """Its usual place, and then the furthest forward that it may go if that is too slow. It passes no `fixed` scan."""
+    outlook, with_all_machines = outlooks[0], outlooks[-1]
 
     def passing(patient: set[Scan], silent: set[Scan]) -> Place:
         behind, work_s = set(silent), outlook.demand(new).work_s + outlook.evicted_s(new, queue, patient)
@@ -43,6 +44,7 @@ def places(
     yield Place(queue, []) if new.origin else passing(patient, set())
     long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}
     silent = set() if fleet.meters.stores_are_busy else set(_silent(new, queue))
+    silent = silent and _with_time_to_spare(silent, new, queue, with_all_machines)
     if new.origin or long_jobs - patient or silent:
         yield passing(patient | long_jobs, silent)
 
@@ -79,6 +81,25 @@ def _waited_s(scan: Scan, now_s: float, unix_s: float) -> float:
     """The leader's own clock starts again at a takeover."""
     since_accepted_s = unix_s - scan.header.accepted_at if scan.origin and scan.header.accepted_at else 0
     return max(now_s - scan.last_frame_s, since_accepted_s)
+
+
+def _with_time_to_spare(silent: set[Scan], new: Scan, queue: list[Scan], outlook: Outlook) -> set[Scan]:
+    """Those that meet their deadlines behind the new scan and all the others, even if their frames begin now."""
+    able, work_s = set[Scan](), outlook.demand(new).work_s
+    for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))):
+        demand = outlook.demand(scan)
+        if scan in silent and forecast.can_spare(
+            work_s, demand.acquiring_s + outlook.usable * scan.settings.deadline_s
+        ):
+            able.add(scan)
+        else:
+            work_s = work_s + demand.work_s
+    if not able or outlook.forecasts([*queue, new])[-1].free_memory[0] >= 0:
+        return able
+    # They would also have to wait for memory, which only a new forecast shows.
+    moved = [*(scan for scan in queue if scan not in able), new, *(scan for scan in queue if scan in able)]
+    late = (outlook.late_s(moved[:end]) > 0 for end in range(len(moved) - len(able) + 1, len(moved) + 1))
+    return set() if any(late) else able
 
 
 def _silent(new: Scan, queue: list[Scan]) -> Iterator[Scan]:

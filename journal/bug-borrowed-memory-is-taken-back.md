@@ -1,0 +1,21 @@
+# A scan that counted on borrowing memory was late
+
+A model that worked on the scheduler found it with random mixes of scans, on the leader's core. The rule is as old as 0.7.0.
+
+**How it showed.** Three workers with memory for 18 or 36 rows were offered eight scans that last 2 to 40 s, with no fault. In 17 of 60 mixes an accepted scan was late, by up to 15 s.
+With borrowing left out of the forecast, none of those was.
+
+**Cause.** The forecast took a scan to have all the memory from its last frame on, if any earlier scan ended late enough. The scheduler lends far less:
+
+- It wants twice the borrower's time on one worker to spare, and the forecast reckoned with all workers.
+- It stops lending as the lender nears its end, however long the borrower has queued for cores.
+- Only memory that the slow scan really holds can be lent, and it may itself be waiting for that.
+
+**Fix.** The forecast has a curve of the memory that can be lent. A scan borrows only if that is nearly all, from its last frame until its end and the scheduler's margin. Otherwise it waits for free memory.
+None of 150 mixes is now late.
+
+**Wrong guess.** I first looked at the curve only at the end of that time. One mix was still late, since a second slow scan was lending by then, after a gap.
+
+**Cost.** In those 60 mixes 315 scans are accepted, for 384. A scan that tries to borrow and cannot is forecast twice. Nothing changes while memory is free.
+
+**Test.** `test_scans_that_count_on_borrowing_slower_ones_memory_meet_their_deadlines`. `test_a_slow_detectors_sums_do_not_keep_a_small_scan_out` still passes.

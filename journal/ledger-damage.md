@@ -35,10 +35,10 @@ Two holes were left beside the parsers: a damaged deletion that names another li
 
 | Option | Verdict |
 |---|---|
-| Compare all keys with another member's, page by page | It would double a rejoin, which takes 30 s with ten years of scans. Not built |
+| Compare all keys with another member's, page by page | It would double a rejoin, which takes 30 s with ten years of scans. Built later |
 | Pause the joiner's etcd, and parse its file | It refuses harmless damage that the sender never notices, so the joiner could be kept out for good. Not built |
 | A checksum in each key | It changes every stored key, and their order. Not built |
 | **Compare the number of keys at one revision** | Chosen. It finds a hidden or revived key, but not one of each |
 | **Record each deletion's prefixes, and see that they were empty at that revision** | Chosen. It finds one of each, through etcd's own interface |
 
-In a joiner, a deletion that etcd is just compacting away is [covered only by the count](bug-flipped-bits-pass-in-etcd.md).
+In a joiner, a deletion that etcd is just compacting away was covered only by the count, so [all keys are now compared](bug-flipped-bits-pass-in-etcd.md).

@@ -1,17 +1,23 @@
 """Nothing acknowledged is lost, whatever is on the disk of a member that restarts."""
 
 import asyncio
+import contextlib
 import os
 import re
 import signal
 
+import aiohttp
 import pytest
 
+from slicefarm.ledger.etcd.gateway import Gateway
+from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 from slicefarm.model.errors import Problem
-from tests.ledger.rig import ALL, eventually, everything, running_rig, write_records
+from tests.ledger.rig import ALL, TIMEOUT_S, eventually, everything, running_rig, write_records
 
 FATES = ["intact", "empty", "old", "flipped"]
+KEPT_ENTRIES = 5000
+"""etcd sends its database to a member that lags further than this behind its last snapshot."""
 
 
 def befall(rig, member, fate):
@@ -191,6 +197,13 @@ async def test_a_disk_on_which_a_flipped_bit_hides_something_from_etcd_founds_no
     await assert_every_member_has(etcd, records)
 
 
+def misname_deletions(rig, member, named, misnamed):
+    """A running member does not read them again, but sends them to others. Returns how many there were."""
+    with (rig.data_dir(member) / "etcd/member/snap/db").open("r+b") as file:
+        deletions = re.finditer(b"t\x0a\x0adata/(%s)" % named, file.read())
+        return len([os.pwrite(file.fileno(), misnamed, found.start(1)) for found in deletions])
+
+
 async def test_a_joiner_that_is_sent_a_copy_waits_for_no_timeout_and_refuses_hidden_damage(tmp_path):
     with running_rig(tmp_path, 3) as rig:
         await rig.serving()
@@ -221,10 +234,50 @@ async def test_a_joiner_that_is_sent_a_copy_waits_for_no_timeout_and_refuses_hid
         for misnamed, finding in ((b"gone1", "where another member's has"), (b"fone0", "has missed a key")):
             rig.kill(2)
             for member in (0, 1):
-                with (rig.data_dir(member) / "etcd/member/snap/db").open("r+b") as file:
-                    for found in re.finditer(b"t\x0a\x0adata/(%s)" % named, file.read()):
-                        os.pwrite(file.fileno(), misnamed, found.start(1))
+                misname_deletions(rig, member, named, misnamed)
             rig.start(2)
             await rig.says(2, finding)
             assert not (await rig.status(2)).serving
             named = misnamed
+
+
+async def test_a_voter_that_is_sent_a_copy_with_as_many_keys_but_others_answers_nothing_from_it(tmp_path):
+    def last_snapshot(member):
+        files = rig.data_dir(member).glob("etcd/member/snap/*.snap")
+        return max((int(file.stem.partition("-")[2], 16) for file in files), default=0)
+
+    async def lengthen_the_log(gateway):
+        while min(map(last_snapshot, (0, 1))) < KEPT_ENTRIES + 1000:
+            with contextlib.suppress(Problem):
+                await Keyspace(gateway).commit([])
+
+    async def fill_pages(ledger, name):
+        filler = {f"{name}-{number:03}": bytes(100) for number in range(200)}
+        await eventually(lambda: ledger.transact(put=filler))
+        files = [rig.data_dir(member) / "etcd/member/snap/db" for member in (0, 1)]
+        async with asyncio.timeout(TIMEOUT_S):
+            while not all(max(filler).encode() in file.read_bytes() for file in files):
+                await asyncio.sleep(0.02)
+        return filler
+
+    with running_rig(tmp_path, 3, start=False, ledger_dead_after_s=3600) as rig:
+        for member in ALL:
+            rig.wrap_etcd(member, 'exec $ETCD "$@" --snapshot-count=1000 --auto-compaction-retention=0')
+        rig.start(*ALL)
+        await rig.serving()
+        rig.signal(signal.SIGSTOP, 2)
+        connector = aiohttp.UnixConnector(f"/proc/{rig.children(0)[0].pid}/cwd/client:0")
+        async with aiohttp.ClientSession(connector=connector) as session, rig.caller(through=0) as ledger:
+            await asyncio.gather(*(lengthen_the_log(Gateway(session)) for _ in range(32)))
+            records = await write_records(ledger, "fone", 1)
+            await write_records(ledger, "gone", 1)
+            await eventually(lambda: ledger.transact(delete_prefixes=["gone"]))
+            for key in ("second", "third"):  # The deletion's page is then never written again.
+                records |= await fill_pages(ledger, key)
+        rig.signal(signal.SIGSTOP, 0, 1)
+        assert all(misname_deletions(rig, member, b"gone0", b"fone0") for member in (0, 1))
+        rig.signal(signal.SIGCONT, *ALL)
+        async with rig.caller(through=2) as reader, asyncio.timeout(TIMEOUT_S):
+            while "where another member's has others" not in rig.log(2):
+                with contextlib.suppress(Problem):
+                    assert await reader.read_prefix("") == records

@@ -102,6 +102,11 @@ class Disk:
         """The size of this member's copy, in whichever form it has it."""
         return max((path.stat().st_size for path in (self.database, self._salvaged) if exists(path)), default=0)
 
+    def database_inode(self) -> int | None:
+        with contextlib.suppress(OSError):
+            return self.database.stat().st_ino
+        return None
+
     def has_snapshot(self) -> bool:
         return any(self.database.parent.glob("*.snap"))
 

@@ -130,9 +130,9 @@ class Gateway:
     async def commit(self, steps: Sequence[Json]) -> Committed:
         return await self._post("kv/txn", nest([], steps)["request_txn"], Committed)
 
-    async def read_own_copy(self, span: Span, limit: int = 0, revision: int = 0) -> Range:
+    async def read_own_copy(self, span: Span, limit: int = 0, revision: int = 0, keys_only: bool = False) -> Range:
         """Asks no other member, so the answer may be stale. It is as of the latest revision, unless one is given."""
-        asked = _bounds(span) | {"limit": limit, "revision": revision, "serializable": True}
+        asked = _bounds(span) | {"limit": limit, "revision": revision, "keys_only": keys_only, "serializable": True}
         return await self._post("kv/range", asked, Range)
 
     async def seats(self) -> list[Seat]:

@@ -16,6 +16,7 @@ from slicefarm.ledger.etcd.fitness import Fitness
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.membership import Membership
+from slicefarm.ledger.etcd.paging import Listing, Probe
 from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.etcd.process import Child
 from slicefarm.ledger.protocol import Invitation, Reply, Request, Seat
@@ -76,6 +77,7 @@ class Incarnation:
         self.keyspace = Keyspace(child.gateway)
         self.fitness = Fitness(child.gateway, peers, owners, lambda: self._seats)
         self._damage: DamagedError | None = None
+        self._checked_file: int | None = None
         self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
     async def apply(self, request: Request) -> Reply:
@@ -84,10 +86,18 @@ class Incarnation:
     async def _apply_together(self, requests: list[Request]) -> list[Reply | Problem]:
         if self.founding and not self._damage:
             try:
-                return await self.keyspace.apply(requests, self.founding)
+                replies = await self.keyspace.apply(requests, self.founding)
+                if self._is_checked():
+                    return replies
             except DamagedError as error:
                 self._damage = error
         return [unavailable(_CATCHING_UP)] * len(requests)
+
+    def _is_checked(self) -> bool:
+        """A voter that has fallen far behind is sent a whole copy, which takes the place of etcd's database file."""
+        if self._checked_file != self._disk.database_inode():
+            self._checked_file = None  # The next file may get its inode again.
+        return self._checked_file is not None
 
     def served_founding(self) -> Founding:
         if self.founding is None:
@@ -107,6 +117,7 @@ class Incarnation:
         async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
             await self._child.answers()
         await self.keyspace.load(contents)
+        self._checked_file = self._disk.database_inode()
         await self._disk.note_voting(self._cluster)
         self._seats = await self.gateway.seats()
         await self.membership.enrol(self._seats[0].id)
@@ -139,13 +150,16 @@ class Incarnation:
                 await self.peers.change(next(sponsors), "promote", seat.id)
             return any(each.id == seat.id and each.votes for each in await self.gateway.seats())
 
+        async def counted() -> bool:
+            return await self._compare(*await self.keyspace.count_keys())
+
         async def catch_up() -> None:
             async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                 await run_together(self._child.answers(), self._notice_if_unannounced(may_restart))
                 if self._disk.has_snapshot():  # Otherwise it was made from the log, which has checksums.
-                    await _until(lambda: self._compare_with([next(sponsors)]), "a voter to compare this copy with")
+                    await _until(counted, "a voter to compare this copy with")
                     await self.keyspace.check_deletions()
-                await self.keyspace.audit(hurry=True)
+                await _until(self._check_copy, "a voter to compare this copy with")
                 await self._disk.note_voting(self._cluster)
                 await _until(enrolled, "a place on the roster")
                 await _until(promoted, "a vote")
@@ -234,25 +248,41 @@ class Incarnation:
             began = time.monotonic()
             try:
                 await self._heed_operator()
-                seat_ids = {seat.id for seat in self._seats}
-                await self._compare_with([name for name, seat in self.peers.heard.items() if seat in seat_ids])
-                await self.keyspace.audit()
+                await self._check_copy()
             except Problem as problem:
                 log.warning("Could not finish checking this member's copy: %s", problem.detail)
-            await asyncio.sleep(max(_AUDIT_EVERY_S, (time.monotonic() - began) / _AUDIT_DUTY))
+            due = time.monotonic() + max(_AUDIT_EVERY_S, (time.monotonic() - began) / _AUDIT_DUTY)
+            await asyncio.sleep(_WATCH_S)
+            while self._is_checked() and time.monotonic() < due:
+                await asyncio.sleep(_WATCH_S)
 
-    async def _compare_with(self, names: list[str]) -> bool:
-        """Whether one of them has as many keys. Raises `DamagedError` if only others answer.
+    async def _check_copy(self) -> bool:
+        """Returns whether every page of this file has by now been compared with another member's."""
+        file, matches = self._disk.database_inode(), list[bool]()
+
+        async def compare(probe: Probe, own: Listing) -> None:
+            matches.append(all(matches) and await self._compare(probe, own))
+
+        if self.votes and not self._is_checked():
+            await self.keyspace.commit([])  # etcd moves the file into place before it reads from it.
+        await self.keyspace.audit(compare, hurry=not self._is_checked())
+        if all(matches):
+            self._checked_file = file
+        return self._is_checked()
+
+    async def _compare(self, probe: Probe, own: Listing) -> bool:
+        """Whether another member has the same keys there. Raises `DamagedError` if only others answer.
 
         etcd builds its index anew from a copy that it is sent. Damage in that file can hide a key from every checksum.
         """
-        own, theirs = await self.keyspace.count(0), None
-        for name in names:
+        seat_ids, theirs = {seat.id for seat in self._seats}, None
+        for name in [name for name, seat in self.peers.heard.items() if seat in seat_ids]:
             with contextlib.suppress(Problem):
-                if (theirs := await self.peers.count(name, own.header.revision)) == own.count:
+                if (theirs := await self.peers.listing(name, probe)) == own:
                     return True
         if theirs is not None:
-            raise DamagedError(f"This copy has {own.count} keys, where another member's has {theirs}.")
+            others = theirs.keys if theirs.keys != own.keys else "others"
+            raise DamagedError(f"This copy has {own.keys} keys in a span, where another member's has {others}.")
         return False
 
     async def _heed_operator(self) -> None:

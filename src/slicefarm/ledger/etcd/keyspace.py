@@ -3,8 +3,7 @@
 import asyncio
 import contextlib
 import os
-import struct
-from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -16,11 +15,13 @@ from slicefarm.ledger.etcd.bundles import Bundle, pack
 from slicefarm.ledger.etcd.gateway import Committed, Gateway, Json, only
 from slicefarm.ledger.etcd.layout import (
     ALARM,
+    CONFIRMING_TICK,
     DATA,
     DELETED,
     FOUNDING,
     LOSS,
     TICK,
+    TICK_BYTES,
     WITNESS,
     Contents,
     Founding,
@@ -29,7 +30,8 @@ from slicefarm.ledger.etcd.layout import (
     unsealed,
     witnesses_of,
 )
-from slicefarm.ledger.etcd.paging import Unread
+from slicefarm.ledger.etcd.paging import Listing, Probe, Unread
+from slicefarm.ledger.etcd.replay import SHORT_LOG, Anchor
 from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
 from slicefarm.ledger.protocol import ACCEPTER, MAX_BYTES, MAX_KEYS, Reply, Request, key_range, loss_mark, rolled_back
 from slicefarm.model.errors import Problem
@@ -37,10 +39,7 @@ from slicefarm.net.loops import Bell
 
 _READING_LANES, _WRITING_LANES = 8, 2
 """Most of the work is in etcd's JSON, which takes one core for each request."""
-_TICK_BYTES = 8
-_CONFIRMING_TICK = struct.Struct(f">{_TICK_BYTES}x{_TICK_BYTES}sQ")
-"""After its own random bytes, the tick and the revision of the transaction that it makes durable."""
-_LAST_TICKS = 100
+_LOOKS, _LOOK_AGAIN_S = 20, 0.05
 
 
 class Keyspace:
@@ -91,13 +90,30 @@ class Keyspace:
         earlier = [founding.stamps.get(caller, 0) for caller in callers]
         return max(earlier + [founding.stamp(record.mod_revision) for record in found])
 
-    async def audit(self, hurry: bool = False) -> None:
-        """Raises `DamagedError` if any record in this member's copy fails its checksum."""
-        await self._read_all(lambda page: unsealed(page.kvs), _READING_LANES if hurry else 1)
+    async def audit(self, compare: Callable[[Probe, Listing], Awaitable[object]], hurry: bool = False) -> None:
+        """Raises `DamagedError` if any record in this member's copy fails its checksum. Has each page compared."""
 
-    async def count(self, revision: int) -> etcd.Range:
-        """Of all keys, as of that revision. 0 stands for the latest."""
-        return await self._gateway.read_own_copy(etcd.EVERYTHING, 1, revision)
+        async def check(span: Unread, page: etcd.Range) -> None:
+            unsealed(page.kvs)
+            await compare(Probe(span, page.header.revision), Listing.of(page))
+
+        await self._read_all(check, _READING_LANES if hurry else 1)
+
+    async def count_keys(self) -> tuple[Probe, Listing]:
+        """All of them, as a page of one."""
+        page = await self._keys_in(span := Unread(limit=1), 0)
+        return Probe(span, page.header.revision), Listing.of(page)
+
+    async def listing(self, probe: Probe) -> Listing:
+        """The member that asks may be a moment ahead."""
+        for _ in range(_LOOKS):
+            if (await self._gateway.read_own_copy(only(TICK))).header.revision >= probe.revision:
+                break
+            await asyncio.sleep(_LOOK_AGAIN_S)
+        return Listing.of(await self._keys_in(probe.span, probe.revision))
+
+    async def _keys_in(self, span: Unread, revision: int) -> etcd.Range:
+        return await self._gateway.read_own_copy((span.start, span.end), span.limit, revision, keys_only=True)
 
     async def check_deletions(self) -> None:
         """Raises `DamagedError` if a key has outlived its deletion, as far back as etcd keeps its history."""
@@ -116,32 +132,45 @@ class Keyspace:
         unchecked = iter(deletions)
         await _in_lanes(lane, _READING_LANES)
 
-    async def _check_last_ticks(self) -> None:
+    async def _last_proven_revision(self, anchor: Anchor | None) -> int:
         """If the database lacked changes from before its log begins, all later ones are under the wrong revisions."""
 
         async def tick_at(revision: int) -> bytes:
             return unsealed((await self._gateway.read_own_copy(only(TICK), revision=revision)).kvs).get(TICK, b"")
 
-        last = (await self._gateway.read_own_copy(only(TICK))).header.revision
+        last = proven = (await self._gateway.read_own_copy(only(TICK))).header.revision
         with _until_compacted():
-            for revision in range(last, max(1, last - _LAST_TICKS), -1):
-                if len(tick := await tick_at(revision)) == _CONFIRMING_TICK.size:
-                    confirmed, confirmed_at = _CONFIRMING_TICK.unpack(tick)
+            for revision in range(last, max(1, last - SHORT_LOG), -1):
+                if len(tick := await tick_at(revision)) == CONFIRMING_TICK.size:
+                    confirmed, confirmed_at = CONFIRMING_TICK.unpack(tick)
                     if confirmed_at >= revision or await tick_at(confirmed_at) != confirmed:
                         raise DamagedError(f"The write of revision {confirmed_at} is lost, or under another.")
+                if anchor and tick == anchor.tick and revision != anchor.revision:
+                    if anchor.revision:
+                        raise DamagedError(f"The write of revision {anchor.revision} is under another.")
+                    if await self._confirms_writes_at(revision - 1):
+                        proven = revision - 1
+        return proven
 
-    async def dump(self) -> Contents | None:
+    async def _confirms_writes_at(self, revision: int) -> bool:
+        """Releases up to 0.7.0 named no write that they confirmed."""
+        found = unsealed((await self._gateway.read_own_copy(only(FOUNDING), revision=revision)).kvs)
+        return bool(found) and msgspec.msgpack.decode(found[FOUNDING], type=Founding).lineage.token != LEGACY
+
+    async def dump(self, anchor: Anchor | None = None) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
         await self.check_deletions()
-        await self._check_last_ticks()
-        pages: list[etcd.Range] = []
-        await self._read_all(pages.append, _READING_LANES)
+        revision, pages = await self._last_proven_revision(anchor), list[etcd.Range]()
+
+        async def keep(_: Unread, page: etcd.Range) -> None:
+            pages.append(page)
+
+        await self._read_all(keep, _READING_LANES, revision)
         records = {record.key: record for page in pages for record in page.kvs}
         values = unsealed(list(records.values()))
         if FOUNDING not in values:
             return None
         # A cluster starts at revision 1, and each later one is a tick. A flipped bit must not make a copy look newer.
-        revision = pages[-1].header.revision
         if TICK not in records or records[TICK].version != revision - 1:
             raise DamagedError("Its revision does not match its count of writes.")
         founding = msgspec.msgpack.decode(values[FOUNDING], type=Founding)
@@ -159,7 +188,9 @@ class Keyspace:
             Lineage(f"{LEGACY}{pages[-1].header.cluster_id:x}") if is_legacy else founding.lineage,
         )
 
-    async def _read_all(self, take: Callable[[etcd.Range], object], lanes: int) -> None:
+    async def _read_all(
+        self, take: Callable[[Unread, etcd.Range], Awaitable[None]], lanes: int, revision: int = 0
+    ) -> None:
         unread, reading, progress = [Unread()], 0, Bell()
 
         async def lane() -> None:
@@ -170,7 +201,8 @@ class Keyspace:
                     continue
                 span, reading = unread.pop(), reading + 1
                 try:
-                    take(page := await self._gateway.read_own_copy((span.start, span.end), span.limit))
+                    page = await self._gateway.read_own_copy((span.start, span.end), span.limit, revision)
+                    await take(span, page)
                     unread.extend(span.after(page))
                 except Problem:
                     if span.limit == 1:
@@ -182,7 +214,7 @@ class Keyspace:
         await _in_lanes(lane, lanes)
 
     async def commit(self, steps: Sequence[Json], tick: bytes = b"") -> Committed:
-        return await self._gateway.commit([sealed_put(TICK, tick or os.urandom(_TICK_BYTES)), *steps])
+        return await self._gateway.commit([sealed_put(TICK, tick or os.urandom(TICK_BYTES)), *steps])
 
     async def commit_durably(self, steps: Sequence[Json]) -> Committed:
         """Returns once two disks hold not only the transaction, but the fact that it is committed.
@@ -190,9 +222,9 @@ class Keyspace:
         Salvage drops whatever a disk does not know to be committed, and etcd syncs that knowledge only along with a
         later entry. The entry must come from the same leader, as a new one may not have the knowledge yet.
         """
-        committed = await self.commit(steps, tick := os.urandom(_TICK_BYTES))
+        committed = await self.commit(steps, tick := os.urandom(TICK_BYTES))
         term, name = committed.header.raft_term, tick + committed.header.revision.to_bytes(8)
-        while (later_term := (await self.commit([], os.urandom(_TICK_BYTES) + name)).header.raft_term) != term:
+        while (later_term := (await self.commit([], os.urandom(TICK_BYTES) + name)).header.raft_term) != term:
             term = later_term
         return committed
 

@@ -9,6 +9,8 @@ deleted                the prefixes of the last deletion. A deleted key has no v
 tick                   put first by every transaction, which forces reads through the log. Random, to be found there
 """
 
+import struct
+
 import msgspec
 
 from slicefarm.ledger.checksums import seal, unseal
@@ -18,6 +20,9 @@ from slicefarm.ledger.protocol import LOSS_KEY, key_range
 
 DATA, WITNESS, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
 ROSTER, DELETED, LOSS = b"roster", b"deleted", DATA + LOSS_KEY.encode()
+TICK_BYTES = 8
+CONFIRMING_TICK = struct.Struct(f">{TICK_BYTES}x{TICK_BYTES}sQ")
+"""After its own random bytes, the tick and the revision of the transaction that it makes durable."""
 
 _REVISIONS = 1 << 44
 

@@ -6,6 +6,10 @@ the limit follows the sizes of the values, and a span is cut up along the prefix
 
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+import xxhash
 
 from slicefarm.ledger.etcd.gateway import Range
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
@@ -34,3 +38,22 @@ class Unread:
         cuts = [each + b"\xff" for each in prefixes if each.endswith(b"/") or page.count > _QUICK_TO_WALK]
         bounds = [last + b"\0", *(cut for cut in cuts if last < cut < self.end), self.end]
         return [Unread(start, end, limit) for start, end in pairwise(bounds)]
+
+
+class Probe(NamedTuple):
+    """A page that one member has read, and asks another about."""
+
+    span: Unread
+    revision: int
+
+
+class Listing(NamedTuple):
+    keys: int
+    """In the whole span."""
+    digest: int
+    """Of the page's keys, and when each was written."""
+
+    @classmethod
+    def of(cls, page: Range) -> "Listing":
+        listed = msgspec.msgpack.encode([(record.key, record.mod_revision) for record in page.kvs])
+        return cls(page.count, xxhash.xxh3_64_intdigest(listed))

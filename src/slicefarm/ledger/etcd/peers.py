@@ -13,6 +13,7 @@ from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.membership import Membership
+from slicefarm.ledger.etcd.paging import Listing, Probe
 from slicefarm.ledger.protocol import Status
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
@@ -43,8 +44,8 @@ def peer_routes(
     async def copy(_: web.Request) -> web.Response:
         return message_response(await disk.salvaged())
 
-    async def count(request: web.Request) -> web.Response:
-        return message_response((await keyspace().count(await read_message(request, int))).count)
+    async def listing(request: web.Request) -> web.Response:
+        return message_response(await keyspace().listing(await read_message(request, Probe)))
 
     async def served(_: web.Request) -> web.Response:
         return message_response(founding())
@@ -55,7 +56,7 @@ def peer_routes(
         change("promote", Membership.promote, int),
         change("remove", Membership.remove, int),
         web.post("/copy", copy),
-        web.post("/copy/count", count),
+        web.post("/copy/listing", listing),
         web.post("/copy/founding", served),
     ]
 
@@ -97,8 +98,8 @@ class Peers:
     async def founding(self, name: str) -> Founding:
         return await call(self._session, f"{self._urls[name]}/copy/founding", None, Founding, _MOST_TIMEOUT_S)
 
-    async def count(self, name: str, revision: int) -> int:
-        return await call(self._session, f"{self._urls[name]}/copy/count", revision, int, _MOST_TIMEOUT_S)
+    async def listing(self, name: str, probe: Probe) -> Listing:
+        return await call(self._session, f"{self._urls[name]}/copy/listing", probe, Listing, _MOST_TIMEOUT_S)
 
     async def change(
         self, sponsor: str, verb: Literal["add", "enrol", "promote", "remove"], subject: str | int

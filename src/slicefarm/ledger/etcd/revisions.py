@@ -5,6 +5,7 @@ record, or a deletion, where no read through etcd would meet a wrong checksum.
 """
 
 import bisect
+import itertools
 import struct
 from collections import defaultdict
 from pathlib import Path
@@ -15,8 +16,8 @@ from slicefarm.ledger.checksums import DamagedError, unseal
 from slicefarm.ledger.etcd.bolt import BoltFile, require
 from slicefarm.ledger.etcd.layout import DATA, DELETED, TICK
 from slicefarm.ledger.etcd.protobuf import fields
-from slicefarm.ledger.etcd.replay import resumes_in_place
-from slicefarm.ledger.etcd.wal import entries_backwards
+from slicefarm.ledger.etcd.replay import SHORT_LOG, Anchor, anchor_of, resumes_in_place
+from slicefarm.ledger.etcd.wal import entries_backwards, requests_since
 from slicefarm.ledger.protocol import key_range
 from slicefarm.model.paths import exists
 
@@ -37,6 +38,13 @@ def check_database(path: Path, log: Path) -> None:
                 _check_place(database, *_check_history(database), log)
             except (struct.error, IndexError, RecursionError) as error:
                 raise DamagedError(f"etcd's database is damaged: {error}.") from error
+
+
+def find_anchor(log: Path) -> Anchor | None:
+    """None unless the log is short, and begins after its cluster did."""
+    entries = list(itertools.islice(entries_backwards(log), SHORT_LOG))[::-1]
+    is_short = 0 < len(entries) < SHORT_LOG and entries[0].index > 1
+    return anchor_of(entries, requests_since(log, entries[0].index)) if is_short else None
 
 
 def _check_history(database: BoltFile) -> tuple[int, bytes | None]:

@@ -11,7 +11,7 @@ from slicefarm.ledger.etcd.disk import SEGMENT_BYTES, Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
-from slicefarm.ledger.etcd.revisions import check_database
+from slicefarm.ledger.etcd.revisions import check_database, find_anchor
 from slicefarm.ledger.protocol import DiskReport
 from slicefarm.model.errors import Problem
 
@@ -54,6 +54,7 @@ async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
     await asyncio.to_thread(check_database, disk.database, disk.log)
+    anchor = await asyncio.to_thread(find_anchor, disk.log)
     timeout_s = _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S
     await disk.make_room(disk.copy_bytes())
     async with spawner.salvager() as child:
@@ -64,7 +65,7 @@ async def _extract(disk: Disk, spawner: Spawner) -> None:
             if shutil.disk_usage(disk.etcd_dir).free < SEGMENT_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)) from error
             raise _NoStartError(str(error) or "etcd did not start in time.") from error
-        contents = await Keyspace(child.gateway).dump()
+        contents = await Keyspace(child.gateway).dump(anchor)
     if contents is None:
         raise DamagedError("etcd's files hold no ledger.")
     await disk.keep_salvaged(contents)

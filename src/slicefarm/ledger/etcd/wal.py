@@ -45,6 +45,15 @@ def entries_backwards(directory: Path) -> Iterator[Entry]:
             yield Entry(lowest := index, index <= commit, texts.get(_ENTRY_REQUEST, b""))
 
 
+def requests_since(directory: Path, first_index: int) -> Iterator[bytes]:
+    """Also of entries that were replaced, as a salvage does with those that are not known to be committed."""
+    for kind, texts, numbers in _records_backwards(directory):
+        if kind == _ENTRY:
+            if numbers.get(_ENTRY_INDEX, 0) < first_index:
+                return
+            yield texts.get(_ENTRY_REQUEST, b"")
+
+
 def _records_backwards(directory: Path) -> Iterator[tuple[int, dict[int, bytes], dict[int, int]]]:
     for path in sorted(directory.glob("*.wal"), reverse=True):
         segment = path.read_bytes()

@@ -19,6 +19,6 @@ So it waits, if every member's and store's disk is renumbered at once.
 
 **Dropped.** The ctime of a file that nobody touches: `chown -R` and relabelling change it. A file's birth time instead of its folder's: a restore into the same folders would lose its right.
 
-**Cost.** One call of `statx`, which needs glibc 2.28.
+**Cost.** One call of `statx`, which needs glibc 2.28 and Linux 4.11. Where it is missing or forbidden, seals are as they were.
 
-**Tests.** `test_a_copy_with_the_same_inode_and_device_erases_nothing` and the one after it, in `tests/ledger/test_archive_owner.py`.
+**Tests.** `test_a_copy_with_the_same_inode_and_device_erases_nothing` and the two after it, in `tests/ledger/test_archive_owner.py`.

@@ -143,6 +143,14 @@ def test_a_copy_with_the_same_inode_and_device_erases_nothing(archive, ledger, m
     assert not may_erase(archive, ledger)
 
 
+def test_seals_do_without_birth_times_where_the_system_gives_none(archive, ledger, monkeypatch):
+    monkeypatch.setattr("slicefarm.ledger.places._statx", lambda *_: -1)
+    (archive / "identity-0").write_bytes(b"")
+    assert may_erase(archive, ledger)
+    shutil.copytree(ledger.rename(ledger.with_name("original")), ledger)
+    assert not may_erase(archive, ledger)
+
+
 def test_a_folder_keeps_its_seal_when_its_owner_or_mode_is_changed(archive, ledger):
     ledger.chmod(0o700)
     (ledger / "file").touch()

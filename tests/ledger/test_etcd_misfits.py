@@ -3,11 +3,13 @@
 import asyncio
 
 import msgspec
+import psutil
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from slicefarm.ledger.protocol import Seat, Status
+from slicefarm.ledger.etcd.launcher import Launcher
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, Seat, Status
 from slicefarm.ledger.reserve import Reserve
 from slicefarm.ledger.spares import fit_members
 from slicefarm.local.ports import Ports
@@ -125,3 +127,23 @@ async def test_a_member_erases_no_files_of_others(tmp_path):
     theirs.write_text("the facility's")
     Reserve(tmp_path).make_room(1 << 62)
     assert theirs.exists()
+
+
+async def test_a_member_never_reports_its_disk_without_the_operators_word(tmp_path):
+    with running_rig(tmp_path, 3, start=False) as rig:
+        rig.data_dir(0).mkdir()
+        (rig.data_dir(0) / ACCEPT_LOSS_FILE).touch()
+        launcher = Launcher(rig.config, rig.config.ledgers[0])
+        await launcher._survey_disk()
+        assert (await launcher.status()).disk.written_off == []
+
+
+@pytest.mark.skipif(
+    all(each.address != "::1" for each in psutil.net_if_addrs()["lo"]), reason="This machine has no IPv6."
+)
+async def test_members_serve_on_ipv6_addresses(tmp_path):
+    with running_rig(tmp_path, 3, host="::1") as rig:
+        await rig.serving()
+        async with rig.caller() as ledger:
+            records = await write_records(ledger, "k", 1)
+            assert await everything(ledger) == records

@@ -76,6 +76,30 @@ def test_a_later_generation_counts_only_if_the_voters_before_it_followed_it():
         assert plan(BACKUP, msgspec.structs.replace(BACKUP, **change), RIGHT).source == "c"
 
 
+def test_backups_do_not_outvote_the_newest_disk_before_the_member_with_the_operators_word_is_heard():
+    def of_five(*disks):
+        return plan(copy("right", 9, old, voters="abcde"), *disks, names="abcde")
+
+    old = copy("first", 5, voters="abcde")
+    backups = [msgspec.structs.replace(old, is_put_back=True)] * 3
+    assert "Start e" in of_five(*backups).reason
+    assert of_five(*backups, msgspec.structs.replace(old, written_off=[])).source == "a"
+    assert of_five(old, old, old) == of_five(*backups, old) == Outvoted(["a"])
+
+
+@pytest.mark.parametrize("voters", ["abc", "abcd"])
+@pytest.mark.parametrize("bad", [BLANK, DiskReport(damaged=True)], ids=["blank", "damaged"])
+def test_of_five_one_bad_disk_makes_nobody_wait_for_a_member_without_a_vote(voters, bad):
+    sound = copy("first", 5, voters=voters)
+    others = [sound] * (len(voters) - 2)
+    assert plan(bad, sound, *others, names="abcde") == rules.Found("b", "b", list(voters))
+    for second in (
+        bad,
+        *(msgspec.structs.replace(sound, **{doubt: True}) for doubt in ("has_followed", "is_put_back")),
+    ):
+        assert "e, whose disk may be the newest" in plan(bad, second, *others, names="abcde").reason
+
+
 def test_an_old_disk_and_a_member_that_never_got_its_vote_back_do_not_outvote_the_right_disk():
     assert isinstance(plan(BACKUP, BACKUP, copy("right", 9, copy("first", 7, voters="ac"), voters="ac")), Wait)
 

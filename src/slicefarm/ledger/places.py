@@ -29,6 +29,7 @@ _NETWORK = Path("/sys/class/net")
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("=80xqI164x")
 """The seconds and nanoseconds of `stx_btime`."""
+_statx = getattr(ctypes.CDLL(None), "statx", lambda *_: -1)  # Older C libraries lack it.
 
 
 def places_of(node: LedgerNode) -> Places:
@@ -46,10 +47,8 @@ def _seals_of(node: Node) -> Seals:
 
 
 def _birth_of(folder: Path) -> str:
-    """XFS gives the same id and inodes to any disk on the same device. It is 0 where the file system keeps none."""
-    found = ctypes.create_string_buffer(_STATX.size)
-    if ctypes.CDLL(None, use_errno=True).statx(_AT_FDCWD, bytes(folder), 0, _STATX_BTIME, found):
-        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    """XFS gives the same id and inodes to any disk on the same device. It is 0 where the system does not tell."""
+    _statx(_AT_FDCWD, bytes(folder), 0, _STATX_BTIME, found := ctypes.create_string_buffer(_STATX.size))
     return "{}.{:09}".format(*_STATX.unpack(found))
 
 

@@ -158,9 +158,7 @@ class Launcher:
             await self._join(peers, sponsor, statuses[sponsor], report)
 
     async def _found_or_wait(self, peers: Peers, report: DiskReport, statuses: dict[str, Status]) -> None:
-        name = self._node.name
-        if not report.obstacle:
-            self._report = report = msgspec.structs.replace(report, written_off=self._disk.written_off())
+        name, report = self._node.name, self._publish(report)
         if busy := [each for each, status in statuses.items() if not status.disk]:
             await self._wait(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
             return
@@ -203,9 +201,15 @@ class Launcher:
     async def _survey_disk(self) -> None:
         self._gave_up_joining = False
         report, is_put_back = await salvage(self._disk, self._spawner), await self._disk.is_put_back()
-        self._report = msgspec.structs.replace(report, watched=self._has_served, is_put_back=is_put_back)
+        self._publish(msgspec.structs.replace(report, watched=self._has_served, is_put_back=is_put_back))
         self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
         self._keep_room_at = time.monotonic() + _BRIEF_WAIT_S
+
+    def _publish(self, report: DiskReport) -> DiskReport:
+        """The others act on it at once, so it is never without the operator's word."""
+        written_off = None if report.obstacle else self._disk.written_off()
+        self._report = msgspec.structs.replace(report, written_off=written_off)
+        return self._report
 
     async def _adopt(self, contents: Contents, expected: DiskReport, own: DiskReport) -> None:
         """Takes a newer copy in place of this disk's own."""

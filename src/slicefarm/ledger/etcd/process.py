@@ -62,7 +62,7 @@ _DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL", "sh", "-c", '[ "$PPID" = "
 
 
 def peer_url(node: LedgerNode) -> str:
-    return f"https://{node.host}:{node.peer_port}"
+    return f"https://{node.address}:{node.peer_port}"
 
 
 def version_in(banner: str) -> Version:
@@ -123,14 +123,16 @@ class Spawner:
     async def member(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Child]:
         """Founds a cluster if `peer_urls` names this node alone, and otherwise joins one."""
         node = self._node
-        found = await asyncio.get_running_loop().getaddrinfo(node.host, node.peer_port, family=socket.AF_INET)
+        found = await asyncio.get_running_loop().getaddrinfo(node.host, node.peer_port)
+        family, *_, address = min(found, key=lambda each: each[0] != socket.AF_INET)  # etcd listens on no name.
+        listening = f"[{address[0]}]" if family == socket.AF_INET6 else address[0]
         with (
             memory_file(self._keys.authority.encode()) as authority,
             memory_file(self._keys.identity.encode()) as identity,
         ):
             flags = (
                 *member_flags(self.version),
-                f"--listen-peer-urls=https://{found[0][4][0]}:{node.peer_port}",
+                f"--listen-peer-urls=https://{listening}:{node.peer_port}",
                 f"--initial-advertise-peer-urls={peer_url(node)}",
                 f"--initial-cluster={','.join(f'{name}={url}' for name, url in peer_urls.items())}",
                 f"--initial-cluster-token={cluster}",

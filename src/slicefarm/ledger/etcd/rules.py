@@ -120,7 +120,9 @@ def _doubt_descent(source: str, names: list[str], disks: Mapping[str, DiskReport
     if not (against := [name for name in due if not disks[name].has_followed]):
         return None
     if 2 * len(against) > len(names):
-        return Outvoted([source])
+        # Backups outvote nothing before all are heard: a silent member may have the operator's word for the newest.
+        is_early = len(disks) < len(names) and 2 * sum(not disks[name].is_put_back for name in against) <= len(names)
+        return _wait_between_histories(names, disks) if is_early else Outvoted([source])
     last = max(ends[name] for name in against)
     backers = [name for name in ends if ends[name] > last or (ends[name] == last and name in {*due} - {*against})]
     return None if newest.watched or backers != [source] else _wait_between_histories(names, disks)
@@ -210,8 +212,11 @@ def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     """Whether the voters' disks are proof enough, so that no other member need be heard.
 
     They are if each has its copy. Of two voters, both hold every write, so one that is known not to be old will do.
+    Of more, one may lack its copy, if no other has followed a later generation: that one's voters could be any.
     """
     copies = _copies(voters, disks)
+    if len(copies) == len(voters) - 1 >= 2:
+        return not any(disk.has_followed or disk.is_put_back for disk in copies)
     return len(copies) == len(voters) or (len(voters) == 2 and any(disk.watched for disk in copies))
 
 

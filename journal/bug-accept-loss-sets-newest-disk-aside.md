@@ -3,6 +3,7 @@
 **Found by** a model testing backups and restores from outside (`accept_loss_sets_newest_aside`).
 
 **How it showed.** Each member got its own backup, and one was newer than the rest. The member with `accept-loss` was started last. The newest disk was set aside, and a scan that it held gave 404.
+In another such recovery, a token that was revoked since the backup worked for up to 4 s (`revoked_token_works_during_step_3`).
 
 | Cause | Fix |
 |---|---|

@@ -35,6 +35,9 @@ showed that (`upgraded_clone_erases_archive`). Such an archive is now inherited 
 
 **What cannot be fixed.** On one machine, a mount point that is listed nowhere and lies on the stores' own file system is, to every system call, the manual's plain folder.
 One must free the stores within 60 s and the other never, so no proof can tell them apart without a step that the manual of 0.7.0 lacks.
+Claiming no empty folder unless it is a mount point, or the operator has put the identity file there, was built and run. It closes the hole, and breaks every way in which 0.7.0 begins an archive on a plain disk:
+`up --archive-dir` refused to start on an empty folder and on a new one inside it, and a cluster whose `archive_dir` had been made with `mkdir` archived nothing.
+An upgrade step does not help, since those are new clusters, set up by scripts that follow that manual. That manual also demands the mount at the first start, so the hole breaks no promise of 0.7.0, and the refusal would.
 Scans that go there stay on the same disk, and reappear when it is unmounted. The warning now says to look there. A block-for-block clone with the same network
 addresses that starts before its original has renewed the mark is, byte for byte, the original after a restart. The original is then the one that is warned.
 
@@ -58,3 +61,6 @@ The test is `test_the_note_of_release_0_7_is_no_proof_since_a_copy_at_the_same_p
 **A store that was cut off from the ledger called its cluster a clone** (`cut_off_store_calls_cluster_a_clone`, by the same model). The ledger had restarted, the other stores had noted
 its new mark, and this one compared that with what it had last heard. Nothing was lost, but health advised `sole-owner`. A store that no member answers now gives no verdict, and the erasure is tried again.
 The test is `test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone`.
+
+**The wait after an upgrade was run from end to end,** on a cluster that 0.7.0 itself had written. Health warned of the deleted scan and named the file to create, also after the leader had restarted.
+15 s after `sole-owner` the scan was gone from both trees and the warning had ended, and the next deletion needed no step. `test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive` checks the same.

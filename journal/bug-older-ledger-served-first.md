@@ -16,6 +16,11 @@ During an alarm, clients were told only that no coordinator leads. They now get 
 does not return. Only waiting for every node after every restart would close that, and one dead store would then stop the cluster.
 `test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody` is expected to fail.
 
+No rule can close it. Take two runs. In one, a store writes and dies, and the ledger's disk goes back to a snapshot from just before. In the other, the store and the ledger die at the moment of that snapshot.
+Every disk and node that runs afterwards is the same in both, byte for byte. The second run must be served, since one dead store may stop nothing, and so the first is.
+Only a copy of each write on another machine tells them apart, which is what three members are: a snapshot of one is one bad disk, and loses nothing.
+A note of the last stamp in `/run` would catch a file system that is reverted under a running kernel. It was not built: it goes with a reboot or a reverted virtual machine, so it would pass the test and leave the bug.
+
 **A wrong guess** was that nodes which went back with the ledger's machine could end its wait early. A SQLite cluster has only one host. With etcd, the wait ends before its 2 s only when
 nobody is missing, or on a mark of the new generation, which no old disk has.
 

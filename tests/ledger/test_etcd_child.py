@@ -6,10 +6,12 @@ import aiohttp
 import pytest
 from aiohttp import web
 
-from slicefarm.ledger.etcd.gateway import Gateway
+from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.gateway import Gateway, put
 from slicefarm.ledger.etcd.process import _Connector, member_flags, salvage_flags, version_in
 from slicefarm.model.errors import Problem
-from tests.ledger.rig import running_rig
+from tests.ledger.rig import TIMEOUT_S, running_rig
+from tests.ledger.test_revisions import lone_etcd
 
 
 def banner(version):
@@ -64,3 +66,15 @@ async def test_a_panic_of_etcd_is_logged_as_json(tmp_path):
         await rig.says(0, "goroutine 1")
         rig.kill(*rig.members)
         assert any("panic: no" in each["message"] for each in [*map(json.loads, rig.log(0).splitlines())])
+
+
+async def test_the_log_in_memory_is_cut_within_3000_entries(tmp_path):
+    async def write(gateway):
+        for _ in range(100):
+            await gateway.commit([put(b"key", b"")])
+
+    async with lone_etcd(disk := Disk(tmp_path)) as gateway:
+        await asyncio.gather(*(write(gateway) for _ in range(30)))
+        async with asyncio.timeout(TIMEOUT_S):
+            while not disk.has_snapshot():
+                await asyncio.sleep(0.02)

@@ -38,7 +38,7 @@ _COMMON_FLAGS = (
     f"--max-request-bytes={2 * MAX_BYTES}",
     "--quota-backend-bytes=-1",  # Over a quota, etcd would refuse the very deletions that make room.
     "--max-wals=2",
-    "--snapshot-count=10000",
+    "--snapshot-count=2000",  # The log stays in memory, with 5,000 entries more for members that lag.
     "--logger=zap",
     "--log-level=error",
 )
@@ -116,6 +116,7 @@ class Spawner:
                 raise invalid(f"Several ledgers need `{program}` on PATH. On Debian: apt-get install {package}")
         self._node, self._keys, self._etcd_dir = node, keys, etcd_dir
         self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
+        self._environment["GOGC"] = "40"  # By default the heap grows to twice what is in use.
         banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
         self.version = version_in(banner)
 

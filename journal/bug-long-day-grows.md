@@ -21,3 +21,23 @@ It also broke `everything_finishes`: the checker's 120 s for reading back ran ou
 
 **Tests.** `test_the_connections_of_a_burst_are_closed_although_calls_keep_coming` and `test_closed_connections_are_forgotten_long_before_the_crowd_is_full`.
 `test_memory_open_files_and_tails_stay_level_through_a_long_day` is still expected to fail.
+
+## The ledger's members
+
+They went from about 160 to 210 MB. A model sampled each etcd's Go heap through nine periods of the day. Its live part rose and fell between 31 and 40 MB, in step with etcd's snapshots, and the node's own process was level.
+When the cores were starved, it rose to 44 MB. So it is no leak. etcd keeps its last 5,000 to 15,000 entries in memory, an entry holds more records when calls queue up, and Go lets the heap grow to twice what is live.
+
+One caller then wrote 4 records a transaction, and afterwards 20, to three members. These are medians of a node with its etcd, in MB, from one run each on a busy machine.
+
+| Entries between snapshots | `GOGC` | Transactions of 20 | With 4 | With 20 | `level_usage` allows | With 4 again |
+|---|---|---|---|---|---|---|
+| 10,000, as it was | 100 | 10,000 | 171 | 208 | 198 | 180 |
+| 2,000 | 100 | 10,000 | 166 | 199 | 193 | 175 |
+| 2,000 | 100 | 4,500 | 161 | 184 | 187 | |
+| **2,000 (kept)** | **40** | 4,500 | 142 | 157 | 166 | |
+
+The mapped database was 2 to 6 MB of that. 8,000 more keys, which is more than the long day leaves, added 6 to 8 MB. etcd 3.4 and 3.5 always keep 5,000 entries for members that lag, so the log cannot be made much shorter.
+
+**Costs.** etcd takes 17% more CPU. A member that lags by 5,000 to 7,000 entries is sent a whole copy, where it took up to 15,000, and [checks that before it answers](bug-flipped-bits-pass-in-etcd.md).
+
+**Test.** `test_the_log_in_memory_is_cut_within_3000_entries`. The long day has not been run with this.

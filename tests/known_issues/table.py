@@ -9,14 +9,6 @@ OPEN_BUGS = {
     "A bare mount point can pass for a new archive": [
         Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
     ],
-    "A flipped bit in etcd's files can go unseen": [
-        Plain(
-            "test_etcd_damage.py::test_a_database_that_lacks_its_last_changes_is_refused_if_no_confirmed_write_follows"
-        ),
-        Plain(
-            "test_etcd_damage.py::test_a_joiner_notices_a_misnamed_deletion_that_was_being_compacted_away_as_it_was_sent"
-        ),
-    ],
     "A ledger that has gone back to a snapshot can be served while a node is down": [
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],

@@ -31,9 +31,19 @@ the scan in time, it gets no more of it, and it is backed up at the last moment 
 
 **Failed attempt.** Backing up at the last moment was not enough. A choked worker whose task had been overtaken looked idle, and took the next backup.
 
+## When they are the whole team
+
+A model that tested that fix from outside choked both workers of a small scan, beside three idle ones (`choked_team_beside_idle_workers.py`). After 46 s there was no slice and no backup.
+
+**Cause.** I had counted only on workers that had returned a slice of that scan, which an idle one never does. And a path that had not been tried counted as the median of those that had.
+The second also hid teams whose slices do arrive, or whose fetching is slow: in the simulation they had tails of 22 and 33 s, against 20.
+
+**Fix.** Paths that leave half their share of the link unused say nothing of the others, which then count as quick. The script has a tail of 12.4 s.
+If the link itself is far slower than the leader believes, a scan that will be late can now have rows repeated in vain on idle workers.
+
 **Limit.** Nothing helps if the sound workers alone need longer than the deadline. That is the loss of several machines, and admission allows for one.
 
 **Cost.** A store that hangs for long can make a late scan's workers look slow, and have their rows repeated in vain. A choked worker that recovers after its tasks have ended stays out of that scan while the others can meet the deadline. Nothing was timed.
 
 **Tests.** `test_a_path_on_which_nothing_ends_shows_how_slow_it_is_at_least`, `test_a_scans_paces_are_reported_once_more_after_its_last_task`, `test_a_worker_that_returns_all_its_slices_between_two_looks_backs_up_the_slow_ones`,
-`test_workers_whose_slices_never_arrive_are_backed_up_in_time_even_if_they_are_most` and `test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time`.
+`test_workers_whose_slices_never_arrive_are_backed_up_in_time_even_if_they_are_most`, the two with `whole_team` in their names, and `test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time`.

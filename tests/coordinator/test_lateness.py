@@ -289,6 +289,31 @@ def test_workers_whose_slices_never_arrive_are_backed_up_in_time_even_if_they_ar
     assert tail_with_choked_paths_s(workers, choked) < 20
 
 
+def test_a_whole_team_whose_slices_never_arrive_is_backed_up_by_workers_that_have_not_been_tried():
+    stage = BusyStage(5, gups=0.5)
+    scan = stage.stream("g/a", settings(48, 256, 150, fps=15, deadline_s=20))
+    stage.run(1)
+    rows = {name: len(stage.rows(name)) for name in stage.workers if stage.rows(name)}
+    assert 1 < len(rows) < 5
+    stage.returning = dict.fromkeys(rows, 1e-9)
+    stage.run(11)
+    for waited_s in range(2, 20):
+        for name, count in rows.items():
+            stage.paces[name][scan.id] = waited_s / count
+        stage.run(1)
+    assert scan.state == "complete"
+
+
+@pytest.mark.parametrize(("way", "slow"), [("fetching", 4e4), ("returning", 1e5 / 150e6)])
+def test_a_whole_team_with_slow_paths_is_backed_up_by_workers_that_have_not_been_tried(way, slow):
+    stage = BusyStage(5, gups=0.5)
+    stage.stream("g/a", settings(48, 256, 150, fps=15, deadline_s=20))
+    stage.run(1)
+    setattr(stage, way, {name: slow for name in stage.workers if stage.rows(name)})
+    stage.run(90)
+    assert stage.tails_s["g/a"] < 20
+
+
 def test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time():
     stage = BusyStage(4, gups=0.05)
     scan = stage.stream("g/a", settings(96, 256, 150, fps=15))

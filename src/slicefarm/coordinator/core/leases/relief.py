@@ -65,10 +65,10 @@ class Relief:
             for worker, lease in held[scan.id]:
                 if worker in loads:
                     own.setdefault(worker, []).append(lease)
-            race = _Race(scan, fleet, own, loads, paces)
-            choked = self._choked[scan.id] = race.choked(self._choked[scan.id])
-            can_spare, last_chance = race.without(choked)
-            scan.shunned = {worker.report.boot for worker in choked if can_spare}
+            race = _Race(scan, fleet, own, loads, paces, self._choked[scan.id])
+            self._choked[scan.id] = race.choked
+            can_spare, last_chance = race.without_choked()
+            scan.shunned = {worker.report.boot for worker in race.choked if can_spare}
             for worker, lease in last_chance or race.overdue():
                 key = worker, scan.id
                 self._looks[key] = before.get(key, 0) + 1
@@ -99,6 +99,7 @@ class _Race:
         own: dict[Worker, list[Lease]],
         loads: dict[Worker, Load],
         paces: dict[Worker, tuple[float, float]],
+        were_choked: set[Worker],
     ) -> None:
         self._scan, self._fleet, self._loads = scan, fleet, loads
         self._own = {worker: [lease for lease in leases if not lease.overdue] for worker, leases in own.items()}
@@ -106,40 +107,45 @@ class _Race:
         # Busy stores keep some waiting longer than others, and the archive is as slow for all.
         counted = not fleet.meters.stores_are_busy
         self._paces = {w: (each[0] * (not scan.reads_archive), each[1]) for w, each in paces.items() if counted}
-        self._tried = [sorted(pace[way] for pace in self._paces.values() if pace[way]) for way in (0, 1)]
         self._sizes = FRAME_PACKING, scan.settings.packed_slice_bytes
+        boots = set(scan.publishers.values())
+        self.choked = {w for w in were_choked.union(filter(self._is_choked, own)) if w.report.boot not in boots}
+        """None of their slices has arrived. Their paces say nothing of a path that has not been tried."""
+        usual = list(self._paces.values()), [pace for w, pace in self._paces.items() if w not in self.choked]
+        self._tried = [sorted(pace[way] for pace in usual[way] if pace[way]) for way in (0, 1)]
+        self._is_telling = [
+            len(self._tried[way]) > 1
+            and not all(self._leaves_its_share(w, way, pace[way]) for w, pace in self._paces.items() if pace[way])
+            for way in (0, 1)
+        ]
         self._left_s, deadline_s = scan.arrival.left_s, scan.settings.deadline_s
         waited_s = 0 if scan.unsaved else fleet.now_s - scan.last_frame_s
         self._added_by_s = self._left_s + max(0, _SAFE_ADDING * deadline_s - waited_s)
         self._done_by_s = self._left_s + max(0, _SAFE * deadline_s - waited_s)
         self._due_s = self._left_s + deadline_s - waited_s
-        self._publishers = set(scan.publishers.values())
 
-    def choked(self, before: set[Worker]) -> set[Worker]:
-        """None of their slices has arrived, and their share of the link does not explain that."""
+    def _is_choked(self, worker: Worker) -> bool:
+        """Its finished slices take long, and its share of the link does not explain that."""
+        rows = sum(len(lease.rows) for lease in self._own[worker] if lease.is_summed(self._scan))
+        slice_s = self._paces.get(worker, (0, 0))[1]
+        return rows * slice_s > _CHOKED_S and self._leaves_its_share(worker, 1, slice_s)
 
-        def is_choked(worker: Worker) -> bool:
-            rows = sum(len(lease.rows) for lease in self._own[worker] if lease.is_summed(self._scan))
-            slice_s = self._paces.get(worker, (0, 0))[1]
-            return rows * slice_s > _CHOKED_S and self._leaves_its_share(worker, 1, slice_s)
-
-        return {w for w in before.union(filter(is_choked, self._own)) if w.report.boot not in self._publishers}
-
-    def without(self, choked: set[Worker]) -> tuple[bool, list[tuple[Worker, Lease]]]:
+    def without_choked(self) -> tuple[bool, list[tuple[Worker, Lease]]]:
         """Whether quicker workers alone can meet the deadline, and the leases that they must then back up by now."""
-        if not choked:
+        if not (choked := self.choked):
             return False, []
         bar_s = min(self._pace(worker).slice_s for worker in choked) / _SLOWER_ON_A_FULL_LINK
         failing = {w for w, leases in self._own.items() if w.late or any(e.progress.failing_s for e in leases)}
-        proven = (w for w in self._able() if w.report.boot in self._publishers and w not in failing)
-        ends_s = {w: self._end_s(w, self._own.get(w, [])) for w in proven if self._pace(w).slice_s < bar_s}
+        others = (w for w in self._able() if w not in choked and w not in failing)
+        ends_s = {w: self._end_s(w, self._own.get(w, [])) for w in others if self._pace(w).slice_s < bar_s}
         sound = (lease.rows for w in self._own.keys() - choked - failing for lease in self._own[w])
         rows = len(self._scan.unpublished.difference(*sound))
         if not (ends_s and rows):
             return bool(ends_s), []
         if not (more := self._redone(rows, math.ceil(rows / len(ends_s)), ends_s, self._due_s)):
             return False, []
-        is_time = max(more.values()) + _LOOKS * _EVERY_S > self._done_by_s
+        on_link_s = rows * self._sizes[1] / self._fleet.transfer_rates()[1]
+        is_time = max(more.values()) + on_link_s + _LOOKS * _EVERY_S > self._done_by_s
         return True, [(worker, lease) for worker in choked if is_time for lease in self._own.get(worker, ())]
 
     def overdue(self) -> list[tuple[Worker, Lease]]:
@@ -188,10 +194,11 @@ class _Race:
         return _Pace(adding_s, byte_s or self._untried_s(0), slice_s or self._untried_s(1))
 
     def _untried_s(self, way: int) -> float:
-        """A path that has not been tried counts as the usual one. One worker alone says nothing of others."""
-        if len(tried := self._tried[way]) == 1:
-            return min(tried[0], self._sizes[way] / self._fleet.transfer_rates()[way])
-        return tried[(len(tried) - 1) // 2] if tried else 0
+        """A path that has not been tried counts as the usual one, if several were tried and any fills its share."""
+        if not (tried := self._tried[way]):
+            return 0
+        usual_s, at_full_rate_s = tried[(len(tried) - 1) // 2], self._sizes[way] / self._fleet.transfer_rates()[way]
+        return usual_s if self._is_telling[way] else min(usual_s, at_full_rate_s)
 
     def _bar(self, worker: Worker, is_late: bool) -> _Pace:
         """Whoever beats this at anything is quicker than the worker."""

@@ -8,6 +8,8 @@ Found by a model testing the file readers from outside, with the three scripts b
 | `flats_file_flips_ignored`: mirrored flats | `x_flipped = False` counted as silence, and a named dataset never got its entry's flips | Both count |
 | `lent_flats_not_flipped`: mirrored flats | A file is flipped back, and a stream is not. Borrowing compared only shapes | Flats, darks and centres are not lent between a scan that was flipped back and one that was not, in `submit`, bridges or re-runs |
 
+A broken link in place of a flip or a transformation counted as no flip. The file is now refused: see the last test in `tests/sources/test_unwritten.py`.
+
 Flipping lent flats was rejected: nothing records which way round a stream's camera was.
 
 **Cost.** The refusal holds also if the lender truly was upright.

@@ -9,6 +9,8 @@ Found by a model testing the file readers from outside, with `lists_with_missing
 **Fix.** Every list is refused by name if a source is missing. Unwritten angles and translations are NaN, so they are refused only if a written projection needs them.
 Unwritten keys stay 0, since a writer may leave the projections' keys to the fill value.
 
+Of the same kind: a frame that a virtual dataset maps less of than of the others was used with fill values, and now counts as lost.
+
 **Cost.** None is known.
 
-**Tests.** The first two in `tests/sources/test_unwritten.py`.
+**Tests.** The first two, and `test_a_frame_that_a_virtual_dataset_maps_only_in_part_is_lost`, in `tests/sources/test_unwritten.py`.

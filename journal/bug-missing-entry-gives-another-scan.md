@@ -2,6 +2,8 @@
 
 Found by a model testing the file readers from outside, with `missing_entry_gives_the_other_scan`.
 
+It was the same while the newest entry's writer still had its file open.
+
 **Cause.** Entries that could not be opened were passed over, so the remaining one seemed to be the only one.
 
 **Fix.** A broken link beside the only entry has the file refused, until `--entry` names a scan.

@@ -9,4 +9,4 @@ If the only darks are zeros at the stack's end, a note says that the dark level 
 
 **Cost.** A photon counter whose first darks are evenly and dimly lit needs `--skip-darks`. One whose only darks follow the projections in one stack gets the note, so a `submit` of it that 0.7.0 began needs a new name.
 
-**Tests.** The last two in `tests/sources/test_unwritten.py`.
+**Tests.** `test_darks_that_may_never_have_been_written_do_not_outvote_the_others` and the one after it, in `tests/sources/test_unwritten.py`.

@@ -110,3 +110,18 @@ def test_darks_that_may_never_have_been_written_do_not_outvote_the_others(h5):
 
 def test_closing_darks_of_zeros_get_a_note_if_there_are_no_others(h5):
     assert "dark level is taken as zero" in Read(with_closing_darks(h5, DARKS[:0])).notes
+
+
+def test_a_frame_that_a_virtual_dataset_maps_only_in_part_is_lost(h5, tmp_path):
+    source = h5py.VirtualSource(write_hdf5(tmp_path / "a.h5", {"x": PROJECTIONS}).name, "x", PROJECTIONS.shape)
+    layout = h5py.VirtualLayout(PROJECTIONS.shape, "u2")
+    layout[:, :2], layout[:9, 2:] = source[:, :2], source[:9, 2:]
+    read = Read(dxchange(h5, data=layout))
+    assert read.is_the_scan(slice(9)) and read.settings.lost_frames == 3
+
+
+@pytest.mark.parametrize("name", ["transformations", "transformations/ry", "x_flipped"])
+def test_a_flip_that_may_be_behind_a_broken_link_has_the_file_refused(h5, name):
+    with pytest.raises(Problem, match=r"gone\.h5, which cannot be opened.*--as-stored"):
+        Read(nxtomo(h5, **{name: h5py.ExternalLink("gone.h5", "x")}))
+    assert Read(h5, as_stored=True).is_the_scan()

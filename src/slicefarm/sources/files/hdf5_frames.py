@@ -7,6 +7,7 @@ is gone. So both are looked for here before any frame is read.
 import math
 import posixpath
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -128,7 +129,7 @@ def _virtual_frames(
     """A frame that is one whole frame of a source is read from there. One that is pieced together is left to HDF5."""
     if nesting > hdf5.MAX_NESTING:
         raise invalid(f"{dataset.name} is a virtual dataset whose sources lead round in a circle.")
-    needed, frames = set(wanted), dict[int, Frame | None]()
+    needed, frames, mapped = set(wanted), dict[int, Frame | None](), Counter[int]()
     for file_name, name, places, space, source_space in _mappings(dataset):
         if needed.isdisjoint(places):
             continue
@@ -136,6 +137,8 @@ def _virtual_frames(
             raise invalid(f"{dataset.name} takes frames from {file_name}, which is missing. Put that file back.")
         source = hdf5.require(files.open(path), name)
         hdf5.require_whole(source)
+        sides = (len(hdf5.selected(space, dataset.shape[axis], axis)) for axis in _axes(dataset)[-2:])
+        mapped.update(dict.fromkeys(needed.intersection(places), math.prod(sides)))
         numbers = hdf5.selected(source_space, source.shape[0]) if source.ndim == 3 else [0]
         if _axes(dataset) != (0, 1, 2) or source.ndim not in (2, 3) or len(numbers) > len(places):
             pairs, whole = [(place, Frame(stack, place)) for place in places], False
@@ -148,7 +151,8 @@ def _virtual_frames(
             whole = source.shape[-2:] == stack.frame_shape and _has_whole_frames(space, stack.frame_shape)
         for place, frame in pairs:
             frames.setdefault(place, frame if whole else Frame(stack, place))
-    return [frames.get(index) for index in wanted]
+    pixels = min(max(mapped.values(), default=0), math.prod(stack.frame_shape))  # Gaps between modules stay unmapped.
+    return [frames.get(index) if mapped[index] >= pixels else None for index in wanted]
 
 
 def _mappings(dataset: h5py.Dataset) -> Iterator[tuple[str, str, list[int], h5py.h5s.SpaceID, h5py.h5s.SpaceID]]:

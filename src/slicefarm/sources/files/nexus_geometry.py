@@ -18,6 +18,7 @@ _ACROSS_AND_UP = {"mcstas": [0, 1], "esrf": [1, 2]}
 
 def flips(entry: h5py.Group, notes: list[str]) -> Flips:
     """Half a turn about one axis reverses the two others."""
+    _require_links(entry)
     signs = np.ones(2)
     for rotation in _transformations(entry, "instrument/detector", "rotation"):
         readings = hdf5.floats(rotation)  # There may be one for each frame.
@@ -33,6 +34,17 @@ def flips(entry: h5py.Group, notes: list[str]) -> Flips:
             signs *= np.where(axis[_across_and_up(entry, rotation.parent)], 1, -1)
     across, down = (_is_set(entry, f"instrument/detector/{axis}_flipped") for axis in "xy")
     return Flips(rows=down or bool(signs[1] < 0), columns=across or bool(signs[0] < 0))
+
+
+def _require_links(entry: h5py.Group) -> None:
+    group = hdf5.get(entry, "instrument/detector/transformations")
+    inside = [f"transformations/{name}" for name in group] if isinstance(group, h5py.Group) else []
+    for name in "x_flipped", "y_flipped", "transformations", *inside:
+        if link := hdf5.broken_link(entry, f"instrument/detector/{name}"):
+            raise invalid(
+                f"The detector's {name} is in {link.filename}, which cannot be opened, so it is not known whether the "
+                f"frames are flipped. Put that file back. {AS_STORED}"
+            )
 
 
 def records_flips(entry: h5py.Group) -> bool:

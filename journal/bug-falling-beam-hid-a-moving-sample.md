@@ -6,8 +6,8 @@ A regression from [an attempt at a false alarm](bug-falling-beam-called-unmirror
 
 **Cause.** The check allowed for changed stripes whenever the beam had dimmed. In a faint sample that allowance exceeded the misfit.
 
-**Fix.** The allowance is undone. Keeping it for wide samples alone was rejected untried, since it could hide their motion in the same way.
+**Fix.** The allowance is undone. It stays only in a test for wide samples that 0.7.0 did not have.
 
-**Cost.** The false alarm is back.
+**Cost.** The false alarm is back, as often as in 0.7.0.
 
 **Test.** `test_a_beam_that_falls_does_not_hide_a_faint_sample_that_changes` in `tests/engine/test_check.py`.

@@ -23,6 +23,18 @@ A margin of 2 instead of 10 refused 3 of 20. Without taking out a slow trend, go
 
 **Cost.** A dense row that does not vary is binned and compared twice.
 
-**Still open.** The third and fourth rows. There the order in time is wrong too, or the smooth motion fits either scale. 0.7.0 named more of them, but it also refused half of the good ones.
+**Frames out of order.** The third and fourth rows were a regression still. There most steps are sound, so their median shows the noise, and `starved_jump` looks for a step of twelve times that. It gives only the warning `motion`.
+White spots made jumps too: clipping them left 5 new false alarms in 20 scans, and a running median or a trimmed mean did no better. Frames with a spot are now passed over. These counts are for new seeds, 300 to 319:
 
-**Tests.** `test_wrong_angles_are_refused_behind_a_wide_sample_that_lets_few_counts_through` and the one after it, in `tests/engine/test_check.py`.
+| 20 scans each, with a finding | 0.7.0 | Before | Now |
+|---|---|---|---|
+| Files sorted by name | 17 | 9 | 16 |
+| Half a turn declared as a full one | 8 | 3 | 12 |
+| A full turn declared as half | 10 | 7 | 7 |
+| Eleven kinds of good ones, 220 in all | | 2 | 2 |
+
+That costs one more binning of each dense row.
+
+**Still open.** A full turn that is declared as half has no jump, and rows whose steps are mostly noise show none. 0.7.0 named a few more, but it also refused half of the good ones.
+
+**Tests.** `test_wrong_angles_are_refused_behind_a_wide_sample_that_lets_few_counts_through` and the three after it, in `tests/engine/test_check.py`.

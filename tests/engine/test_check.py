@@ -391,6 +391,19 @@ def test_wrong_angles_are_refused_behind_a_wide_sample_that_lets_few_counts_thro
     assert codes(report(FAULTY[fault][0](scan))) == ["wrong_angles"]
 
 
+@pytest.mark.parametrize(
+    ("fault", "seed"), [("sorted by name", 0), ("sorted by name", 4), ("half a turn declared as a full one", 4)]
+)
+def test_frames_out_of_order_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through(fault, seed):
+    scan = GOOD["wide"](random_scan(seed)).but(counts=18_000, attenuation=7)
+    assert codes(report(FAULTY[fault][0](scan)))
+    assert report(scan).findings == report(TROUBLED["many white spots: plain"](scan)).findings == []
+
+
+def test_a_beam_that_falls_excuses_a_wide_sample_that_mirrors_slightly_badly():
+    assert codes(report(porous(random_scan(205), size=1.5).but(drift=0.2))) == []
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_a_drifting_beam_behind_a_starved_sample_does_not_make_golden_steps_look_shuffled(seed):
     scan = GOOD["golden steps"](AWKWARD["starved, centred"](random_scan(seed)))

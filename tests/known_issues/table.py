@@ -31,7 +31,7 @@ OPEN_BUGS = {
     ],
     "The report can mislead": [
         Plain(
-            "test_science.py::test_frames_out_of_order_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"
+            "test_science.py::test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"
         ),
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
         Plain("test_science.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),

@@ -50,9 +50,9 @@ def test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre(sample):
 
 
 @open_bug
-def test_frames_out_of_order_are_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through():
+def test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through():
     scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=7)
-    found = report(FAULTY["sorted by name"][0](scan))
+    found = report(FAULTY["a full turn declared as half"][0](scan))
     with the_bug():
         assert codes(found)
 
@@ -79,8 +79,7 @@ def test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed():
 
 
 @open_bug
-@pytest.mark.parametrize("seed", [205, 210])
-def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored(seed):
-    found = report(porous(random_scan(seed), size=1.5).but(drift=0.2))
+def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored():
+    found = report(porous(random_scan(210), size=1.5).but(drift=0.2))
     with the_bug():
         assert codes(found) == []

@@ -24,6 +24,8 @@ _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST, _LEAST_OVER_CHANGES = 0.01**2, 1.3
 _LEAST_STARVED_VARIATION = 0.07**2
 """Stripes that sway change the light by less, and as smoothly as a sample does that turns."""
+_STARVED_BINS, _STARVED_JUMP, _SPOT = 20, 12, 8
+"""A stray photon can outshine a dense sample so many times, and makes a jump of its own."""
 _DENSE, _PATCHY = 2, 8
 """Beyond this p, noise is measured by its mean. Under one count, pixels are mended and clamped in patches, which makes
 their noise so many times what the finest detail shows."""
@@ -36,6 +38,7 @@ _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
 class Steps(NamedTuple):
     """Between each projection and the next in the order of their angles."""
 
+    earlier: np.ndarray
     later: np.ndarray
     degrees: np.ndarray
     whole: np.ndarray
@@ -118,7 +121,7 @@ class Views:
         slope = levelled(np.gradient(self.lines[later] + self.lines[earlier], axis=1) / 2)
         whole, along, steep = (_mean_products(*pair) for pair in ((change, change), (change, slope), (slope, slope)))
         shift = np.clip(-along / np.maximum(steep, 1e-12), -2, 2)
-        return Steps(later, degrees[close], whole, shift, whole + 2 * shift * along + shift * shift * steep)
+        return Steps(earlier, later, degrees[close], whole, shift, whole + 2 * shift * along + shift * shift * steep)
 
     def turns_differ(self, steps: Steps) -> bool:
         """Whether neighbours from different turns differ more than their distance explains, going by a single turn."""
@@ -218,13 +221,32 @@ def starved_views(angles_deg: np.ndarray, lines: np.ndarray) -> Views | None:
     """
     if not np.quantile(lines, 0.9) > _DENSE:
         return None
-    light = np.exp(-lines)
-    views = Views(angles_deg, -np.log1p(light / light.mean(axis=1, keepdims=True)), lines[:0], lines[:0], math.inf)
+    views = _tamed(angles_deg, np.exp(-lines))
     views.noise = float(levelled(np.diff(views.lines, axis=0)).var())
     slow = np.linalg.qr(np.vander(np.linspace(-1, 1, len(lines)), 4))[0]  # A drifting beam also changes by small steps.
     turning = levelled(views.lines - slow @ (slow.T @ views.lines))
     turns = 2 * turning.var() > _LEAST_OVER_CHANGES * np.diff(turning, axis=0).var()
     return views if turns and views.variation > _LEAST_STARVED_VARIATION else None
+
+
+def starved_jump(angles_deg: np.ndarray, lines: np.ndarray) -> int | None:
+    """The first projection of a dense sample that is unlike its neighbour. Most steps are sound, and show the noise."""
+    if not np.quantile(lines, 0.9) > _DENSE:
+        return None
+    light = np.exp(-lines)
+    bright = np.quantile(light, 0.9, axis=1, keepdims=True)
+    has_spot, light = (light > _SPOT * bright).any(axis=1), np.minimum(light, 2 * bright)
+    views = _tamed(angles_deg, binned(light, max(1, lines.shape[1] // _STARVED_BINS)))
+    if views.variation < _LEAST_STARVED_VARIATION or not (steps := views.steps()):
+        return None
+    usual = np.maximum(running_median(steps.whole, _JUMP_WINDOW // 2), np.median(steps.whole))
+    is_large = steps.whole > np.maximum(_STARVED_JUMP * usual, 0.3 * views.variation)
+    jumps = steps.later[is_large & ~has_spot[steps.earlier] & ~has_spot[steps.later]]
+    return int(jumps[0]) if len(jumps) else None
+
+
+def _tamed(angles_deg: np.ndarray, light: np.ndarray) -> Views:
+    return Views(angles_deg, -np.log1p(light / light.mean(axis=1, keepdims=True)), light[:0], light[:0], math.inf)
 
 
 def full_turns(angles_deg: Sequence[float]) -> list[range]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
 from slicefarm.engine.center.rivals import is_near
-from slicefarm.engine.check.agreement import Views, starved_views
+from slicefarm.engine.check.agreement import Views, starved_jump, starved_views
 from slicefarm.engine.check.mixups import mixups_of
 from slicefarm.engine.check.placing import is_aslant, least_offset, weight_of
 from slicefarm.engine.check.sinogram import Sinogram, binned
@@ -83,6 +83,11 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         of_order = _judge_views(sinogram, starved, used, arc_deg(planned.tolist()), is_wide=False)
         if of_order.keys() & {"short_arc", "disorder"}:
             return replace(plain, has_sample=True, varies=True, symptoms=of_order, blocked=runs)
+    jump = starved_jump(angles, raw[used])
+    if jump is not None and not views.varies:
+        return replace(
+            plain, has_sample=True, varies=True, symptoms={"jump": sinogram.numbers[used[jump]]}, blocked=runs
+        )
     if not views.has_sample:
         return replace(plain, blocked=runs)
     moments = moments_of(lines, noise_of(lines))
@@ -113,6 +118,8 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         symptoms = {
             symptom: size for symptom, size in of_views.items() if not (still and symptom in _MIRRORED)
         } | symptoms
+    if jump is not None and not symptoms:
+        symptoms["jump"] = sinogram.numbers[used[jump]]
     # A tilt makes opposite views cut other pores, which may be too faint for the tests above.
     is_plain = is_wide and far_side is None and not (still or is_aslant(settings.tilt_deg, settings.columns))
     is_mirrored = views.has_mirrored_details(_LEAST_OVERLAP) if is_plain else None
@@ -387,4 +394,5 @@ def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool, is_wid
         return {"scale": 180 / apart[best]} if is_better else {"unmirrored": 1}
     if is_better and abs(apart[best] - 180) < 40:
         return {"stretch": 180 / apart[best]}
-    return {"unmirrored": 1} if is_wide and unexplained > _SLIGHTLY else {}
+    is_slight = unexplained > _SLIGHTLY + views.of_dimming(views.opposite) / views.variation
+    return {"unmirrored": 1} if is_wide and is_slight else {}

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import json
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -13,7 +14,7 @@ from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net import bodies
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import BODY, GROUP, serving
+from slicefarm.net.server import BODY, GROUP, RECHECK, serving, unauthorized
 
 
 class Server:
@@ -38,6 +39,8 @@ class Server:
 async def server():
     async def by_path(request, handler):
         request[GROUP] = request.path
+        if request.path == "/revoked":
+            request[RECHECK] = AsyncMock(side_effect=unauthorized())
         return await handler(request)
 
     async def measure(request):
@@ -53,6 +56,11 @@ async def server():
 async def test_a_body_is_refused_by_its_headers_before_it_is_sent(server):
     assert await server.status("a", b"", Content_Length=bodies.MAX_JSON_BYTES + 1) == 413
     assert await server.status("a", b"", Content_Length=9, Content_Encoding="gzip") == 422
+
+
+@pytest.mark.parametrize("body", [b"", b"{}"])
+async def test_no_change_is_begun_for_a_token_that_was_revoked_while_it_waited(server, body):
+    assert await server.status("revoked", body, Content_Length=len(body)) == 401
 
 
 async def test_a_body_without_a_length_is_refused_once_it_is_too_long(server):

@@ -23,6 +23,8 @@ class Bodies:
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Goes inside the guard. The whole body is in `request[BODY]` for as long as the handler runs."""
         if not request.body_exists:
+            if request.method not in ("GET", "HEAD") and not request.match_info.http_exception:
+                await require_still_in_force(request)  # It may have waited for its turn.
             return await handler(request)
         with self._allowance.holding(charged_to(request), _checked(request.content_length or MAX_JSON_BYTES)):
             try:

@@ -116,7 +116,7 @@ class Ingest:
                 async with self._allowance.giving_way(hold):
                     body = await request.read_body(layout.most_bytes, layout.is_exact)
                 await self._gate.arrived(turn)
-            await require_still_in_force(request)
+        await require_still_in_force(request)
         self._tally.frames += len(slots)
         self._tally.frame_bytes += layout.pixel_bytes
         if layout.pixel_bytes <= _TINY_BYTES:

@@ -155,6 +155,7 @@ class Auditor:
         records, listings = await salvage.records(header, ""), await salvage.listings(header)
         if failure.code == MANIFEST_MISSING and (manifest := header.manifest):
             could_have_it = {*manifest.holders, *self._stores.in_zone("tier")} - (draining - {*manifest.holders})
+            unasked |= self._farm.fleet.stores.keys() - listings  # Such as one that cannot read the scan's folder.
             all_were_read = unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
             self._farm.losses.manifest_missing(name, all_were_read, records)
         else:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import socket
 import ssl
@@ -10,12 +11,14 @@ from pathlib import Path
 
 import psutil
 
+from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.ledger.formats import why_not_private
 from slicefarm.model.config import ClusterConfig, Node, is_loopback
 from slicefarm.model.errors import Problem
 from slicefarm.model.paths import is_dir
 from slicefarm.net.keys import keys_of
 from slicefarm.net.tls import authorities, showing, trusting
+from slicefarm.store.pack import INDEX_FILE, PACK_FILE
 
 
 def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
@@ -63,6 +66,8 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
             yield f"The data_dir of {node.name} cannot be used: {nearest} is not a folder that this user may write."
         elif reason := why_not_private(folder):
             yield f"The data_dir of {node.name} cannot be used: {reason}"
+        elif node.role == "store" and (denied := next(_denied_scan_files(folder), None)):
+            yield f"{node.name} may not read and write {denied}. Give this user all of {folder}, with chown -R."
         if authority and node.uses_tls and (fault := _certificate_fault(config, node, authority)):
             yield fault
     if config.uses_etcd and any(node in config.ledgers for node in here) and not shutil.which("etcd"):
@@ -70,6 +75,17 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
     archives = any(store in here for store in config.stores if store.zone == "tier")
     if config.archive_dir and archives and not _is_writable_folder(Path(config.archive_dir)):
         yield f"archive_dir {config.archive_dir} is not a folder that this user may write. Is it mounted?"
+
+
+def _denied_scan_files(data_dir: Path) -> Iterator[Path]:
+    """Such as those that root has restored. Files of single blobs are left out, since there may be millions."""
+    folders = [blobs := data_dir / "blobs"]
+    with contextlib.suppress(OSError):
+        folders += [folder for folder in blobs.iterdir() if re.fullmatch(SCAN_ID_PATTERN, folder.name)]
+    for folder in folders:
+        for path in (folder, folder / PACK_FILE, folder / INDEX_FILE):
+            if os.access(path, os.F_OK) and not os.access(path, os.R_OK | os.W_OK):
+                yield path
 
 
 def _certificate_fault(config: ClusterConfig, node: Node, authority: str) -> str | None:

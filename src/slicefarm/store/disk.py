@@ -162,6 +162,7 @@ class Disk(BlobSource):
     def _names(self, scan_id: str, pack: Pack, reread: bool = False) -> set[str]:
         try:
             names = pack.names(reread)
+            pack.require_permission(lambda name: (scan_id, name) in self._damaged)  # Such copies are not lost.
         except OSError as error:
             self.complaints.add("Cannot read a scan's folder", error)
             code = "unavailable" if is_a_shortage(error) else UNREADABLE
@@ -249,6 +250,8 @@ class Disk(BlobSource):
             remove_folder(self._marks / scan_id)
         except OSError as error:
             if not is_a_shortage(error):
+                if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.EROFS):  # Races pass; the pulse sees EROFS.
+                    self.complaints.add("Cannot erase a scan's folder", f"{self._blobs / scan_id}: {error.strerror}")
                 self._give_up(scan_id, self.names(scan_id), error)
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
 

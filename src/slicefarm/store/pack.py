@@ -150,6 +150,16 @@ class Pack:
             self._reclaim()
             return self._entries.keys() | self._loose
 
+    def require_permission(self, is_damaged: Callable[[str], bool]) -> None:
+        """Raises `PermissionError` if this user may not read the pack, or a file that passes for damaged."""
+        for name in (PACK_FILE, *filter(is_damaged, self._loose.copy())):
+            try:
+                os.close(os.open(f"{self._folder}/{name}", os.O_RDONLY))
+            except PermissionError:
+                raise
+            except OSError:
+                pass  # Reads judge that, copy by copy.
+
     def in_order(self, names: Iterable[str]) -> list[str]:
         """As they lie in the pack."""
         return sorted(names, key=lambda name: entry.offset if (entry := self._entries.get(name)) else 0)
@@ -383,7 +393,7 @@ class Pack:
         try:
             return Path(self._index).read_bytes()
         except OSError as error:
-            if is_a_shortage(error):
+            if is_a_shortage(error) or isinstance(error, PermissionError):
                 raise
         index = bytearray(_size(self._index))
         for at in range(0, len(index), PAGE_BYTES):

@@ -136,6 +136,15 @@ def test_check_finds_a_certificate_that_callers_would_refuse(facility, tmp_path)
     assert "authority must name" in refusal(*checked("localhost", authority=None))
 
 
+async def test_the_file_for_browsers_lends_no_trust_to_the_facilitys_other_sites(facility, tmp_path):
+    file, out = tmp_path / "c.toml", tmp_path / "out.pem"
+    file.write_bytes(msgspec.toml.encode(_config("tier-a", 7000, tmp_path, **facility)))
+    assert facility["authority"] in slicefarm("certificates", "--config", file, "--out", out).stdout
+    async with _echoing("localhost", **facility) as other, open_session("", authority=out.read_text()) as session:
+        with pytest.raises(Problem, match="certificate verify failed"):
+            await call(session, other.coordinators[0].url, None, str, 20)
+
+
 def _token(host):
     return Credentials(SECRET).of("coordinator").token_for("coordinator", host)
 

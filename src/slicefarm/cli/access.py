@@ -82,7 +82,6 @@ def certificates(
 ) -> None:
     """Write the certificate with which browsers and curl verify the cluster. Nodes make their own as they start."""
     from slicefarm.net.certificates import authority_pem
-    from slicefarm.net.tls import facility_authority
     from slicefarm.sources.output import require_replaceable
 
     cluster = load_config(config)
@@ -94,10 +93,15 @@ def certificates(
     require_replaceable(out, b"-----BEGIN CERTIFICATE-----", "a certificate")
     if is_file(out) and b"PRIVATE KEY" in out.read_bytes():
         raise invalid(f"{out} holds a key, and was left as it is. Choose another name.")
-    _save(out, authority_pem(Credentials(cluster.secret), only_for=hosts) + facility_authority(cluster).encode())
+    _save(out, authority_pem(Credentials(cluster.secret), only_for=hosts))
     out.chmod(0o644)
     typer.echo(f"Wrote {out}, which holds no secret and vouches for {', '.join(hosts)}.")
-    typer.echo(f"Import it into a browser as an authority, or use: curl --cacert {out} {cluster.coordinators[0].url}")
+    if cluster.authority:  # That vouches for any site, so nobody is to get it unawares.
+        typer.echo(f"Nodes that show the facility's certificates need {cluster.authority}, which is not in it.")
+        typer.echo(f"A browser must trust each. For curl and the like, join them: cat {out} {cluster.authority}")
+    else:
+        url = cluster.coordinators[0].url
+        typer.echo(f"Import it into a browser as an authority, or use: curl --cacert {out} {url}")
 
 
 def roles(config: ConfigFile, out: Annotated[Path, typer.Option(metavar="FOLDER", help="Gets the files.")]) -> None:

@@ -38,6 +38,25 @@ async def test_fresh_orders_spare_the_read_and_those_that_waited_through_a_pause
     assert await drains.current() == {"s1"}
 
 
+async def test_only_the_first_write_waits_for_a_slow_ledger(monkeypatch):
+    monkeypatch.setattr("slicefarm.store.drains.time", Mock(monotonic=(clock := Mock(return_value=0))))
+    ledger, answers = ledger_with(DRAINING_KEY, "s0"), asyncio.Queue()
+
+    async def transact(read):
+        clock.return_value += await answers.get()
+        return await ledger.transact(read=read)
+
+    drains = Drains(transact)
+    answers.put_nowait(1.5)
+    assert await drains.current() == {"s0"}
+    clock.return_value += 1.4
+    ledger.values.clear()
+    assert await asyncio.wait_for(drains.current(), 5) == {"s0"}
+    answers.put_nowait(0)
+    await asyncio.sleep(0)
+    assert not await drains.current()
+
+
 async def test_a_store_that_can_ask_nobody_does_not_guess():
     (ledger := ledger_with(DRAINING_KEY, "s0")).lose_next_answer = True
     drains = Drains(ledger.transact)

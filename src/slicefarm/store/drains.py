@@ -13,6 +13,9 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.messages import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY
 
+_LONGEST_READ_S = 2.0
+"""One that took longer has met a pause."""
+
 
 class _Transact(Protocol):
     async def __call__(self, *, read: list[str]) -> Outcome: ...
@@ -24,7 +27,7 @@ class Drains:
     def __init__(self, transact: _Transact) -> None:
         self._transact = transact
         self._names: Set[str] = frozenset()
-        self._asked_s = -math.inf
+        self._asked_s, self._read_s = -math.inf, 0.0
         self._reading: asyncio.Task[Problem | None] | None = None
 
     def hear(self, names: Set[str], asked_s: float) -> None:
@@ -33,11 +36,16 @@ class Drains:
             self._names, self._asked_s = names, asked_s
 
     async def current(self) -> Set[str]:
-        """All that had been draining for `DRAINS_VALID_S` at the call. Raises a 503 if nobody can tell."""
+        """All that had been draining for `DRAINS_VALID_S` at the call. Raises a 503 if nobody can tell.
+
+        With a slow ledger they are older, and are read on the side. Each write would otherwise wait for a read.
+        """
         oldest_s = time.monotonic() - DRAINS_VALID_S
         while self._asked_s < oldest_s:
             if not self._reading or self._reading.done():
                 self._reading = asyncio.create_task(self._read())
+            if self._asked_s >= oldest_s - 2 * self._read_s:
+                break
             if problem := await asyncio.shield(self._reading):
                 raise Problem(problem.status, problem.code, problem.detail)
         return self._names
@@ -49,6 +57,7 @@ class Drains:
             values = (await self._transact(read=[DRAINING_KEY])).values
         except Problem as problem:
             return problem
+        self._read_s = min(time.monotonic() - asked_s, _LONGEST_READ_S)
         self.hear(names_in(values, DRAINING_KEY), asked_s)
         return None
 

@@ -1,13 +1,16 @@
 import json
 import math
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import replace
 
 from slicefarm.coordinator.api.public import cancel_scan, get_scan
 from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import unavailable
 from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import HOLDERS, Stage, settings, under
 
@@ -36,3 +39,21 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
             )
             assert (status["state"], status["saved_frames"]) == (state, saved)
             assert index not in status["missing_frames"].get("projections", [])
+
+
+@pytest.mark.parametrize("is_in_reach", [True, False])
+async def test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_or_says_that_it_cannot(is_in_reach):
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()), ["projections/0"])
+    stage.farm.scan_cancelled(scan)
+    stored = replace(scan.status(listing_frames=False), unreachable={"projections": [0]})
+    term = AsyncMock(farm=Mock(stored_status=lambda _: stored, status=stage.farm.status))
+    term.scan.side_effect, term.with_sources.side_effect = (
+        [scan if is_in_reach else unavailable("Gone.")],
+        lambda it: [it],
+    )
+    status = json.loads(
+        (await get_scan(term, make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"}))).body
+    )
+    assert (1 in status["missing_frames"].get("projections", ())) == is_in_reach
+    assert any("cannot be listed" in warning for warning in status["warnings"]) != is_in_reach

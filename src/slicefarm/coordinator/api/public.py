@@ -8,6 +8,7 @@ import secrets
 import time
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from slicefarm.coordinator.api.layers import get_layers
 from slicefarm.coordinator.api.listing import list_scans
@@ -28,6 +29,7 @@ from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_js
 
 _PUBLICATIONS_A_PAGE = 2048
 _REFUSING_EVERY_S = 0.1
+_UNLISTED = "Its missing frames cannot be listed, since its manifest is out of reach."
 
 
 def _listing_refusals(handler: TermHandler) -> TermHandler:
@@ -114,20 +116,21 @@ async def get_scan(term: Term, request: web.Request) -> web.Response:
     status = term.farm.stored_status(entry.header) if entry and entry.header.ended else None
     whole = entry and status and status.saved_frames == status.frames and not entry.header.has_stale_summary
     if status and (whole or status.lost or status.unreachable):
-        return json_response((await term.with_sources(await _unshortened(term, status)))[0])  # It needs no store.
+        return json_response((await term.with_sources(await _in_full(term, status)))[0])  # It needs no store.
     scan = await scan_of(term, request)
     await term.until(scan.id, lambda: scan.header.ended, wait_s(request))
     return await _status(term, request)
 
 
-async def _unshortened(term: Term, stored: ScanStatus) -> ScanStatus:
+async def _in_full(term: Term, stored: ScanStatus) -> ScanStatus:
     """If the scan's manifest is in reach."""
+    lacks_frames = stored.state != "complete" and stored.saved_frames < stored.frames and not stored.rerun_of
     try:
-        return term.farm.status(await term.scan(stored.name)) if is_shortened(stored) else stored
+        return term.farm.status(await term.scan(stored.name)) if lacks_frames or is_shortened(stored) else stored
     except Problem as problem:
         if problem.status < 500:
             raise
-        return stored
+        return replace(stored, warnings=[*stored.warnings, _UNLISTED]) if lacks_frames else stored
 
 
 async def get_recipe(term: Term, request: web.Request) -> web.Response:

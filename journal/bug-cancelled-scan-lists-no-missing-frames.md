@@ -1,0 +1,14 @@
+# A cancelled scan listed no missing frames while some of its data was lost or unreachable
+
+Found by a model testing restores from outside (`cancelled_scan_lists_no_missing_frames`).
+
+**How it showed.** With the archive away, a status had 43 of 45 frames saved and an empty `missing_frames`.
+
+**Cause.** Such a scan was answered from the summary in its header, which has no such list.
+
+**Fix.** The scan is loaded first. If its manifest is out of reach too, as in that script, nothing can give the list, and the status says so in a warning.
+A 503 would hide what is lost or unreachable, which this status must tell.
+
+**Cost.** That status waits for the attempt to read the manifest.
+
+**Test.** `test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_or_says_that_it_cannot`.

@@ -14,9 +14,12 @@ Suspected by a model that read the health's verdict.
 - Failures count only while the leader hears the store, and once it has done so for 2.5 s.
 
 **Cost.** Each store of the tier calls each other one every 2 s while idle, and other nodes call each every 20 s. A report has the stores' names.
-A node counts as reaching all that it knows for its first 2 s. The ways to stores beside the workers are not judged, since slices go to the tier without them.
+The ways to stores beside the workers are not judged, since slices go to the tier without them.
+
+**A hole in the fix** was found by a model testing it from outside (`ready_passes_a_cut`). A restart wiped what both sides knew, and dropped packets take 11 s to show, so `ready` passed a standing cut.
+A store is now `unproven` until every other store has had an answer from it. It is no spare meanwhile, and `ready` waits. A worker's way is still taken to be sound until its greetings fail.
 
 **No bug: a draining store with a dead disk raises no `store_trouble`.** On a real cluster with 60 scans, its file system was shut down just as the drain began.
 Within 1.5 s health said `repairing` and `can_lose` was 0, until the last blob had two copies elsewhere. The store's status showed the error throughout, and the drain ended. The manual now says so.
 
-**Tests.** `tests/system/test_health.py`, `tests/net/test_greeter.py`, and those with `reach` in their names in `tests/coordinator/test_health.py`.
+**Tests.** `tests/system/test_health.py`, `tests/net/test_greeter.py`, and those with `reach` or `reached` in their names in `tests/coordinator/test_health.py`.

@@ -17,6 +17,10 @@ It had not recovered when it was stopped, four minutes after the heaviest of tho
 With both fixes, the plain `day` ran once on three cores, which other work came to share. Memory and open files stayed level. It broke `level_tails`, with one worst tail of 3.54 s against 3.44.
 It also broke `everything_finishes`: the checker's 120 s for reading back ran out while it computed its references, with no read refused.
 
+A store's rise from 162 to 229 open files was looked at apart. A store opens a pack only for each use, and its pool closes a connection that has been idle for 30 s.
+Over 75 small scans with TLS, a third archived and a third deleted, one store went from 28 open files to 33 while busy, and back to 28 when idle. So scans leave none behind.
+That short run had no crowd of readers, whose connections remain the likely cause.
+
 **Cost.** After a quiet spell, a burst opens its connections to etcd anew, over a unix socket. The pool overrides a private method of aiohttp.
 
 **Tests.** `test_the_connections_of_a_burst_are_closed_although_calls_keep_coming` and `test_closed_connections_are_forgotten_long_before_the_crowd_is_full`.

@@ -64,7 +64,7 @@ Stores with CPU to spare were not timed.
 
 **A regression.** A model testing the stores from outside put them beside 16 busy loops on one core (`readers_starve`). They woke late although they were mostly idle, so one trickling scan left readers 3% of almost nothing:
 a slice took 6 to 35 s, against 0.4 to 1.5. Readers now wait only while the loop is also running or ready to run for over half the time, and one that has begun pauses for at most 2 s at a step.
-That slice then took 1.4 to 4.9 s, in one run. The figures for readers above are from before this. Since, 500 readers took a scan from 12.9 to 15 s, and with 20 more reads a second from 10.5 to 22.6 s.
+That slice then took 1.4 to 4.9 s, in one run. The one promise of a time for reads needs processors to spare, as it did in 0.7.0, so none is weaker for that. The figures for readers above are from before this. Since, 500 readers took a scan from 12.9 to 15 s, and with 20 more reads a second from 10.5 to 22.6 s.
 
 That model also noted that lateness was looked at every 0.1 s, the usual period of a quota. The pause is now drawn at random. Under such a quota, one scan then took 8.8 s against 10.9, in one run each, and nine no less.
 

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.api import public
 from slicefarm.coordinator.api.internal import hear_store
-from slicefarm.coordinator.callbacks import keep_calling_back
+from slicefarm.coordinator.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.core.health.logbook import KEPT_S
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
+from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import StoreReport
@@ -99,11 +100,39 @@ def test_a_store_that_the_others_cannot_reach_is_no_spare_and_nor_is_a_worker_th
     stage.stores, stage.workers["w0"] = ({"reaches": frozenset(["s0", "s1", "s2"])} for _ in range(2))
     assert not stage.codes() and (stage.margins()["store"], stage.margins()["worker"]) == (1, 1)
     stage.workers["w0"] = {"reaches": frozenset(["s0", "s1"])}
-    assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (1, 0)
+    assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 0)
     stage.stores, stage.workers["w0"] = stage.workers["w0"], {}
     assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 1)
     stage.farm.draining_requested("s2", True)
     assert not stage.codes()
+
+
+def test_a_store_is_no_spare_until_the_others_have_reached_it():
+    stage = Watched()
+    for answering, unproven, can_lose in (["s0", "s1"], ["s2"], 0), (["s0", "s1", "s2"], [], 1):
+        stage.stores = {"answering": frozenset(answering)}
+        assert not stage.codes() and stage.margins()["store"] == can_lose
+        assert judge(stage.farm, "coordinator").unproven == unproven
+
+
+@pytest.mark.parametrize(("blind", "codes"), [([], []), (["s0"], ["store_trouble"]), (["s0", "s1", "s2"], [])])
+async def test_a_store_that_cannot_read_the_archive_while_others_can_is_in_trouble(blind, codes):
+    stage = Watched(archive_dir="/archive")
+    stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.archive_claimed("identity-1")
+    stage.farm.scan_archived(scan)
+    stage.farm.audits.finished(stage.farm.audits.begin_next(0), Outcome(), 0)
+
+    async def list_archived_blobs(store, _):
+        if store in blind:
+            raise unavailable("It is not mounted.")
+
+    stores = AsyncMock(list_archived_blobs=list_archived_blobs)
+    asking = [asyncio.create_task(keep_asking_for_archive(stage.farm, stores, it)) for it in stage.farm.fleet.stores]
+    await asyncio.sleep(0)
+    for task in asking:
+        task.cancel()
+    assert stage.codes() == codes and stage.margins()["store"] == (not codes)
 
 
 def test_a_store_that_has_just_come_back_is_not_called_out_of_reach():

@@ -8,6 +8,8 @@ from slicefarm.net.greeter import Greeter
 async def test_a_peer_is_out_of_reach_only_while_greetings_keep_failing_and_it_is_not_down(monkeypatch):
     clock, is_down, answers, asked = Mock(return_value=0.0), Mock(return_value=False), asyncio.Queue(), asyncio.Queue()
 
+    rests, wakes = asyncio.Queue(), asyncio.Queue()
+
     async def greet(_):
         asked.put_nowait(None)
         if not await answers.get():
@@ -16,18 +18,27 @@ async def test_a_peer_is_out_of_reach_only_while_greetings_keep_failing_and_it_i
     async def is_reached_after(took_s, is_answered=False):
         clock.return_value += took_s
         answers.put_nowait(is_answered)
+        await asyncio.wait_for(rests.get(), 20)
+        outcome = "s0" in greeter.reached
+        clock.return_value += 0.6
+        wakes.put_nowait(None)
         await asyncio.wait_for(asked.get(), 20)
-        return "s0" in greeter.reached
+        return outcome
+
+    async def rest(_):
+        rests.put_nowait(None)
+        await wakes.get()
 
     monkeypatch.setattr("slicefarm.net.greeter.time", Mock(monotonic=clock))
-    monkeypatch.setattr("slicefarm.net.greeter._GREET_AGAIN_S", 0)
+    monkeypatch.setattr(asyncio, "sleep", rest)
     greeter = Greeter(["s0"], greet, is_down)
-    greeting = asyncio.create_task(greeter.keep_greeting(["s0"], every_s=-1e-9))
+    greeting = asyncio.create_task(greeter.keep_greeting(["s0"], every_s=0.5))
     await asked.get()
+    assert not greeter.answering
     assert await is_reached_after(600)  # It was paused.
     assert not await is_reached_after(1)
-    assert await is_reached_after(1, is_answered=True)
-    assert [await is_reached_after(1) for _ in range(3)] == [True, True, False]
-    is_down.side_effect = [True, False]
+    assert await is_reached_after(1, is_answered=True) and greeter.answering == {"s0"}
+    assert [await is_reached_after(0.4) for _ in range(3)] == [True, True, False] and not greeter.answering
+    is_down.side_effect = [True, True, False]
     assert await is_reached_after(1)
     greeting.cancel()

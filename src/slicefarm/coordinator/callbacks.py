@@ -1,6 +1,7 @@
-"""A store's reports show only that it can call out. So the leader calls each one back."""
+"""A store's reports show only that it can call out. So the leader calls each one back, and asks what it can read."""
 
 import asyncio
+import contextlib
 import math
 import time
 from typing import NoReturn
@@ -26,3 +27,18 @@ async def keep_calling_back(farm: Farm, stores: Stores, store: str) -> NoReturn:
             if time.monotonic() - answered_at > _EXCUSED_S:
                 uncallable[store] = f"The leader cannot call it. {problem.detail}"
         await asyncio.sleep(_AGAIN_S if store in uncallable else _EVERY_S)
+
+
+async def keep_asking_for_archive(farm: Farm, stores: Stores, store: str) -> NoReturn:
+    """Readers of archived scans are sent to any store of the tier, and one may have started without the mount."""
+    blind, indexes = farm.audits.without_archive, farm.catalog.indexes
+    while True:
+        try:
+            if farm.catalog.archive_identity and indexes.pages("list", None) != indexes.pages("stored", None):
+                await stores.list_archived_blobs(store, "0")
+            blind.pop(store, None)
+        except Problem as problem:
+            with contextlib.suppress(Problem):  # Then it is not the archive that fails.
+                await stores.summarise(store, [])
+                blind[store] = f"It cannot read the archive. {problem.detail}"
+        await asyncio.sleep(_EVERY_S)

@@ -19,7 +19,7 @@ from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import TermHandler, wait_s
 from slicefarm.coordinator.auditor import Auditor
-from slicefarm.coordinator.callbacks import keep_calling_back
+from slicefarm.coordinator.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
@@ -126,6 +126,7 @@ class _Coordinator:
                 term.keep_looking_at_stalled_scans(),
                 auditor.keep_auditing(),
                 *(keep_calling_back(farm, stores, store) for store in farm.fleet.stores),
+                *(keep_asking_for_archive(farm, stores, s) for s in stores.in_zone("tier") if self._config.archive_dir),
                 Prober(term, stores).keep_probing(),
             )
         finally:

@@ -86,6 +86,7 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
         absent,
         ", ".join(name for name in bodies if not bodies[name]),
         *(f"the end of this: {it.detail.rstrip('.')}" for it in status.health.alarms if it.code in codes),
+        status.health.unproven and f"every node to reach {', '.join(status.health.unproven)}",
         status.unreachable_scans and f"unreachable data in {_named(status.unreachable_scans, status.some_unreachable)}",
         status.lost_scans and f"LOST data in {_named(status.lost_scans, status.some_lost)}",
         status.repairs_pending and not absent and f"the repair of {status.repairs_pending} scans",

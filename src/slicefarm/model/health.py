@@ -39,6 +39,8 @@ class Health(msgspec.Struct, frozen=True):
     roles: list[RoleHealth] = []
     can_lose: int = 0
     """The least of any role."""
+    unproven: list[str] = []
+    """The stores and standbys that some node has not reached since one of the two started. They are no spares."""
 
 
 class Retirement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

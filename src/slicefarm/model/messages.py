@@ -16,7 +16,7 @@ from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
 DRAINS_VALID_S = 1.0
-"""A store begins no write by older knowledge of the drains."""
+"""A store begins no write by older knowledge of the drains, unless the ledger is slow."""
 WINDOW_S = 0.35
 """So much of the link's time may be under way. More only lengthens its queues, until they drop packets."""
 
@@ -295,6 +295,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """How its disk, or the ledger, has lately failed it."""
     reaches: frozenset[str] | None = None
     """The stores and coordinators of its configuration, but for those that it cannot call."""
+    answering: frozenset[str] | None = None
+    """Those of them that have answered it since either last started or failed."""
     to_repair: list[str] = []
     """Scans with a copy that turned out damaged or missing here."""
     to_tidy: list[str] = []

@@ -12,7 +12,7 @@ from slicefarm.net.complaints import Complaints
 from slicefarm.net.pool import KEEP_IDLE_S
 
 GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
-_GREET_AGAIN_S, _FAILING_S = 1.0, 1.5
+_GREET_AGAIN_S, _WHILE_DOWN_S, _FAILING_S = 1.0, 0.2, 1.5
 
 
 class Greeter:
@@ -26,6 +26,11 @@ class Greeter:
         """All but those that keep failing their greetings, although they are not known to be down."""
         self._greet, self._is_down, self._complaints = greet, is_down, Complaints(logging.getLogger(__name__))
         self._answered_s: dict[str, float] = {}
+
+    @property
+    def answering(self) -> frozenset[str]:
+        """Those that have answered since they last failed a greeting, or were down."""
+        return frozenset(self._answered_s)
 
     def answered(self, peer: str) -> None:
         self._answered_s[peer] = time.monotonic()
@@ -52,10 +57,12 @@ class Greeter:
                     self.answered(peer)
             except Problem as problem:
                 failure = problem.detail
+            if (is_down := self._is_down(peer)) or is_due():
+                self._answered_s.pop(peer, None)
             if not is_due():
                 failing_since_s = math.inf
                 self.reached.add(peer)
             elif began_s - (failing_since_s := min(failing_since_s, began_s)) > _FAILING_S:
                 self.reached.discard(peer)
                 self._complaints.add(f"Cannot reach {peer}", failure)
-            await asyncio.sleep(_GREET_AGAIN_S * random.uniform(0.8, 1))
+            await asyncio.sleep((_WHILE_DOWN_S if is_down else _GREET_AGAIN_S) * random.uniform(0.8, 1))

@@ -98,6 +98,7 @@ async def keep_reporting(
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             saved_at=dict(outbox.saved_at.popitem() for _ in range(len(outbox.saved_at))),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
+            answering=stores.greeter.answering | leader.greeter.answering | {node.name},
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )

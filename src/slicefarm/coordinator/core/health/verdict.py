@@ -84,17 +84,23 @@ def judge(farm: "Farm", leader: str) -> Health:
 
     in_use = {name: store for name, store in fleet.stores.items() if name not in fleet.draining}
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
-    tier = [name for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
+    up_tier = {name for name in up if in_use[name].node.zone == "tier"}
+    tier = [name for name in up_tier if up[name].free_bytes > 0]
     machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
-    troubled = {name: why for name in up if (why := up[name].trouble or farm.audits.uncallable.get(name))}
+    blind = farm.audits.without_archive  # If all are, the archive is at fault, and its scans are called unreachable.
+    failing = (blind if up_tier - blind.keys() else {}) | farm.audits.uncallable
+    troubled = {name: why for name in up if (why := up[name].trouble or failing.get(name))}
     cut_stores = _out_of_reach(needed, up.values())
-    unsound = set(troubled).union(*cut_stores.values())
+    peers = up_tier.union(called.coordinators) - {leader}
+    proofs = [*(it.answering for it in up.values()), *(w.report.reaches for w in running if w.report.name in working)]
+    unproven = {name for name in peers if any(proof is not None and name not in proof for proof in proofs)}
+    unsound = unproven.union(troubled, *cut_stores.values())
     sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in unsound})
     silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
     has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
     stores = _role("store", len(up), silent, min(sound_machines - 2, has_two_copies))
-    coordinators, ledgers = called.roles(farm.config, set[str]().union(*(cut := cut_stores | cut_workers).values()))
+    coordinators, ledgers = called.roles(farm.config, unproven.union(*(cut := cut_stores | cut_workers).values()))
 
     found: dict[str, Collection[str]] = {
         "data_lost": farm.losses.lost,
@@ -129,7 +135,7 @@ def judge(farm: "Farm", leader: str) -> Health:
             "standby_down": coordinators.down,
             "worker_down": [name for name in workers.down if name not in boots],
         }
-    return _health(alarms_for(found), roles)
+    return replace(_health(alarms_for(found), roles), unproven=sorted(unproven))
 
 
 def _greeted_stores(fleet: Fleet) -> set[str]:

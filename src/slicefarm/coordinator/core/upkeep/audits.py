@@ -54,6 +54,8 @@ class Audits:
         """By a scan's id, the summaries with which draining stores have nothing more of it to move."""
         self.uncallable: dict[str, str] = {}
         """Why the leader's calls fail, by the store."""
+        self.without_archive: dict[str, str] = {}
+        """Why a store that answers cannot read the archived scans."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}

@@ -16,6 +16,11 @@ None of 150 mixes is now late.
 
 **Wrong guess.** I first looked at the curve only at the end of that time. One mix was still late, since a second slow scan was lending by then, after a gap.
 
-**Cost.** In those 60 mixes 315 scans are accepted, for 384. A scan that tries to borrow and cannot is forecast twice. Nothing changes while memory is free.
+**Two more of the kind.** I then added re-runs, closing flats and a thin link to the mixes. Two of over 200 were late, and none of another 120 after these fixes.
 
-**Test.** `test_scans_that_count_on_borrowing_slower_ones_memory_meet_their_deadlines`. `test_a_slow_detectors_sums_do_not_keep_a_small_scan_out` still passes.
+- A live scan passed a re-run whose work it left time for, but held all the memory until its own last frame. The re-run took 47 s of its 30. Where a live scan leaves no memory, those that it passes are now forecast again.
+- The fix above had a gap. A scan that is forecast to wait may borrow all the same, and then goes before a later borrower. Later scans now count on only what it leaves in both cases.
+
+**Cost.** In the first 60 mixes, the first fix left 315 scans accepted, for 384. A scan that tries to borrow and cannot is forecast twice. Nothing changes while memory is free.
+
+**Tests.** `test_scans_that_count_on_borrowing_slower_ones_memory_meet_their_deadlines`, the test after it, and `test_a_live_scan_that_would_hold_all_the_memory_for_long_does_not_pass_a_rerun`. `test_a_slow_detectors_sums_do_not_keep_a_small_scan_out` still passes.

@@ -229,6 +229,18 @@ def test_scans_that_count_on_borrowing_slower_ones_memory_meet_their_deadlines(s
     assert len(scans) > 2 and all(stage.tails_s[scan.name] <= scan.settings.deadline_s for scan in scans)
 
 
+def test_a_scan_that_borrows_memory_waits_for_an_earlier_one_that_was_not_counted_on_to():
+    stage = BusyStage(2, gups=0.05, memory_gb=0.004)
+    stage.stream("g/slow", settings(24, 256, 100, fps=2.5, flats_last=False))
+    stage.run(3)
+    stage.stream("h/large", settings(48, 256, 300, fps=300, deadline_s=90, flats_last=False))
+    stage.run(1)
+    with contextlib.suppress(Problem):
+        stage.stream("i/small", settings(12, 256, 100, fps=100, deadline_s=10, flats_last=False))
+    stage.run(100)
+    assert len(stage.tails_s) >= 2 and stage.tails_s.get("i/small", 0) <= 10
+
+
 @pytest.mark.parametrize("shared", [False, True])
 def test_a_series_of_ten_kestrel_scans_is_accepted(shared):
     stage = Stage(workers=64, link_mb_s=1000 * (1 + shared), link_shared=shared)

@@ -122,6 +122,16 @@ def test_silent_scans_are_not_passed_by_those_that_would_hold_their_memory_for_t
     assert early and all(stage.tails_s[scan.name] <= scan.settings.deadline_s for scan in early)
 
 
+def test_a_live_scan_that_would_hold_all_the_memory_for_long_does_not_pass_a_rerun():
+    stage = BusyStage(5, gups=0.05, memory_gb=0.004)
+    source = stage.stream("g/source", settings(48, 256, 300, fps=300, flats_last=False))
+    stage.run(30)
+    stage.again("g/again", source, deadline_s=30)
+    stage.stream("h/live", settings(48, 256, 300, fps=7.5, flats_last=False))
+    stage.run(100)
+    assert stage.tails_s["g/again"] <= 30 and stage.tails_s["h/live"] <= 60
+
+
 def test_a_group_that_keeps_declaring_scans_does_not_keep_others_out():
     stage, accepted = Stage(workers=3), []
     for second in range(40):

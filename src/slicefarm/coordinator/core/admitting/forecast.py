@@ -8,7 +8,7 @@ resource, by Lindley's formula for a queue, and one more scan costs a few array 
 import functools
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal, get_args
 
 import numpy as np
@@ -118,12 +118,14 @@ class Forecast:
         """
         lent = (self.lendable >= _NEARLY_ALL) & (self.free_memory <= 0)
         lent[: _step_at(demand.acquiring_s)] = False
-        if lent.any():
-            borrowing = self._then(demand, lent)
-            until_s = borrowing.finish_s + 2 * (demand.computing_s * demand.workers + LOOKAHEAD_S)
-            if (lent | (self.free_memory > 0))[lent.argmax() : _step_at(until_s) + 2].all():
-                return borrowing
-        return self._then(demand, np.zeros_like(lent))
+        if not lent.any():
+            return self._then(demand, lent)
+        borrowing = self._then(demand, lent)
+        until_s = borrowing.finish_s + 2 * (demand.computing_s * demand.workers + LOOKAHEAD_S)
+        if (lent | (self.free_memory > 0))[lent.argmax() : _step_at(until_s) + 2].all():
+            return borrowing
+        waiting = self._then(demand, np.zeros_like(lent))  # It may borrow all the same, and go before later scans.
+        return replace(waiting, supplies_s=np.minimum(waiting.supplies_s, borrowing.supplies_s))
 
     def _then(self, demand: Demand, lent: NDArray[np.bool_]) -> "Forecast":
         end = _step_at(demand.acquiring_s)  # Rounded down, which only makes the frames come a little faster.

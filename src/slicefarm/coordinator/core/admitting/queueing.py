@@ -21,6 +21,10 @@ class Place:
     behind: list[Scan]
     """Both keep their order."""
 
+    @classmethod
+    def of(cls, queue: list[Scan], behind: Container[Scan]) -> "Place":
+        return cls([scan for scan in queue if scan not in behind], [scan for scan in queue if scan in behind])
+
 
 def places(
     new: Scan, queue: list[Scan], outlooks: Sequence[Outlook], fleet: Fleet, unix_s: float, fixed: Container[Scan] = ()
@@ -28,15 +32,26 @@ def places(
     """Its usual place, and then the furthest forward that it may go if that is too slow. It passes no `fixed` scan."""
     outlook, with_all_machines = outlooks[0], outlooks[-1]
 
+    def due_s(scan: Scan) -> float:
+        return outlook.usable * scan.settings.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
+
+    def without_memory_in_time(place: Place) -> list[Scan]:
+        """A live scan holds its memory until its last frame. These, or some behind them, cannot wait so long."""
+        ahead = [*place.ahead, new]
+        if not (new.unsaved and place.behind) or outlook.forecasts(ahead)[-1].free_memory[0] > 0:
+            return []
+        passed = zip(place.behind, outlook.forecasts(ahead + place.behind)[len(ahead) + 1 :], strict=True)
+        late = (end for end, (scan, then) in enumerate(passed, 1) if not scan.unsaved and then.finish_s > due_s(scan))
+        return place.behind[: max(late, default=0)]
+
     def passing(patient: set[Scan], silent: set[Scan]) -> Place:
         behind, work_s = set(silent), outlook.demand(new).work_s + outlook.evicted_s(new, queue, patient)
         for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))) if patient else ():
-            due_s = outlook.usable * scan.settings.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
-            if scan in patient and forecast.can_spare(work_s, due_s):
+            if scan in patient and forecast.can_spare(work_s, due_s(scan)):
                 behind.add(scan)
             elif scan not in silent:
                 work_s = work_s + outlook.demand(scan).work_s
-        return Place([scan for scan in queue if scan not in behind], [scan for scan in queue if scan in behind])
+        return Place.of(queue, behind.difference(without_memory_in_time(Place.of(queue, behind))))
 
     # One that is acquiring keeps its place, since it holds memory.
     saved = [scan for scan in queue if not scan.unsaved and scan not in fixed]

@@ -8,7 +8,7 @@ Another model, which wrote none of the fixes, gave these verdicts. The linked en
 
 | | What happened | Verdict |
 |---|---|---|
-| L1, L2 | A flipped bit in etcd's files hid a write, or revived a key | [Fixed in part](bug-flipped-bits-pass-in-etcd.md). Two narrower cases are open |
+| L1, L2 | A flipped bit in etcd's files hid a write, or revived a key | [Fixed](bug-flipped-bits-pass-in-etcd.md) |
 | L3, L4 | `up` keeps both copies on one disk, and the archive both on one file system | A limit |
 | L5 | A bare mount point became the archive | [Fixed in part](bug-archive-claimed-on-trust.md). One that looks like a plain folder is open, and can have no fix |
 | L6 | A copy that was upgraded first owned the archive | [Fixed](bug-archive-claimed-on-trust.md) |
@@ -24,7 +24,7 @@ Another model, which wrote none of the fixes, gave these verdicts. The linked en
 
 | | What happened | Verdict |
 |---|---|---|
-| W1 | A ledger that had gone back was served | [Fixed in part](bug-older-ledger-served-first.md). A snapshot, with its only witness down, is open |
+| W1 | A ledger that had gone back was served | [Fixed in part](bug-older-ledger-served-first.md). A snapshot, with its only witness down, is open, and can have no fix |
 | W2 | A link outlived its scan | [Fixed](bug-link-outlives-deletion.md) |
 | W3 | A wrong centre behind stripes had no doubt | [Fixed](bug-centre-behind-stripes.md) |
 | W4, W5 | A featureless half acquisition is not solved, and some wrong angles have no finding | A limit. [Starved samples](bug-shuffled-angles-behind-a-starved-sample.md) are open in part |
@@ -69,13 +69,13 @@ Another model, which wrote none of the fixes, gave these verdicts. The linked en
 | T3 | A worker that was lost late | [Fixed](bug-bad-luck-at-a-scans-end.md) |
 | T4 | A rush on slow disks | Open. [A fix was undone](bug-rush-on-slow-disks.md) |
 | T7, T8 | Seeds 78 and 89 | [Fixed](bug-failures-with-no-cause.md), by their likely causes |
-| T9, T10 | The day failed on four cores, and a long one grew | Open. [Two causes are fixed](bug-long-day-grows.md) |
+| T9, T10 | The day failed on four cores, and a long one grew | Open. [Three causes are mended](bug-long-day-grows.md), but no long day has passed |
 | T11 | A re-run from a slow archive was late | [Fixed in part](bug-admission-ignores-the-archive.md). The first such re-run is open |
-| T12 | Scans lost their deadline by rule | Fixed for one that [stalls](bug-detector-breaks-its-forecast.md), [waits](bug-waiting-scan-called-blocked.md) or has [no forecast](bug-accepted-without-a-forecast.md). One that is [declared early](bug-scan-declared-early-is-late.md) is open |
+| T12 | Scans lost their deadline by rule | Fixed for one that [stalls](bug-detector-breaks-its-forecast.md), [waits](bug-waiting-scan-called-blocked.md), has [no forecast](bug-accepted-without-a-forecast.md) or is [declared early](bug-scan-declared-early-is-late.md) |
 | T13 | The forecast is no bound | [No bug](forecasts-and-short-scans.md) |
 | T14 | Eight scans each got an eighth of a store | Open. [Two fixes failed](bug-starved-stores-collapse.md#eight-scans-that-each-get-an-eighth) |
 | T15 | Takeovers took over 3 s on overloaded machines | A limit. See C7, and [seed 171](fault-runs.md#seeds-28-62-and-171) |
-| T16 | Stragglers were not backed up | [Fixed](bug-stragglers-never-backed-up.md). [Uplinks that all but stop](bug-slow-uplinks-have-no-pace.md) are open in part |
+| T16 | Stragglers were not backed up | [Fixed](bug-stragglers-never-backed-up.md), also for [uplinks that all but stop](bug-slow-uplinks-have-no-pace.md) |
 | T17, T21 | Idle cores with four beamlines, and a slow overview | Matters of speed. Not worked on |
 | T18 | Scans that would fit are refused | [Open](bug-fitting-scans-refused.md), and not tried |
 | T19 | Some space is freed only with its scan | A limit |

@@ -1,6 +1,6 @@
 # A ring strength over 1 changed grains near the axis
 
-Left open by [the fix for tubes](bug-ring-removal-splits-a-tube.md), whose random samples showed it.
+Left open by [the fix for tubes](bug-ring-removal-splits-a-tube.md), whose author, a model, found it among its random samples.
 
 **Cause.** A jump counted as a stripe's edge if it lasted for nine parts and stood out from the row's scatter, which in a small sample is that of the air.
 Grains near the axis stay on a column for that long.

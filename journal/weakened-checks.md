@@ -12,7 +12,7 @@ A third, which wrote none of the code, checked each against the rules, the tests
 | K5 | Two copies of a slice may differ | **The old rule was wrong** once there were layers. Each copy must unpack to the digest in its name, which equal bytes never showed. `test_stored_slices.py` changes each byte in turn |
 | K6 | A re-run's count of frames goes to 0 with its original | **The old rule was wrong**, since it demanded a count of frames that are gone. The rule allows only 0, only after the deletion was asked for, and demands it after the deletion |
 | K7 | A day reads back 64 scans at a time | **Kept.** Every scan is still read, in the same time, and the usual day never reaches 64. Hundreds at once timed the checker's handshakes. That was not measured again |
-| K8 | Workers get one BLAS thread, and forced cuts | **Not weaker** for BLAS: the `slicefarm` command sets the same. The worker's own choice of cuts now runs again, after the forced ones. These scans are too small for it to cut any, so its cuts meet faults only in `tests/system/test_layers.py` |
+| K8 | Workers get one BLAS thread, and forced cuts | **Not weaker** for BLAS: the `slicefarm` command sets the same. The worker's own choice of cuts now runs again, after the forced ones. These scans are too small for it to cut any, so its cuts meet faults in `tests/system/test_layers.py`. An outside comparison on b65906b also killed and paused workers and leaders behind a slow link. Six scans went in layers, and every slice that it compared was right |
 | K9 | Admission lost its rule on the stores' CPU | **Back, in a narrower form.** Beside a scan that is still sending, frames may not wait over 2 s for the stores' CPU, unless all the work takes under 6 s, which must be accepted. Its test is `test_frames_queue_for_the_stores_cpu_beside_a_live_scan_only_if_all_is_soon_done`. `overload --scarce stores` now meets every deadline, with a worst tail of 10 s. It [still fails](#the-overload-checks-batch-of-nine), since only one of its three pairs can be compared |
 | K10 | Bounds in the scheduler's tests | The 36 rows are **stricter** than the 40 of 0.5.0. The bound of 64 workers was never released: a team has 92 since layers, and the test now **demands that**, where it allowed 127. The same commit had turned a bound on every task into one on the largest. That is **replaced**: every worker has 32 rows, and only one share is split. The short scan's 0.3 s [was wrong](forecasts-and-short-scans.md) once no scan may take an earlier one's cores. 1.2 s is the least that this order allows. The stores' deleted rule [gained nothing](store-gate.md) |
 | K11 | Two bridge cases stall, the window for the first cut moved, and 200 bytes became 480 | The bridge cases **were wrong**: a scan that lacks a projection gives the same stream. The window kept its width, and its end got an upper bound too. It records the code's choice, and proves no promise. The 480 is the range of bytes that a fuzzer changes, so it covers **more** |

@@ -41,6 +41,9 @@ The second also hid teams whose slices do arrive, or whose fetching is slow: in 
 **Fix.** Paths that leave half their share of the link unused say nothing of the others, which then count as quick. The script has a tail of 12.4 s.
 If the link itself is far slower than the leader believes, a scan that will be late can now have rows repeated in vain on idle workers.
 
+A model that read the fix saw two more gaps. With a deadline of a day, the last moment came a day late, so it now comes after a minute at most. And workers whose memory was full of earlier scans counted as able to take over, which they no longer do.
+Each has a test in `tests/coordinator/test_lateness.py`.
+
 **Limit.** Nothing helps if the sound workers alone need longer than the deadline. That is the loss of several machines, and admission allows for one.
 
 **Cost.** A store that hangs for long can make a late scan's workers look slow, and have their rows repeated in vain. A choked worker that recovers after its tasks have ended stays out of that scan while the others can meet the deadline. Nothing was timed.

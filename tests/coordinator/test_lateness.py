@@ -328,6 +328,32 @@ def test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_
     assert scan.state == "complete" and not stage.backups
 
 
+def test_choked_workers_are_backed_up_after_a_minute_however_long_the_deadline():
+    stage = BusyStage(4, gups=0.05)
+    scan = stage.stream("g/a", settings(96, 256, 150, fps=15, deadline_s=86_400))
+    stage.run(1)
+    stage.returning = {"w0": 1e-9, "w1": 1e-9, "w2": 1e-9}
+    stage.run(11)
+    for name in stage.returning:
+        stage.paces[name][scan.id] = 1
+    stage.run(90)
+    assert scan.state == "complete"
+
+
+def test_a_choked_worker_is_not_shunned_if_earlier_scans_fill_the_others_memory():
+    stage = BusyStage(2, gups=0.05)
+    stage.stream("g/a", settings(1, 256, 150, fps=15))
+    stage.run(1)
+    (full,) = [name for name in stage.workers if stage.rows(name)]
+    (choked,) = stage.workers.keys() - {full}
+    stage.workers[full]["memory_gb"], stage.returning[choked] = 0.001, 1e-9
+    stage.run(0.2)
+    scan = stage.stream("h/b", settings(8, 256, 300, fps=300))
+    stage.paces[choked][scan.id] = 1
+    stage.run(6)
+    assert stage.rows(choked) and not scan.shunned
+
+
 def test_a_fast_senders_surplus_that_waits_for_a_later_scan_makes_no_worker_late():
     stage = BusyStage(3, gups=0.02)
     fast = stage.accept("g/fast", settings(36, 256, 1200, fps=2, flats_last=False))

@@ -31,6 +31,11 @@ class Load:
     def bytes_of(self, lease: Lease) -> int:
         return task_bytes(self._scans[lease.task.scan_id], len(lease.rows))
 
+    def has_room_for(self, scan: Scan) -> bool:
+        """For one row, beside the earlier scans' sums."""
+        earlier = self.of_scans({other for other in self._scans.values() if other.header.order < scan.header.order})
+        return self.worker.report.memory_bytes - sum(map(self.bytes_of, earlier)) >= task_bytes(scan, 1)
+
     def add(self, scan: Scan, ready_s: float, coming_s: float) -> None:
         if scan.reads_archive:
             self._from_archive_s += ready_s

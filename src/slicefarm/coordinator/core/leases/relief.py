@@ -18,7 +18,7 @@ from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import WINDOW_S
-from slicefarm.model.scan import FRAME_PACKING
+from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
 
 _EVERY_S = 1.0
 _LOOKS = 2
@@ -122,7 +122,7 @@ class _Race:
         waited_s = 0 if scan.unsaved else fleet.now_s - scan.last_frame_s
         self._added_by_s = self._left_s + max(0, _SAFE_ADDING * deadline_s - waited_s)
         self._done_by_s = self._left_s + max(0, _SAFE * deadline_s - waited_s)
-        self._due_s = self._left_s + deadline_s - waited_s
+        self._due_s, self._has_waited_long = self._left_s + deadline_s - waited_s, waited_s > USUAL_DEADLINE_S
 
     def _is_choked(self, worker: Worker) -> bool:
         """Its finished slices take long, and its share of the link does not explain that."""
@@ -136,7 +136,7 @@ class _Race:
             return False, []
         bar_s = min(self._pace(worker).slice_s for worker in choked) / _SLOWER_ON_A_FULL_LINK
         failing = {w for w, leases in self._own.items() if w.late or any(e.progress.failing_s for e in leases)}
-        others = (w for w in self._able() if w not in choked and w not in failing)
+        others = (w for w in self._able() if w not in choked | failing and self._loads[w].has_room_for(self._scan))
         ends_s = {w: self._end_s(w, self._own.get(w, [])) for w in others if self._pace(w).slice_s < bar_s}
         sound = (lease.rows for w in self._own.keys() - choked - failing for lease in self._own[w])
         rows = len(self._scan.unpublished.difference(*sound))
@@ -145,7 +145,7 @@ class _Race:
         if not (more := self._redone(rows, math.ceil(rows / len(ends_s)), ends_s, self._due_s)):
             return False, []
         on_link_s = rows * self._sizes[1] / self._fleet.transfer_rates()[1]
-        is_time = max(more.values()) + on_link_s + _LOOKS * _EVERY_S > self._done_by_s
+        is_time = max(more.values()) + on_link_s + _LOOKS * _EVERY_S > self._done_by_s or self._has_waited_long
         return True, [(worker, lease) for worker in choked if is_time for lease in self._own.get(worker, ())]
 
     def overdue(self) -> list[tuple[Worker, Lease]]:

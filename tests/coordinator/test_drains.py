@@ -65,3 +65,17 @@ async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_t
     await asyncio.wait_for(counted.wait(), 20)
     draining.cancel()
     assert settled == [set(), {"s2"}, set(), {"s2"}]
+
+
+async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_moved_by_hand(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    stage = Upkeep()
+    stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
+    stage.farm.draining_requested("s0", True)
+    draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
+    async with asyncio.timeout(20):
+        for expected in ["blobs/f0f0 (unknown to the ledger)"], []:
+            while stage.farm.fleet.stores["s0"].scans_to_move != expected:
+                await asyncio.sleep(0)
+            stage.disks.blobs["s0"].clear()
+    draining.cancel()

@@ -52,6 +52,8 @@ class Reconciler:
         self._excused = term.farm.fleet.excused_stores()
         self._troubled: set[tuple[str, bool]] = set()
         """The stores that report trouble, and whether each takes writes."""
+        self._forgotten: dict[str, set[str]] = {}
+        """By the draining store, its folders of scans that the ledger lacks. No audit can move those."""
         self._reliances: dict[str, tuple[tuple[int, float], Reliance]] = {}
 
     async def run(self) -> None:
@@ -210,8 +212,9 @@ class Reconciler:
                     if header.on_stores and not header.archive and audits.is_pending(header.id)
                 }
                 remaining = unsettled | (held or {})
+                forgotten = [f"blobs/{each} (unknown to the ledger)" for each in sorted(self._forgotten.get(name, ()))]
                 store.scans_to_move = (
-                    None if held is None or store.drain_changes != drain_changes else sorted(remaining)
+                    None if held is None or store.drain_changes != drain_changes else sorted(remaining) + forgotten
                 )
                 moving[name] = remaining
                 for header in (held or {}).values():
@@ -235,6 +238,7 @@ class Reconciler:
 
     async def _relying_on(self, name: str) -> dict[str, Header]:
         store = self._farm.fleet.stores[name]
+        self._forgotten.pop(name, None)  # Nobody can see whether they are still there.
         occasion = store.drain_changes, store.heard_s
         if name not in self._reliances or self._reliances[name][0] != occasion:
             self._reliances[name] = occasion, Reliance(self._term, self._stores, name)
@@ -253,7 +257,8 @@ class Reconciler:
             summaries |= {each: "" if told == handed.get(each, {}).get(store) else told for each, told in page.items()}
             if set(summaries.values()) - {"", UNREADABLE}:
                 break
-        held = await self._term.history.named(each for each in scan_ids if summaries.get(each) != "")
+        held = await self._term.history.named(folders := [each for each in scan_ids if summaries.get(each) != ""])
+        self._forgotten[store] = _unknown(folders, held)
         return {
             name: header
             for name, header in held.items()
@@ -270,12 +275,16 @@ class Reconciler:
 
     def _note_unknown(self, folders: Collection[str], headers: dict[str, Header], place: str) -> None:
         """A scan that the ledger lacks is never erased, since these may be its only copies. Health names it."""
-        others = set(folders) - {header.id for header in headers.values()}
-        unknown = {folder for folder in others if re.fullmatch(SCAN_ID_PATTERN, folder)}
+        unknown = _unknown(folders, headers)
         if news := sorted(unknown.difference(self._farm.audits.unknown_scans.get(place, ()))):
             text = "The ledger knows no scan for these folders in %s, so they stay until you remove them: %s"
             log.warning(text, place, " ".join(news), extra={"event": "unknown_scans"})
         self._farm.audits.unknown_scans[place] = unknown
+
+
+def _unknown(folders: Collection[str], headers: dict[str, Header]) -> set[str]:
+    others = set(folders) - {header.id for header in headers.values()}
+    return {folder for folder in others if re.fullmatch(SCAN_ID_PATTERN, folder)}
 
 
 def _rest_s(began: float, scans: int, least_s: float) -> float:

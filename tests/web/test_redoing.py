@@ -122,6 +122,17 @@ def test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_that_say_what_the
     expect(page.get_by_text("no flats yet")).to_have_count(0)
 
 
+def test_the_cuts_ask_at_once_for_rows_of_the_overview_that_were_late(site, visitor):
+    site.open(scan := random_scan(rows=300, columns=130, angles=24, fps=0.01))
+    site.send(scan, scan.slots[:-4])
+    rows = [{"row": row, "partial": False} for row in range(200)]  # After so many, the page rests for 100 s.
+    visitor.page.route(
+        "**/overview?*", lambda route: route.fulfill(json={"rows": rows, "missing_rows": [200]}), times=1
+    )
+    visitor.open(site, scan.name)
+    expect(visitor.part("cutsDetail")).to_contain_text("of 300 rows")
+
+
 def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor):
     scan = random_scan(angles=40)
     scan.frames["flats"] //= 5  # The projections are then brighter than the open beam.

@@ -11,6 +11,7 @@ import { COARSE_SIZE } from "./slice-panel.js";
 const MOST_ROWS = 256;
 const ROWS_AT_ONCE = 4; // A browser opens six connections to a host, and the rest of the page needs some.
 const OVERVIEW_SIZE = 64;
+const OVERVIEW_TRIES = 3;
 const NEAR_SHARE = 1 / 16; // Of the rows: a line may show a row that is so far from its own.
 const WORTH_AN_OVERVIEW_S = 3;
 const PREVIEWS_FROM_SHARE = 0.25;
@@ -47,7 +48,7 @@ export class Cuts {
   #place;
   #volume = new Map();
   #overviewDueAt = 0;
-  #triesInTheTail = 3;
+  #triesInTheTail = OVERVIEW_TRIES;
   #nextAt = 0;
   #redraw = null;
 
@@ -119,7 +120,7 @@ export class Cuts {
     } else if (this.#wantsOverview()) {
       const inTheTail = watch.status.state === "reconstructing";
       if (inTheTail) this.#triesInTheTail--;
-      const got = await watch.overview(OVERVIEW_SIZE, (picture) => this.#keep(picture));
+      const got = await watch.overview(OVERVIEW_SIZE, inTheTail ? 1 : OVERVIEW_TRIES, (picture) => this.#keep(picture));
       if (inTheTail && got.isWhole) this.#triesInTheTail = 0;
       this.#overviewDueAt = performance.now() + (got.rows * watch.previewGapMs(OVERVIEW_SIZE)) / 2; // Each is a preview.
     } else {

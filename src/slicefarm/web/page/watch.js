@@ -92,9 +92,10 @@ export class Watch extends EventTarget {
     }
   }
 
-  /** Gives `keep` each partial row of a small copy of the volume, as it comes. */
-  async overview(size, keep) {
+  /** Gives `keep` each partial row of a small copy of the volume. A further try waits for the late rows alone. */
+  async overview(size, tries, keep) {
     const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`);
+    if (missing_rows.length && tries > 1) return this.overview(size, tries - 1, keep);
     for (const { url, ...about } of rows.filter(({ partial }) => partial)) {
       keep({ ...(await this.#api.linked(url, this.#signal)), ...about, assumed });
     }

@@ -14,4 +14,6 @@ Found by a model testing overload from outside. Script: `overload/deadline_repor
 
 **What is left.** A leader that dies between the two writes leaves the shorter tail, and `test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies` is expected to fail. No fix was tried: the next leader cannot tell when the first write landed. After a pause, a tiny scan can complete before the store's report comes, and has the shorter tail until then.
 
+The script pauses the ledger 0.7 s after the last frame. On a crowded machine the scan can be complete by then, and the script calls its true tail of 0.3 s wrong. With 0.1 s it passed both times.
+
 **Tests.** `tests/coordinator/test_tails.py` and `tests/system/test_tails.py`.

@@ -186,6 +186,28 @@ def test_stores_that_note_their_seals_at_the_same_time_lose_none(archive):
     assert owner_of(archive / "identity-0").seals.keys() == {"ledger", *names}
 
 
+@pytest.mark.parametrize("loss", ["its draft is gone", "the file has changed"])
+def test_a_store_that_has_lost_a_race_leaves_the_next_ones_draft_alone(archive, monkeypatch, loss):
+    """Or two that sync slowly would remove each other's for ever."""
+
+    def write(draft, content):
+        if others:
+            assert others.pop().exists()
+            monkeypatch.undo()
+        else:
+            others.append(draft.with_name("of another store"))
+            others[0].touch()
+            if loss == "its draft is gone":
+                return
+            (archive / "identity-0").write_bytes(b"")
+        draft.write_bytes(content)
+
+    others = []
+    monkeypatch.setattr("slicefarm.ledger.archive_owner.write_synced", write)
+    assert may_erase_from(archive, running(Mark("first", 20)))
+    assert not others and owner_of(archive / "identity-0").mark == Mark("first", 20)
+
+
 def test_the_operators_word_counts_once(archive, ledger):
     assert not may_erase(archive, ledger, is_of_earlier_release=True)
     shutil.copytree(ledger.rename(ledger.with_name("before the restore")), ledger)

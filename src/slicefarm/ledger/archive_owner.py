@@ -11,9 +11,11 @@ has left in the file since. Where such a copy is not ruled out, erasing waits fo
 
 import contextlib
 import errno
+import random
 import re
 import secrets
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
@@ -22,6 +24,7 @@ from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
 
+_LONGEST_BACK_OFF_S = 1.0
 _IDENTITIES = "identity-*"
 _SOLE_OWNER_FILE = "sole-owner"
 """An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
@@ -211,6 +214,7 @@ def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) 
 def _note(identity: Path, archive: Path, places: Places, is_proven: bool = False) -> bool:
     """Returns whether the file is up to date."""
     while (noted := _noted(owner := owner_of(identity), archive, places, is_proven)) != owner:
+        began = time.monotonic()
         try:
             if _swap(identity, owner, noted):
                 break
@@ -219,6 +223,7 @@ def _note(identity: Path, archive: Path, places: Places, is_proven: bool = False
             if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places.paths):
                 raise
             return False
+        time.sleep(random.uniform(0, min(time.monotonic() - began, _LONGEST_BACK_OFF_S)))  # Both may have lost.
     return True
 
 
@@ -230,7 +235,9 @@ def _swap(identity: Path, old: Owner | None, new: Owner) -> bool:
         drafts.mkdir()
     try:
         write_synced(draft, msgspec.msgpack.encode(new))
-        for other in {*drafts.iterdir()} - {draft}:
+        if draft not in (found := {*drafts.iterdir()}) or owner_of(identity) != old:
+            return False  # Losers that removed drafts would keep each other from ever winning.
+        for other in found - {draft}:
             other.unlink(missing_ok=True)
         if owner_of(identity) != old:
             return False

@@ -11,6 +11,6 @@ Unwritten keys stay 0, since a writer may leave the projections' keys to the fil
 
 Of the same kind: a frame that a virtual dataset maps less of than of the others was used with fill values, and now counts as lost.
 
-**Cost.** None is known.
+**Cost.** Each source is opened twice more. A first version opened and closed it for each mapping, and 3,000 single angles took 147 s (`virtual_angles_open_slowly`).
 
 **Tests.** The first two, and `test_a_frame_that_a_virtual_dataset_maps_only_in_part_is_lost`, in `tests/sources/test_unwritten.py`.

@@ -9,6 +9,6 @@ A regression from [an earlier fix](bug-other-scans-flats.md). A model testing th
 **Failed attempts.** The first covered only scans that were opened without the note. The second left it out of the settings, so no status or export told of the shared flats (`shared_flats_note_not_recorded`).
 Ignoring all notes was rejected: a scan could then name another lender than its frames came from.
 
-**Cost.** `submit` makes one more request.
+**Cost.** Such a resume takes two more requests, and the first is listed as a refusal.
 
-**Tests.** `test_a_scan_resumes_once_its_neighbours_have_changed`, and those before and after it, in `tests/detector/test_one_name.py`.
+**Tests.** `test_a_scan_resumes_once_its_neighbours_have_changed`, and those around it, in `tests/detector/test_one_name.py`.

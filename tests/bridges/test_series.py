@@ -403,3 +403,11 @@ def test_unmarked_still_images_of_the_sample_do_not_replace_the_flats(stills, co
 @pytest.mark.parametrize("text", ["dd fff", "dd fff fff"])
 def test_the_flats_of_a_sample_that_takes_no_counts_serve_it_unless_others_were_brighter(text):
     assert taken_as(unmarked("dfp", f"{text} pppp", LEVELS | {"f": 700}), "flats") == "fff"
+
+
+@pytest.mark.parametrize("counts", [{}, {"flats": 3}])
+@pytest.mark.parametrize("sample", [2200, 2480])
+@pytest.mark.parametrize(("order", "darks", "test"), [("fp", "", 45_000), ("dfp", "dd", 250_000)])
+def test_a_long_test_exposure_does_not_make_the_flats_look_dark(order, darks, test, sample, counts):
+    detector = unmarked(order, f"t {darks} fff pppp", {"t": test, "d": 0.01, "f": 2500, "p": sample}, **counts)
+    assert (taken_as(detector, "darks"), taken_as(detector, "flats")) == (darks, "fff")

@@ -21,6 +21,7 @@ from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.files import Choices, open_scan
+from slicefarm.sources.files.assembly import ZEROS_LAST
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.system.commands import refusal, slicefarm, succeeds
@@ -174,6 +175,14 @@ async def test_a_scan_resumes_once_a_stray_image_has_joined_its_folder(client, s
         await interrupted(client, scan, FRAMES[:20], await submission.declared_settings(client, scan, source, Reuse()))
     tifffile.imwrite(tmp_path / "snapshot.tif", read_frame(File(), "projections", 0))
     succeeds("submit", tmp_path, "--cluster", cluster_file, "--scan", scan, "--angle-range", 0, 178.8, "--center", 7.5)
+    assert await held(client, scan) == File().pixels()
+
+
+async def test_a_scan_that_was_begun_without_the_note_on_closing_darks_resumes(client, scan):
+    await interrupted(client, scan, FRAMES[:20])
+    file = File()
+    file.settings = replace(SETTINGS, notes=(*SETTINGS.notes, ZEROS_LAST))
+    await send_file(client, scan, file)
     assert await held(client, scan) == File().pixels()
 
 

@@ -1,5 +1,6 @@
 """Frames that look like another kind, and that the engine would use, are named. Sound scans pass."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -74,3 +75,14 @@ def test_just_the_frames_that_are_mixed_up_are_named(name, seed):
 @pytest.mark.parametrize("name", SOUND)
 def test_a_sound_scan_that_resembles_them_passes(name):
     assert trial(name, 4) == "passed"
+
+
+def test_a_loss_of_the_beam_in_a_noisy_scan_is_no_sample_that_suddenly_appears():
+    settings, frames = scan()
+    random, count = np.random.default_rng(0), len(frames["projections"])
+    frames["darks"][:] = 0
+    for kind, counts in ("flats", 200), ("projections", 150):
+        frames[kind][:] = random.normal(counts, 10, frames[kind].shape)
+    lost = frames["projections"][48 : 48 + count // 5]
+    lost[:] = random.normal(10, 20, lost.shape).clip(0)
+    assert Case(settings, frames).refusal() == ""

@@ -206,6 +206,9 @@ def test_a_scans_number_before_a_clock_is_no_hour(tmp_path, form):
         ("oak/img", ["scan2/img", "scan3/img"], "flats/img"),
         ("tomo_1", ["tomo_2", "tomo_3"], "flat_tomo_1"),
         ("rod2/img", ["rod/img"], "flats/img"),
+        ("sample2", ["sample1"], "flat_1s"),
+        ("sample2", ["sample1"], "sample2_flat1"),
+        ("sample2", ["sample1"], "flat_00001"),
         ("rod/img", ["rod2/img", "rod3/img"], "flats/img"),
     ],
 )

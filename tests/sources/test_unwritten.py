@@ -80,6 +80,17 @@ def test_a_missing_file_is_not_taken_from_another_data_set_in_the_working_direct
         assert Read(nxtomo(tmp_path / folder / "bone.nx", data=data)).is_the_scan()
 
 
+def test_a_linked_scan_takes_no_angles_from_the_working_directory(tmp_path, monkeypatch):
+    for name, angles in ("own", STACK_ANGLES), ("other", STACK_ANGLES + 30):
+        (tmp_path / name).mkdir()
+        nxtomo(tmp_path / name / "scan.nx", angles=in_two_files(tmp_path / name, angles))
+    (link := tmp_path / "link.nx").symlink_to("own/scan.nx")
+    assert Read(link).is_the_scan()
+    monkeypatch.chdir(tmp_path / "other")
+    with pytest.raises(Problem, match="would take the working directory's"):
+        Read(link)
+
+
 @pytest.mark.parametrize("spare_ids", [0, 2])
 @pytest.mark.parametrize("chunks", [None, (1, 5, 7), (4, 5, 7)])
 def test_the_ids_place_the_frames_of_a_stack_that_was_sized_for_the_plan(h5, chunks, spare_ids):

@@ -28,6 +28,7 @@ from slicefarm.detector.stream import stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
+from slicefarm.sources.files.assembly import ZEROS_LAST
 from slicefarm.sources.files.neighbours import SHARED, STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 
@@ -84,9 +85,16 @@ async def send_file(
     reuse: Reuse = _NOTHING,
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan."""
-    settings = await declared_settings(client, scan, source, reuse)
+    settings = await _own_settings(client, source, reuse)
+    try:
+        is_new = await when_there_is_room(lambda: client.open(scan, settings))
+    except Problem as problem:
+        if problem.code != "conflict":
+            raise
+        settings = await declared_settings(client, scan, source, reuse)
+        is_new = await when_there_is_room(lambda: client.open(scan, settings))
     saved: list[Frame] = []
-    if not await when_there_is_room(lambda: client.open(scan, settings)):
+    if not is_new:
         await until_quiet(client, scan)
         saved = await saved_frames(client, scan, settings)
     read = functools.partial(read_frame, source)
@@ -98,20 +106,25 @@ async def send_file(
 
 async def declared_settings(client: AsyncClient, scan: str, source: Source, reuse: Reuse) -> ScanSettings:
     """A scan that is begun keeps its notes about other files in its folder, since those may have moved."""
-    settings = msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
+    settings = await _own_settings(client, source, reuse)
     try:
         begun = (await client.recipe(scan)).settings.notes
     except Problem as problem:
         if problem.code not in ("unknown_scan", "deleted"):
             raise
         return settings
-    own = [note for note in settings.notes if not _is_of_other_files(note)]
-    notes = tuple(note for note in begun if note in own or _is_of_other_files(note))
+    own = [note for note in settings.notes if not _may_differ(note)]
+    notes = tuple(note for note in begun if note in own or _may_differ(note))
     return msgspec.structs.replace(settings, notes=notes) if set(own) <= set(notes) else settings
 
 
-def _is_of_other_files(note: str) -> bool:
-    return SHARED in note or note.startswith(STRAYS)
+async def _own_settings(client: AsyncClient, source: Source, reuse: Reuse) -> ScanSettings:
+    return msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
+
+
+def _may_differ(note: str) -> bool:
+    """0.7.0 did not write the last."""
+    return SHARED in note or note.startswith(STRAYS) or note == ZEROS_LAST
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:

@@ -38,10 +38,15 @@ def is_mixed(levels: Collection[float], brightest: float) -> bool:
 class Brightness:
     """Of the unmarked series ahead of a scan, and of its first projection."""
 
-    def __init__(self, levels: Collection[float], projection: float | None) -> None:
+    def __init__(self, levels: Collection[float], projection: float | None, has_darks: bool = True) -> None:
         every = [*levels] if projection is None else [*levels, projection]
         self._darkest, self._brightest = min(every, default=0), max(every, default=0)
         self._projection, self._can_compare = projection or 0, len(every) > 1
+        self._has_darks = has_darks
+        self._most_dark = self._darkest + _DARK_SPREAD * (self._brightest - self._darkest)
+        if projection is not None:  # A long test exposure widens that range. The projection may have had no beam.
+            has_beam = self._darkest < projection / _CONTRAST and projection > 1
+            self._most_dark = min(self._most_dark, projection / 2 if has_beam else (1 + _DARK_SPREAD) * projection + 1)
 
     @property
     def is_clear(self) -> bool:
@@ -54,7 +59,7 @@ class Brightness:
     def allows(self, kind: FrameKind, level: float | None) -> bool:
         if level is None or not self._can_compare:
             return True
-        is_darkest = level <= self._darkest + _DARK_SPREAD * (self._brightest - self._darkest)
+        is_darkest = level <= self._most_dark
         if kind == "darks":
             return is_darkest and level < (1 - _BEAM_DRIFT) * self._brightest
-        return level >= self._projection / 2 and not (is_darkest and self.is_clear)
+        return level >= self._projection / 2 and not (self._has_darks and is_darkest and self.is_clear)

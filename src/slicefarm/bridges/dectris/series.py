@@ -390,7 +390,7 @@ class Sorter:
         for each in self.memory.waiting:
             each.levels = [] if is_mixed(each.levels, brightest) else each.levels
         levels = [each.level for each in self.memory.waiting if each.level is not None]
-        brightness = Brightness(levels, max(series.levels, default=None))
+        brightness = Brightness(levels, max(series.levels, default=None), "darks" in self._given.order)
         if brightness.is_clear:
             self._tell_by_brightness(brightness, start)
         self._forget_superseded()

@@ -121,6 +121,9 @@ def _opening_like_flats(views: np.ndarray, flats: np.ndarray, noise: float, open
     """Marks the views that show nothing, if others suddenly show much. None unless most of the opening is empty."""
     lit, patterns = views.min(axis=1) < _NO_BEAM, levelled(views)
     contrast = patterns.var(axis=1)
+    dim = (views.mean(axis=1) > _NO_BEAM) & (views.min(axis=1) > _NO_BEAM / 4)
+    if 2 * dim.sum() < len(views):  # The noise of a lost beam is no sample. A dense one would be there for longer.
+        lit &= ~dim
     if len(views) < opening or not lit[:opening].any():
         return None
     plain = 4 * np.quantile(contrast[:opening][lit[:opening]], 0.5, method="higher")

@@ -42,6 +42,7 @@ from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.views import viewed
 from slicefarm.sources.source import Pixels
 
+ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
 FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 """As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
@@ -295,7 +296,7 @@ def _look_for_unwritten_darks(frames: Mapping[FrameKind, list[Frame]], notes: li
     darks, last = frames["darks"], frames["projections"][-1]
     blank = len(list(itertools.takewhile(Frame.is_blank, reversed(darks))))
     if 1 < blank == len(darks) and darks[0].stack.name == last.stack.name and darks[0].number > last.number:
-        notes.append("The darks come last and hold nothing but zeros, so the dark level is taken as zero.")
+        notes.append(ZEROS_LAST)
     if not 1 < (written := len(darks) - blank) < blank:
         return
     first, other, sample = (np.median(one.read()) for one in (darks[0], darks[written - 1], frames["projections"][0]))

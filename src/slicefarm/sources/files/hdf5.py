@@ -140,7 +140,15 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
     places = [path] if path.is_absolute() else []
     relative = Path(path.name) if path.is_absolute() else path
     places += [Path(folder, relative) for folder in folders] + [relative] * (not _is_astray(relative, here))
-    return next(filter(is_file, places), None)
+    found = next(filter(is_file, places), None)
+    is_tried_after = (
+        here.is_symlink() and found == here.resolve().parent / relative != (here.parent / relative).resolve()
+    )
+    if found and is_tried_after and is_file(relative) and not relative.samefile(found):
+        raise invalid(
+            f"{dataset.name} needs {found}, but HDF5 would take the working directory's. Give {here.resolve()}."
+        )
+    return found
 
 
 def selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:
@@ -198,17 +206,22 @@ def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
     if dataset.chunks:
         dataset.id.chunk_iter(lambda chunk: written[chunk.chunk_offset[axis] :][: dataset.chunks[axis]].fill(True))
         return written
+
+    @functools.cache
+    def of_source(file_name: str, name: str) -> np.ndarray | None:
+        if (path := source_file(file_name, dataset)) is None:
+            raise invalid(f"{dataset.name} takes values from {file_name}, which is missing. Put that file back.")
+        source = require(h5py.File(path, "r"), name)  # It closes with `source`. `close` would visit every selection.
+        return _written(source, nesting + 1) if source.ndim == 1 and source.size <= _MAX_LIST else None
+
     for space, file_name, name, source_space in dataset.virtual_sources():
-        places = selected(space, dataset.size, axis)
+        places = selected(space, len(written), axis)
         written[places] = True
         if "%b" in file_name + name or nesting > MAX_NESTING:
             continue
-        if (path := source_file(file_name.replace("%%", "%"), dataset)) is None:
-            raise invalid(f"{dataset.name} takes values from {file_name}, which is missing. Put that file back.")
-        with h5py.File(path, "r") as file:
-            if (source := require(file, name.replace("%%", "%"))).ndim == 1 and source.size <= _MAX_LIST:
-                theirs = _written(source, nesting + 1)[selected(source_space, source.size)][: len(places)]
-                written[places] = np.pad(theirs, (0, len(places) - len(theirs)))
+        if (theirs := of_source(file_name.replace("%%", "%"), name.replace("%%", "%"))) is not None:
+            theirs = theirs[selected(source_space, len(theirs))][: len(places)]
+            written[places] = np.pad(theirs, (0, len(places) - len(theirs)))
     return written
 
 

@@ -14,6 +14,8 @@ from slicefarm.sources.files import names
 _Mark = tuple[str, int, int | None]
 """A word, which of the numbers after it this is, and that number."""
 _PARTS = re.compile(r"[0-9]+|[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_A-Za-z]+")
+_WHOLE_NUMBER = re.compile(r"[0-9]+(?![^\W_])")
+"""Without a unit, as the one in `flat_1s` has."""
 _CLOCK = re.compile(
     r"""(?<!\d)(?:
         20\d\d(?:\D?\d\d){2}\D(?:\d{6}|(?:\d\d-\d\d-|\d\d_\d\d_|\d\d\.\d\d\.)\d\d(?!\D\d\d(?!\d)))  # After a date.
@@ -42,7 +44,8 @@ class Neighbours:
         """Of other scans. Neither a stray image is one, nor a part of this scan's series that was not chosen."""
         self._theirs = frozenset().union(*map(_marks, self.projections)).difference(*map(_marks, own))
         self._theirs |= frozenset().union(*map(_naming, scans)) - _naming(own)  # `rod2_7` is no `rod_2`.
-        self._their_numbers = _numbers(frozenset().union(*map(_naming, scans))) - _numbers(_naming(own))
+        theirs, ours = (frozenset().union(*map(_scan_numbers, some)) for some in (self.projections, own))
+        self._their_numbers, self._own_numbers = theirs - ours, ours - theirs
         shorter = [some for some in scans if some[0] not in alike and _common(some) < self._common]
         self._shorter = [(_common(some), _telling(some, own)) for some in shorter]
         """Of scans such as `rod` beside `rod2`, which have no mark of their own."""
@@ -65,7 +68,8 @@ class Neighbours:
 
     def claim_series(self, series: Sequence[PurePath]) -> bool:
         """A counter may pass through another scan's number, as `flat_rod_2` does beside `rod2`."""
-        if _numbers(_common(series)) & self._their_numbers:  # After any word, as in `flat_001_7` beside `proj_001_7`.
+        numbers = frozenset.intersection(*(frozenset(_WHOLE_NUMBER.findall(str(name))) for name in series))
+        if numbers & self._their_numbers and not numbers & self._own_numbers:  # As `flat_001_7` beside `proj_001_7`.
             return True
         claimed = sum(map(self.claim, series))
         return 2 * claimed >= len(series) if len(names.changing_numbers(series)) == 1 else claimed > 0
@@ -89,8 +93,9 @@ def _common(series: Sequence[PurePath]) -> frozenset[_Mark]:
     return frozenset.intersection(*map(_marks, series)) if series else frozenset()
 
 
-def _numbers(marks: frozenset[_Mark]) -> set[int]:
-    return {number for _, _, number in marks if number is not None}
+def _scan_numbers(name: PurePath) -> list[str]:
+    """As they are written, and without the last, which counts frames."""
+    return _WHOLE_NUMBER.findall(str(name))[:-1]
 
 
 def _naming(series: Sequence[PurePath]) -> frozenset[_Mark]:

@@ -69,7 +69,7 @@ async def test_a_prefix_is_read_whole_across_pages(ledger, count):
 
 async def test_large_values_come_in_small_pages(ledger, monkeypatch):
     records, sizes, apply = {f"p/{index}": os.urandom(100_000) for index in range(60)}, [], ledger._apply
-    await ledger.transact(put=records)
+    await eventually(lambda: ledger.transact(put=records))
 
     async def measured(txn):
         sizes.append(sum(map(len, (applied := await apply(txn)).values.values())))

@@ -100,6 +100,16 @@ def test_of_five_one_bad_disk_makes_nobody_wait_for_a_member_without_a_vote(vote
         assert "e, whose disk may be the newest" in plan(bad, second, *others, names="abcde").reason
 
 
+@pytest.mark.parametrize(
+    "third",
+    [vouching("first"), DiskReport(obstacle="removed", unopenable=True), DiskReport(has_followed=True)],
+    ids=["rejoining", "removed", "following"],
+)
+def test_of_five_a_disk_that_lacks_its_copy_by_no_fault_leaves_room_for_an_old_one(third):
+    stale = copy("first", 5, voters="abc")
+    assert "d and e, whose disk may be the newest" in plan(stale, stale, third, names="abcde").reason
+
+
 def test_an_old_disk_and_a_member_that_never_got_its_vote_back_do_not_outvote_the_right_disk():
     assert isinstance(plan(BACKUP, BACKUP, copy("right", 9, copy("first", 7, voters="ac"), voters="ac")), Wait)
 

@@ -212,11 +212,13 @@ def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     """Whether the voters' disks are proof enough, so that no other member need be heard.
 
     They are if each has its copy. Of two voters, both hold every write, so one that is known not to be old will do.
-    Of more, one may lack its copy, if no other has followed a later generation: that one's voters could be any.
+    Of more, one may be blank or damaged, since no other is then old. None may have followed a later generation, whose
+    voters could be any. A disk that vouches or cannot be opened need not be the bad one.
     """
     copies = _copies(voters, disks)
-    if len(copies) == len(voters) - 1 >= 2:
-        return not any(disk.has_followed or disk.is_put_back for disk in copies)
+    bad = [disk for name in voters if (disk := disks.get(name)) and disk.rank is None and not disk.obstacle]
+    if len(bad) == 1 and len(copies) == len(voters) - 1 >= 2:
+        return not any(disk.has_followed or disk.is_put_back for disk in copies + bad)
     return len(copies) == len(voters) or (len(voters) == 2 and any(disk.watched for disk in copies))
 
 

@@ -26,6 +26,39 @@ That short run had no crowd of readers, whose connections remain the likely caus
 **Tests.** `test_the_connections_of_a_burst_are_closed_although_calls_keep_coming` and `test_closed_connections_are_forgotten_long_before_the_crowd_is_full`.
 `test_memory_open_files_and_tails_stay_level_through_a_long_day` is still expected to fail.
 
+## A whole long day
+
+`day --periods 42` then ran to its end on ed37505, on six cores of a busy machine, with 1,260 scans. It broke two rules.
+
+| Rule | By |
+|---|---|
+| `level_tails` | The worst tail of period 29, with 2.51 s against 1.60 in the baseline. The last five periods before the restart had 1.3 to 1.7 s, so there is no trend |
+| `level_usage` | Two ledger members, from about 160 to 210 MB, and one store's open files, from 162 to 229 |
+
+The leader went from 104 to 120 MB, which is inside its limit, and each worker by about 0.1 MB a minute.
+
+The plain `day` ran once more, on six cores at a load of 110 to 170. It kept both rules. Its 120 s for reading back ran out again, which broke `everything_finishes` and `frames_read_back`.
+Those five frames were being read at that moment, and no read was refused.
+
+## What the leader keeps
+
+I looked for something that it keeps for each ended scan, and found nothing. The day ran with tiny scans, 75 a minute and 15 re-runs, on three cores at a load of 120 to 170. These are each minute's lowest figures.
+
+| Minute | Python's blocks | Heap in use, MB | Heap's span, MB | Anonymous memory, MB | Open files |
+|---|---|---|---|---|---|
+| 2 | 392,617 | 31.0 | 32.1 | 63.2 | 52 |
+| 5 | 392,413 | 34.0 | 43.4 | 66.4 | 57 |
+| 9 | 395,171 | 34.0 | 56.0 | 69.6 | 53 |
+| 12 | 396,902 | 33.0 | 62.2 | 70.5 | 53 |
+
+So what is in use stays level, while the heap round it grows. That is fragmentation. Without TLS, on SQLite, the span grew by 5 MB in five minutes, against 14 here,
+which points to [the buffers of TLS connections](history.md#why-a-long-day-kept-growing) again. There `tracemalloc` showed only the bounded caches filling.
+**It is not bounded.** I tried no cure beyond the trimming that is there. Another allocator, or smaller buffers in uvloop, would be next.
+
+A worker's heap in use was level too, but it gained about 9 of Python's small blocks a scan. I did not find whose they are.
+
+**Failed attempt.** At twice that rate, with `tracemalloc` and TLS, the cluster was overloaded and changed its leader, so the run showed only waiting connections.
+
 ## The ledger's members
 
 They went from about 160 to 210 MB. A model sampled each etcd's Go heap through nine periods of the day. Its live part rose and fell between 31 and 40 MB, in step with etcd's snapshots, and the node's own process was level.

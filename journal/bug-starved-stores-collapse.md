@@ -72,6 +72,9 @@ That model also noted that lateness was looked at every 0.1 s, the usual period 
 While admission still took two, they ended 1.9 to 3.5 s later beside the readers. The checker's readers share connections with its detectors, so their requests are parsed before they can be held.
 Accepting all three in time would need stores that take about a third less CPU for a frame. That was not tried.
 
+A later run, at a load of 140, had 3.56 s for the one pair. So I sent that scan six times with no rush. Its last frame was saved 0.4 to 0.5 s late without readers, and 0.7, 2.0 and 3.1 s late beside 20 reads a second.
+It takes all that those stores can save, so whatever readers cost is added to its tail. Admission cannot mend this check: the three scans' frames would wait 15 s, where it allows 12.
+
 `python -m benchmarks.shift --seed 22 --scarce store-cpu --load 2` now finishes all its scans. It limits running stores, and its first burst is accepted before that shows. In one run, 5 of 11 scans were late, and 69% of the bytes were sent in vain.
 
 **Left.** A reader's new TLS connection cannot be told from a sender's, so each handshake is paid for. Every request that is given up still costs about 0.5 ms, so enough senders can use up any store. Admission has to prevent that.

@@ -96,3 +96,22 @@ and stores began to spend less when short of CPU.
 
 In these runs no lease expired, and at most 0.9% of updates were repeated, which meets the target of 1%.
 At commit b, the shift with the stores' CPU at 200% collapsed and finished no scan. Only the one run above shows that this is cured.
+
+## 0.8.0 against 0.7.0, on six cores
+
+These are **not the shift as documented**, which needs 30 cores. They had `--workers 3`, on six cores of a machine with a load of 85 to 160 on 32, and tests shared those cores at times.
+Each is one run, and the releases took turns. 0.8.0 was febcea5 for the first four rows and 43324b9 for the rest, with [the stores' shorter target](bug-rush-on-slow-disks.md). Every slice was right.
+
+| Seed | Compute | Late: 0.7.0; 0.8.0 | Refused, of 32 to 35 | Worst tail, s | Acknowledgements, p99, s |
+|---|---|---|---|---|---|
+| 41 | 60% | 0; 0 | 0; 6 | 13.4; 12.5 | 9.6; 12.0 |
+| 41 | 200% | 0; 0 | 5; 8 | 11.4; 12.3 | 3.0; 2.9 |
+| 42 | 60% | **2**; 0 | 2; 11 | 28.5; 19.9 | 28.2; 12.3 |
+| 42 | 200% | 0; 0 | 9; 10 | 13.2; 10.6 | 6.8; 2.3 |
+| 43 | 60% | **15**; **1** | 6; 15 | Never ended; 20.2 | 46.6; 18.1 |
+| 43 | 200% | 0; 0 | 14; 16 | 14.1; 11.8 | 13.1; 10.0 |
+
+At 200%, 0.8.0 refuses one to three scans more. At 60% the workers' caps leave the stores too little CPU, so that is an overload as well. There it refuses six to nine more, and has 1 late scan for 17.
+Seed 42 at 60% repeated 5.5% of its updates on 0.8.0, against a target of 1%. The others repeated none.
+
+With all 20 workers on those six cores, a980d6d refused 17 of 33 scans of seed 41 at 60% and had 2 late. At 200% it refused 20 of 32, and had 10 late.

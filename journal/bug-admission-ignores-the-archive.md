@@ -17,6 +17,7 @@ if the reading that is left for it, and for those ahead of it, does not fit its 
 |---|---|
 | Take an unread archive for one spinning disk | A Kestrel re-run from a fast one would be refused though it fits, and a refused one measures nothing |
 | Time the reading back after archiving | It may come from the page cache, and reads whole files in turn, where workers read thin bands at once |
+| Take an unread archive for very slow | The test's gives half a frame a second. No rate refuses that re-run and accepts any other |
 | Probe before answering | It has the same trouble with the cache, and a refusal must come within a second |
 
 **Cost.** A reading from a small re-run, which keeps few reads under way, can refuse a large one that would have fitted. It doubles every five minutes, and a re-run with a longer deadline renews it.

@@ -39,7 +39,10 @@ A model that tested that fix from outside choked both workers of a small scan, b
 The second also hid teams whose slices do arrive, or whose fetching is slow: in the simulation they had tails of 22 and 33 s, against 20.
 
 **Fix.** Paths that leave half their share of the link unused say nothing of the others, which then count as quick. The script has a tail of 12.4 s.
-If the link itself is far slower than the leader believes, a scan that will be late can now have rows repeated in vain on idle workers.
+
+**Left.** The leader cannot tell such a team from a shared link that has all but stopped, and then repeats rows in vain. In the simulation this fix took that from 1.0 to 3.3 times the work, with the same tail.
+On real processes behind 150 kB/s (`slow_link_backups.py`) it happened before the fix too: 3.3 times and a tail of 65 s, against 3.0 times and 58 s after it, in one run each.
+One round of backups should be enough to tell. `test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once` is expected to fail.
 
 A model that read the fix saw two more gaps. With a deadline of a day, the last moment came a day late, so it now comes after a minute at most. And workers whose memory was full of earlier scans counted as able to take over, which they no longer do.
 Each has a test in `tests/coordinator/test_lateness.py`.

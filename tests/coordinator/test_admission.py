@@ -241,6 +241,18 @@ def test_a_scan_that_borrows_memory_waits_for_an_earlier_one_that_was_not_counte
     assert len(stage.tails_s) >= 2 and stage.tails_s.get("i/small", 0) <= 10
 
 
+def test_a_slow_scans_flats_and_darks_count_towards_the_memory_that_it_holds():
+    stage = BusyStage(6, gups=0.02, memory_gb=0.03)
+    slow = stage.accept("g/slow", settings(200, 256, 40, fps=1, flats=20, darks=20, flats_last=False))
+    stage.save(slow, [slot for slot in slow.unsaved if not slot.startswith("projections")])
+    stage.begin(slow)
+    stage.run(1)
+    with contextlib.suppress(Problem):
+        stage.stream("h/quick", settings(16, 256, 600, fps=600, deadline_s=25, flats_last=False))
+    stage.run(100)
+    assert "g/slow" in stage.tails_s and stage.tails_s.get("h/quick", 0) <= 25
+
+
 @pytest.mark.parametrize("shared", [False, True])
 def test_a_series_of_ten_kestrel_scans_is_accepted(shared):
     stage = Stage(workers=64, link_mb_s=1000 * (1 + shared), link_shared=shared)

@@ -45,6 +45,7 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
     ],
     "Accepted scans can be late": [
+        Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),
@@ -54,6 +55,7 @@ OPEN_BUGS = {
         Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
     ],
     "Scans that would fit can be refused": [
+        Plain("test_coordinator.py::test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory"),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
     "Memory can leak": [

@@ -1,9 +1,36 @@
 """Open bugs of the coordinator's pure core."""
 
 from slicefarm.model.errors import Problem
+from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_archive_reruns import read_slowly, rerunning
 from tests.known_issues.expecting import open_bug, the_bug
+
+
+@open_bug
+def test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory():
+    stage = BusyStage(6, gups=0.02, memory_gb=0.03)
+    stage.stream("g/slow", settings(400, 256, 40, fps=1 / 3, flats_last=False))
+    stage.run(1)
+    try:
+        stage.accept("h/quick", settings(32, 256, 600, fps=50, flats_last=False))  # 13 s of work with a worker lost
+        refused_for = None
+    except Problem as problem:
+        refused_for = problem.extra["resource"]
+    assert refused_for in (None, "memory")
+    with the_bug():
+        assert not refused_for
+
+
+@open_bug
+def test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once():
+    stage = BusyStage(6, gups=0.5)
+    scan = stage.stream("g/a", settings(48, 256, 150, fps=15, deadline_s=20))
+    stage.link_bytes_per_s = 1e5
+    stage.run(200)
+    assert scan.state == "complete"
+    with the_bug():
+        assert stage.updates < 2.1 * scan.settings.updates(48, 150)
 
 
 @open_bug

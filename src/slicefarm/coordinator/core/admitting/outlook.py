@@ -59,7 +59,8 @@ class Outlook:
         self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"
         self._workers = sorted(workers, key=lambda worker: worker.speed.gups(columns=2048))
         self._least_memory_bytes = min(worker.memory_bytes for worker in workers)
-        self._memory_bytes = sum(self._left_of(sorted(worker.memory_bytes for worker in workers)))
+        self._memories = Counter(self._left_of(sorted(worker.memory_bytes for worker in workers)))
+        self._memory_bytes = sum(self._memories.elements())
         self._staging_bytes = sum(self._left_of(sorted(worker.staging_bytes for worker in workers)))
         self._stores = max(2, len(fleet.tier_in_use()) - (not bad_data))
         self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
@@ -185,9 +186,15 @@ class Outlook:
             in_order=in_order,
             stageable=in_order + staged,
             search_s=_SEARCH_S * searches * (settings.center is None),
-            sums=sum_bytes(settings, settings.slices) / self._memory_bytes,
+            sums=self._share_of_memory(scan, tasks),
             refilling_s=max(_REFILL_S * fills, min(_SLOW_REFILL_S * fills, _MOST_DOUBTED * computing_s)),
         )
+
+    def _share_of_memory(self, scan: Scan, tasks: int) -> float:
+        """As the scheduler allots it: with flats, darks and margins, and only whole rows on each worker."""
+        rows = scan.settings.slices
+        room_rows = sum(count * fitting_rows(scan, size_bytes) for size_bytes, count in self._memories.items())
+        return max(rows / room_rows, (task_bytes(scan, rows) + (tasks - 1) * task_bytes(scan, 0)) / self._memory_bytes)
 
     def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:
         """How many it is cut into, how many times over they read the frames, and their crowding."""

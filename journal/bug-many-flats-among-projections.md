@@ -24,8 +24,7 @@ file, with the skips to give. No slice changes its bytes. That also names the ri
 **Wrong guesses.** The first version went by lines without their outliers, which moved the run's end by up to three projections. It also refused 4 of 25
 tiny samples that swing into view, so the sample must now appear away from the edges.
 
-A model that compared random scans found 3 of 89 refused, in which the beam was lost for a while: in a noisy scan, those frames passed for the sample, and the good ones for flats.
-Frames that are dim all over now count only if they are most of the scan. So a dense, wide sample behind more flats than it has projections is no longer refused. The last test in `tests/engine/test_mixups.py` shows it.
+[A lost beam passed for the sample](bug-lost-beam-passes-for-the-sample.md) too.
 
 **Counts** are in [the manual](../docs/bad-frames.md#frames-that-look-like-another-kind). Before, none of 200 such scans was refused.
 

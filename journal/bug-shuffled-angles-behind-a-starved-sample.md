@@ -33,7 +33,10 @@ White spots made jumps too: clipping them left 5 new false alarms in 20 scans, a
 | A full turn declared as half | 10 | 7 | 7 |
 | Eleven kinds of good ones, 220 in all | | 2 | 2 |
 
-That costs one more binning of each dense row.
+A model testing that from outside got a false jump from dense fins, whose gaps flash when they are seen edge on (`dense_fins_blamed`). The steps around a jump must now be ordinary ones.
+With new seeds, that cut such rows from 13 of 120 to 1, and left the first three rows above as they are. `test_gaps_that_flash_between_dense_fins_are_no_jump` shows it.
+
+That one false warning, and one more binning of each dense row, are the cost.
 
 **Still open.** A full turn that is declared as half has no jump, and rows whose steps are mostly noise show none. 0.7.0 named a few more, but it also refused half of the good ones.
 

@@ -420,3 +420,14 @@ def test_a_beam_that_falls_does_not_hide_a_faint_sample_that_changes(attenuation
     dimming = np.linspace(1, 1 - fall, 360)[:, None]
     scan = Made(rows=8, attenuation=attenuation, size=0.75, off_axis=0.05, body=0.3, grains_move=lambda time: time)
     assert "unmirrored" in codes(report(scan.but(spoil=lambda light: light * dimming)))
+
+
+@pytest.mark.parametrize(("fins", "step_deg"), [(6, 1), (9, 1), (9, 2), (11, 0.5)])
+def test_gaps_that_flash_between_dense_fins_are_no_jump(fins, step_deg):
+    scan = Made(rows=4, angles=np.arange(0, 180, step_deg), attenuation=0, center_px=0, counts=20_000)
+    turned, across = np.radians(scan.angles - 40.3)[:, None], np.linspace(-1, 1, scan.columns)
+    long, thin = np.abs(0.6 * np.cos(turned)), np.abs(0.25 / fins * np.sin(turned))
+    away = np.abs(across - np.linspace(-0.5, 0.5, fins)[:, None, None] * np.sin(turned))
+    chords = 0.3 / fins / np.maximum(long, thin) * np.clip((long + thin - away) / (2 * np.minimum(long, thin)), 0, 1)
+    found = report(scan.but(spoil=lambda _: np.exp(-8 * chords.sum(axis=0))))
+    assert not any("jumps" in finding.detail for finding in found.findings)

@@ -86,3 +86,13 @@ def test_a_loss_of_the_beam_in_a_noisy_scan_is_no_sample_that_suddenly_appears()
     lost = frames["projections"][48 : 48 + count // 5]
     lost[:] = random.normal(10, 20, lost.shape).clip(0)
     assert Case(settings, frames).refusal() == ""
+
+
+def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats():
+    settings, frames = scan(radius=1.2, attenuation=0.5, rows=8)
+    frames["projections"][40:100], noise = 100, 0.2 * frames["flats"].mean()
+    rng = np.random.default_rng(0)
+    for kind in "flats", "projections":
+        frames[kind] = rng.normal(frames[kind], noise).clip(0).astype("uint16")
+    refusal = Case(settings, frames).refusal()
+    assert not refusal

@@ -30,7 +30,6 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [
-        Plain("test_science.py::test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats"),
         Plain(
             "test_science.py::test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"
         ),

@@ -1,11 +1,10 @@
 """The engine, the report and the file readers get some scans wrong, and do not say so."""
 
-import numpy as np
 import pytest
 
 from experiments.centers import periodic
 from experiments.checks.awkward import AWKWARD, dense_in_a_swaying_beam, porous
-from experiments.checks.mixups import SOUND, Case
+from experiments.checks.mixups import SOUND
 from experiments.checks.scans import FAULTY, GOOD, random_scan
 from slicefarm import engine
 from tests.engine.test_bad_frames import listed, scan, spoil
@@ -84,15 +83,3 @@ def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored():
     found = report(porous(random_scan(210), size=1.5).but(drift=0.2))
     with the_bug():
         assert codes(found) == []
-
-
-@open_bug
-def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats():
-    settings, frames = scan(radius=1.2, attenuation=0.5, rows=8)
-    frames["projections"][40:100], noise = 100, 0.2 * frames["flats"].mean()
-    rng = np.random.default_rng(0)
-    for kind in "flats", "projections":
-        frames[kind] = rng.normal(frames[kind], noise).clip(0).astype("uint16")
-    refusal = Case(settings, frames).refusal()
-    with the_bug():
-        assert not refusal

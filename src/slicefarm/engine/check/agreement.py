@@ -241,6 +241,8 @@ def starved_jump(angles_deg: np.ndarray, lines: np.ndarray) -> int | None:
         return None
     usual = np.maximum(running_median(steps.whole, _JUMP_WINDOW // 2), np.median(steps.whole))
     is_large = steps.whole > np.maximum(_STARVED_JUMP * usual, 0.3 * views.variation)
+    around = np.median([np.roll(steps.whole, k) for k in (-3, -2, 2, 3)], axis=0)
+    is_large &= around < 2 * np.median(steps.whole)  # Gaps that flash as they are seen edge on open by degrees.
     jumps = steps.later[is_large & ~has_spot[steps.earlier] & ~has_spot[steps.later]]
     return int(jumps[0]) if len(jumps) else None
 

@@ -7,8 +7,8 @@ A regression from [the refusal of leading flats](bug-many-flats-among-projection
 
 **Cause.** A frame counts as lit if any part of it is, and noise lights some part. The logarithm then gives such frames far more contrast than the sample has.
 
-**Fix.** Frames that are dim all over count as showing the sample only if they are most of the scan.
+**Fix.** Frames that are dim all over count as showing the sample only if they are most of the scan, and their pattern lasts from one to the next.
 
-**Cost.** A dense, wide sample behind more flats than it has projections is no longer refused. A beam that is lost for over half of a noisy scan can still pass for a sample.
+**Cost.** Leading flats before a dense, wide sample are no longer refused if they outnumber its projections, or if its views are mostly noise.
 
 **Tests.** The last two in `tests/engine/test_mixups.py`.

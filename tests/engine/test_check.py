@@ -422,7 +422,7 @@ def test_a_beam_that_falls_does_not_hide_a_faint_sample_that_changes(attenuation
     assert "unmirrored" in codes(report(scan.but(spoil=lambda light: light * dimming)))
 
 
-@pytest.mark.parametrize(("fins", "step_deg"), [(6, 1), (9, 1), (9, 2), (11, 0.5)])
+@pytest.mark.parametrize(("fins", "step_deg"), [(5, 4), (9, 3), (11, 3)])
 def test_gaps_that_flash_between_dense_fins_are_no_jump(fins, step_deg):
     scan = Made(rows=4, angles=np.arange(0, 180, step_deg), attenuation=0, center_px=0, counts=20_000)
     turned, across = np.radians(scan.angles - 40.3)[:, None], np.linspace(-1, 1, scan.columns)

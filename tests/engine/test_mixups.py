@@ -88,9 +88,10 @@ def test_a_loss_of_the_beam_in_a_noisy_scan_is_no_sample_that_suddenly_appears()
     assert Case(settings, frames).refusal() == ""
 
 
-def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats():
+@pytest.mark.parametrize("back_at", [100, None])
+def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats(back_at):
     settings, frames = scan(radius=1.2, attenuation=0.5, rows=8)
-    frames["projections"][40:100], noise = 100, 0.2 * frames["flats"].mean()
+    frames["projections"][40:back_at], noise = 100, 0.2 * frames["flats"].mean()
     rng = np.random.default_rng(0)
     for kind in "flats", "projections":
         frames[kind] = rng.normal(frames[kind], noise).clip(0).astype("uint16")

@@ -18,3 +18,5 @@ can be under way unseen. Dropping the rule would also have passed the script, bu
 **Wrong guess.** I first let the sum start from 0.35 s of the link's rate, which opened the windows just before three long slices had crossed.
 
 **Test.** `test_a_link_that_is_full_of_long_transfers_is_not_taken_for_an_empty_one` in `tests/coordinator/test_windows.py`.
+
+**On full cores.** With three more clusters on its six cores, at a load of 120, one run of the script had 2 of 9 scans late by 0.1 s. By itself on three cores it passed.

@@ -42,7 +42,12 @@ The second also hid teams whose slices do arrive, or whose fetching is slow: in 
 
 **Left.** The leader cannot tell such a team from a shared link that has all but stopped, and then repeats rows in vain. In the simulation this fix took that from 1.0 to 3.3 times the work, with the same tail.
 On real processes behind 150 kB/s (`slow_link_backups.py`) it happened before the fix too: 3.3 times and a tail of 65 s, against 3.0 times and 58 s after it, in one run each.
-One round of backups should be enough to tell. `test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once` is expected to fail.
+Behind 100 kB/s, the model that found this also saw scans stall, before and after the fix. It had 5 backups and no stall in one run of 0.7.0. It inferred that with so many uploads under way, each falls below the 20 kB/s at which it is given up.
+
+**Failed attempt.** I let each row be overdue only once. The simulation then did 1.9 times the work. But of two real runs, one had a tail of 39 s and the other stalled at 9 slices of 32, so I left it out.
+Late and stuck tasks are backed up too. Next to try is letting an upload run for as long as it makes progress.
+
+`test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once` is expected to fail.
 
 A model that read the fix saw two more gaps. With a deadline of a day, the last moment came a day late, so it now comes after a minute at most. And workers whose memory was full of earlier scans counted as able to take over, which they no longer do.
 Each has a test in `tests/coordinator/test_lateness.py`.

@@ -47,7 +47,7 @@ async def test_an_audit_does_not_move_records_to_a_store_that_was_sealed_since_i
 
 async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_the_ledger(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
-    stage, settled, counted = Upkeep(), [], asyncio.Event()
+    stage, settled, looks = Upkeep(), [], []
     stage.farm.draining_requested("s2", True)
 
     async def settle():
@@ -57,14 +57,16 @@ async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_t
                 stage.farm.draining_requested("s2", draining)
 
     async def list_scans(_):
-        counted.set()
-        await asyncio.Event().wait()
+        looks.append(len(settled))
+        return []
 
     stage.term.settle, stage.disks.list_scans = settle, list_scans
     draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
-    await asyncio.wait_for(counted.wait(), 20)
+    async with asyncio.timeout(20):
+        while stage.farm.fleet.stores["s2"].scans_to_move is None:
+            await asyncio.sleep(0)
     draining.cancel()
-    assert settled == [set(), {"s2"}, set(), {"s2"}]
+    assert settled == [set(), {"s2"}, set(), set(), {"s2"}, {"s2"}] and looks == [0, 3, 6]
 
 
 async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_moved_by_hand(monkeypatch):

@@ -12,7 +12,7 @@ from slicefarm.model.messages import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys
 from slicefarm.store.commits import Commit, Committer, Saved
 from slicefarm.store.copies import CopyWriter
-from slicefarm.store.drains import Drains
+from slicefarm.store.drains import Drains, Marks
 from slicefarm.store.heartbeat import Outbox
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
@@ -25,17 +25,17 @@ def ledger_with(key, *names):
 
 async def test_a_store_that_has_no_orders_reads_the_drains_once_for_all_its_first_writes():
     drains = Drains((ledger := ledger_with(DRAINING_KEY, "s0")).transact)
-    assert await asyncio.gather(*(drains.current() for _ in range(20))) == [{"s0"}] * 20
+    assert await asyncio.gather(*(drains.current() for _ in range(20))) == [({"s0"}, set())] * 20
     assert len(ledger.history) == 1
 
 
 async def test_fresh_orders_spare_the_read_and_those_that_waited_through_a_pause_do_not():
     drains = Drains(ledger_with(DRAINING_KEY, "s0").transact)
-    drains.hear(set(), asked_s := time.monotonic() - 2 * DRAINS_VALID_S)
-    assert await drains.current() == {"s0"}
-    drains.hear({"s1"}, time.monotonic() + 60)
-    drains.hear(set(), asked_s)
-    assert await drains.current() == {"s1"}
+    drains.hear(Marks(), asked_s := time.monotonic() - 2 * DRAINS_VALID_S)
+    assert await drains.current() == ({"s0"}, set())
+    drains.hear(Marks({"s1"}), time.monotonic() + 60)
+    drains.hear(Marks(), asked_s)
+    assert await drains.current() == ({"s1"}, set())
 
 
 async def test_only_the_first_write_waits_for_a_slow_ledger(monkeypatch):
@@ -48,13 +48,13 @@ async def test_only_the_first_write_waits_for_a_slow_ledger(monkeypatch):
 
     drains = Drains(transact)
     answers.put_nowait(1.5)
-    assert await drains.current() == {"s0"}
+    assert await drains.current() == ({"s0"}, set())
     clock.return_value += 1.4
     ledger.values.clear()
-    assert await asyncio.wait_for(drains.current(), 5) == {"s0"}
+    assert await asyncio.wait_for(drains.current(), 5) == ({"s0"}, set())
     answers.put_nowait(0)
     await asyncio.sleep(0)
-    assert not await drains.current()
+    assert await drains.current() == Marks()
 
 
 async def test_a_store_that_can_ask_nobody_does_not_guess():
@@ -62,12 +62,12 @@ async def test_a_store_that_can_ask_nobody_does_not_guess():
     drains = Drains(ledger.transact)
     with pytest.raises(Problem, match="timed out"):
         await drains.current()
-    assert await drains.current() == {"s0"}
+    assert await drains.current() == ({"s0"}, set())
 
 
-async def test_no_copy_goes_to_a_draining_store_while_the_others_restart():
+async def test_no_copy_goes_to_a_sealed_store_while_the_others_restart():
     cluster, asked = config(stores=4), set()
-    drains = Drains(ledger_with(DRAINING_KEY, "s0", "s1").transact)
+    drains = Drains(ledger_with(SEALED_KEY, "s0", "s1").transact)
 
     async def write(store):
         asked.add(store)

@@ -1,12 +1,14 @@
 """What is saved once a store's drain has ended, while no coordinator leads and so nothing is repaired."""
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from slicefarm.model.config import load_config
+from slicefarm.model.messages import DRAINS_VALID_S
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_retention import blobs_on
@@ -67,3 +69,22 @@ def test_a_frame_that_was_being_written_as_its_store_was_paused_and_drained_gets
     assert [frames_on(farm, name) for name in peers] == [1, 1]
     farm.restart("coordinator-0")
     eventually(lambda: not frames_on(farm, "store-2"))
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_a_drain_beside_a_dead_store_stops_no_frame_and_ends_once_that_is_back(start_farm, is_empty):
+    farm = start_farm(stores=3, workers=1)
+    farm.open(scan := random_scan())
+    farm.kill("store-1")
+    eventually(lambda: not farm.cluster()["stores"][1]["healthy"])
+    farm.send(scan, [] if is_empty else scan.slots[:4])
+    assert farm.ask("PUT", "/v1/cluster/draining/store-0").ok
+    until_s = time.monotonic() + 4 * DRAINS_VALID_S  # It would have been sealed by then.
+    while time.monotonic() < until_s:
+        assert farm.cluster()["stores"][0]["scans_to_move"] != 0
+        time.sleep(0.1)
+    farm.send(scan, scan.slots)
+    farm.check(scan)
+    farm.restart("store-1")
+    drain(farm, "store-0")
+    assert not blobs_on(farm, "store-0")

@@ -121,7 +121,8 @@ def _left_to_drain(cluster: ClusterStatus, node: str) -> str | None:
     if (found := worker or store) and not found.draining:
         raise Problem(409, "not_draining", f"{node} was put back in use meanwhile.")
     if store and store.scans_to_move is None:
-        return "has not said yet what it holds" if store.healthy else "does not answer, so what it holds is unknown"
+        unsaid = "has not said yet what it holds, or is needed until two other machines take frames"
+        return unsaid if store.healthy else "does not answer, so what it holds is unknown"
     if store and store.scans_to_move:
         names = ", ".join(store.some_to_move) + " and more" * (store.scans_to_move > len(store.some_to_move))
         return f"still holds copies of {store.scans_to_move:,} scan{'s' * (store.scans_to_move > 1)}: {names}"

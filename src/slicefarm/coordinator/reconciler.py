@@ -17,6 +17,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN, UNREADABLE
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
+from slicefarm.coordinator.core.upkeep.draining import is_needed_for_frames
 from slicefarm.coordinator.core.upkeep.repair import has_layout
 from slicefarm.coordinator.reliance import Reliance
 from slicefarm.coordinator.term import Term
@@ -54,7 +55,7 @@ class Reconciler:
         """The stores that report trouble, and whether each takes writes."""
         self._forgotten: dict[str, set[str]] = {}
         """By the draining store, its folders of scans that the ledger lacks. No audit can move those."""
-        self._reliances: dict[str, tuple[tuple[int, float], Reliance]] = {}
+        self._reliances: dict[str, tuple[tuple[int, float, bool], Reliance]] = {}
 
     async def run(self) -> None:
         await run_together(self._keep_reconciling(), self._keep_draining(), self._keep_searching_archive())
@@ -204,8 +205,7 @@ class Reconciler:
                 if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
-                        if await self._seal(name):
-                            held = await (self._relying_on(name) if store.lost else self._scans_to_move(name))
+                        held = await self._count(name)
                 unsettled = {
                     scan: header
                     for scan, header in moving.get(name, {}).items()
@@ -221,25 +221,39 @@ class Reconciler:
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
 
+    async def _count(self, name: str) -> dict[str, Header] | None:
+        """It is sealed only once it seems empty, so that until then it can stand in for a store that fails."""
+        fleet = self._farm.fleet
+
+        async def look() -> dict[str, Header]:
+            return await (self._relying_on(name) if fleet.stores[name].lost else self._scans_to_move(name))
+
+        if name not in self._farm.catalog.sealed and ((held := await look()) or is_needed_for_frames(name, fleet)):
+            return held or None
+        return await look() if await self._seal(name) else None
+
     async def _seal(self, name: str) -> bool:
         """Whether no new record can name the store from now on, so that a count of its scans stays true.
 
-        The wait only lets writes that began before the drain be committed. Slower ones are refused.
+        The first wait lets writes that began before the drain be committed. After the second, none begins on the store.
         """
         catalog, store = self._farm.catalog, self._farm.fleet.stores[name]
         if name not in catalog.sealed:
             drain_changes = store.drain_changes
             await self._term.settle()
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
-            if name in catalog.draining and store.drain_changes == drain_changes:
+            is_still_wanted = name in catalog.draining and store.drain_changes == drain_changes
+            if is_still_wanted and not is_needed_for_frames(name, self._farm.fleet):
                 catalog.seal(name)
+                await self._term.settle()
+                await asyncio.sleep(_LOOK_AT_DRAINS_S)
         await self._term.settle()
         return name in catalog.sealed
 
     async def _relying_on(self, name: str) -> dict[str, Header]:
         store = self._farm.fleet.stores[name]
         self._forgotten.pop(name, None)  # Nobody can see whether they are still there.
-        occasion = store.drain_changes, store.heard_s
+        occasion = store.drain_changes, store.heard_s, name in self._farm.catalog.sealed
         if name not in self._reliances or self._reliances[name][0] != occasion:
             self._reliances[name] = occasion, Reliance(self._term, self._stores, name)
         return await self._reliances[name][1].scans()

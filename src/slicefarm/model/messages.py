@@ -313,5 +313,6 @@ class StoreOrders(msgspec.Struct, frozen=True):
     unhurried: frozenset[str] = frozenset()
     """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""
     draining: frozenset[str] = frozenset()
+    sealed: frozenset[str] = frozenset()
     asked_s: float = -math.inf
     """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

@@ -53,9 +53,9 @@ class Writer(abc.ABC):
         self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
     ) -> tuple[str, ...]:
         """Calls `write` for this store, then the peer, then others, until two on different machines have succeeded."""
-        draining = await self.drains.current()
-        stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in draining])
-        stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name, store != peer))
+        draining, sealed = await self.drains.current()
+        stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in sealed])
+        stores.sort(key=lambda s: (s in draining or self._hedger.suspects(s), s != self._node.name, s != peer))
         holders = tuple(await self._hedger.ask(one_a_machine(stores, self._stores.nodes), write, size_bytes, need=2))
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return holders

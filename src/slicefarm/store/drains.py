@@ -4,17 +4,24 @@ import asyncio
 import math
 import time
 from collections.abc import Mapping, Set
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
 from slicefarm.ledger.client import Outcome
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import DRAINS_VALID_S
-from slicefarm.model.records import DRAINING_KEY
+from slicefarm.model.records import DRAINING_KEY, SEALED_KEY
 
 _LONGEST_READ_S = 2.0
 """One that took longer has met a pause."""
+
+
+class Marks(NamedTuple):
+    draining: Set[str] = frozenset()
+    """These get a copy only if others do not take it."""
+    sealed: Set[str] = frozenset()
+    """These get none."""
 
 
 class _Transact(Protocol):
@@ -26,17 +33,17 @@ class Drains:
 
     def __init__(self, transact: _Transact) -> None:
         self._transact = transact
-        self._names: Set[str] = frozenset()
+        self._marks = Marks()
         self._asked_s, self._read_s = -math.inf, 0.0
         self._reading: asyncio.Task[Problem | None] | None = None
 
-    def hear(self, names: Set[str], asked_s: float) -> None:
+    def hear(self, marks: Marks, asked_s: float) -> None:
         """An answer is as old as its question, since it may have waited through a pause."""
         if asked_s > self._asked_s:
-            self._names, self._asked_s = names, asked_s
+            self._marks, self._asked_s = marks, asked_s
 
-    async def current(self) -> Set[str]:
-        """All that had been draining for `DRAINS_VALID_S` at the call. Raises a 503 if nobody can tell.
+    async def current(self) -> Marks:
+        """All that had stood for `DRAINS_VALID_S` at the call. Raises a 503 if nobody can tell.
 
         With a slow ledger they are older, and are read on the side. Each write would otherwise wait for a read.
         """
@@ -48,17 +55,17 @@ class Drains:
                 break
             if problem := await asyncio.shield(self._reading):
                 raise Problem(problem.status, problem.code, problem.detail)
-        return self._names
+        return self._marks
 
     async def _read(self) -> Problem | None:
         """A failure is returned, since nobody may be left to hear of it."""
         asked_s = time.monotonic()
         try:
-            values = (await self._transact(read=[DRAINING_KEY])).values
+            values = (await self._transact(read=[DRAINING_KEY, SEALED_KEY])).values
         except Problem as problem:
             return problem
         self._read_s = min(time.monotonic() - asked_s, _LONGEST_READ_S)
-        self.hear(names_in(values, DRAINING_KEY), asked_s)
+        self.hear(Marks(names_in(values, DRAINING_KEY), names_in(values, SEALED_KEY)), asked_s)
         return None
 
 

@@ -25,6 +25,7 @@ from slicefarm.net.shared import Board
 from slicefarm.net.tls import showing
 from slicefarm.store.commits import Commit, Saved
 from slicefarm.store.copies import Writer
+from slicefarm.store.drains import Marks
 from slicefarm.store.gate import Gate
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.receiving import Receiver
@@ -90,7 +91,7 @@ class Intake:
             self._stores.down = set(orders.stores_down)
         self.orders, self._stores.crowded = orders, orders.crowding
         self.urgency.hear(orders.order)
-        self.writer.drains.hear(orders.draining, orders.asked_s)
+        self.writer.drains.hear(Marks(orders.draining, orders.sealed), orders.asked_s)
 
     async def run(self) -> None:
         with self._packers:

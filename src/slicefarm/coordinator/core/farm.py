@@ -381,8 +381,8 @@ class Farm:
     def store_orders(self) -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
-        order, draining = [scan.id for scan in scans], frozenset(fleet.draining)
-        return StoreOrders(self._stores_to_avoid(), order, fleet.meters.rates, fleet.crowding, unhurried, draining)
+        order, drains = [scan.id for scan in scans], (frozenset(fleet.draining), frozenset(self.catalog.sealed))
+        return StoreOrders(self._stores_to_avoid(), order, fleet.meters.rates, fleet.crowding, unhurried, *drains)
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
         orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term, self.containing)

@@ -22,6 +22,21 @@ def check_drain(name: str, fleet: Fleet, workers: Container[str]) -> None:
         )
 
 
+def is_needed_for_frames(name: str, fleet: Fleet) -> bool:
+    """Whether this draining store takes frames, and fewer than two machines that stay do."""
+    able = [
+        store.node
+        for each, store in fleet.stores.items()
+        if store.node.zone == "tier"
+        and fleet.is_up(each)
+        and (it := store.report)
+        and it.takes_writes
+        and it.free_bytes
+    ]
+    staying = {node.failure_domain for node in able if node.name not in fleet.draining}
+    return len(staying) < 2 and fleet.stores[name].node in able
+
+
 def plan_hand_over(
     blobs: set[str],
     listings: Mapping[str, Listing],

@@ -9,7 +9,7 @@ from tests.system.scans import random_scan
 from tests.waiting import eventually
 
 DEADLY = """
-import os
+import ctypes, os
 from slicefarm.engine.sweeps import Sums
 
 add = Sums.add
@@ -44,7 +44,7 @@ def test_an_error_in_any_step_fails_only_its_scan_which_can_then_be_rerun(start_
     assert [process.poll() for process in farm._restarted] == [None] * 3
 
 
-@pytest.mark.parametrize("death", ["os.kill(os.getpid(), 11)", "os.kill(os.getpid(), 9)"])
+@pytest.mark.parametrize("death", ["ctypes.string_at(0)", "os.kill(os.getpid(), 9)"])
 def test_a_scan_that_crashes_its_workers_fails_but_one_whose_workers_are_killed_does_not(start_farm, tmp_path, death):
     (tmp_path / "sitecustomize.py").write_text(DEADLY.format(death=death))
     farm, deaths = start_farm(workers=3), 0
@@ -69,7 +69,7 @@ def test_a_scan_that_crashes_its_workers_fails_but_one_whose_workers_are_killed_
             return farm.status(bad)["state"] == "failed" or deaths > (9 if death.endswith("9)") else 30)
 
         eventually(is_over, 240)
-    if death.endswith("11)"):
+    if death.startswith("ctypes"):
         assert "crashed (Segmentation fault)" in farm.status(bad)["warnings"][0]
         eventually(lambda: is_over() and sum(worker["healthy"] for worker in farm.cluster()["workers"]) == 3)
         farm.run(random_scan())

@@ -9,6 +9,6 @@ Found by a model testing restores from outside (`cancelled_scan_lists_no_missing
 **Fix.** The scan is loaded first. If its manifest is out of reach too, as in that script, nothing can give the list, and the status says so in a warning.
 A 503 would hide what is lost or unreachable, which this status must tell.
 
-**Cost.** That status waits for the attempt to read the manifest.
+**Cost.** That status waits up to 2 s for the manifest. At first there was no limit, and a model testing from outside got no answer while the archive hung (`cancelled_status_hangs`).
 
-**Test.** `test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_or_says_that_it_cannot`.
+**Tests.** `test_a_cancelled_scan_with_unreachable_data_has_a_status_while_the_archive_hangs` and `test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_or_says_that_it_cannot`.

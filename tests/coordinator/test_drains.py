@@ -1,6 +1,7 @@
 """Sealing a draining store, after which nothing new relies on it."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 from slicefarm.coordinator.reconciler import Reconciler
 from tests.coordinator.stage import Stage, settings
@@ -81,3 +82,20 @@ async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_mo
                 await asyncio.sleep(0)
             stage.disks.blobs["s0"].clear()
     draining.cancel()
+
+
+async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.reconciler.Reliance.scans", relying := AsyncMock(return_value={}))
+    stage = Upkeep()
+    stage.disks.scan_id, stage.disks.blobs["s0"], store = "f0f0", {"flats.0.abc"}, stage.farm.fleet.stores["s0"]
+    stage.farm.draining_requested("s0", True)
+    draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
+    async with asyncio.timeout(20):
+        while not store.scans_to_move:
+            await asyncio.sleep(0)
+        stage.give_up_on("s0")
+        while relying.await_count < 3:
+            await asyncio.sleep(0)
+    draining.cancel()
+    assert store.scans_to_move == ["blobs/f0f0 (unknown to the ledger)"]

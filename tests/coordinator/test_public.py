@@ -1,3 +1,4 @@
+import asyncio
 import json
 import math
 from types import SimpleNamespace
@@ -57,3 +58,14 @@ async def test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_o
     )
     assert (1 in status["missing_frames"].get("projections", ())) == is_in_reach
     assert any("cannot be listed" in warning for warning in status["warnings"]) != is_in_reach
+
+
+async def test_a_cancelled_scan_with_unreachable_data_has_a_status_while_the_archive_hangs(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.api.public._MANIFEST_WAIT_S", 0)
+    stage = Stage()
+    stage.farm.scan_cancelled(scan := stage.accept("g/a", settings()))
+    stored = replace(scan.status(listing_frames=False), unreachable={"projections": [0]})
+    term = AsyncMock(farm=Mock(stored_status=lambda _: stored), scan=lambda _: asyncio.Event().wait())
+    term.with_sources.side_effect = lambda it: [it]
+    request = make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"})
+    assert json.loads((await asyncio.wait_for(get_scan(term, request), 20)).body)["unreachable"] == stored.unreachable

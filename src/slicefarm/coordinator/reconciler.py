@@ -54,7 +54,7 @@ class Reconciler:
         self._troubled: set[tuple[str, bool]] = set()
         """The stores that report trouble, and whether each takes writes."""
         self._forgotten: dict[str, set[str]] = {}
-        """By the draining store, its folders of scans that the ledger lacks. No audit can move those."""
+        """By the draining store, its folders of scans that the ledger lacks. As last seen. No audit can move those."""
         self._reliances: dict[str, tuple[tuple[int, float, bool], Reliance]] = {}
 
     async def run(self) -> None:
@@ -202,6 +202,8 @@ class Reconciler:
         while True:
             for name, store in self._farm.fleet.stores.items():
                 held, drain_changes = None, store.drain_changes
+                if name not in self._farm.fleet.draining:
+                    self._forgotten.pop(name, None)
                 if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
@@ -252,7 +254,6 @@ class Reconciler:
 
     async def _relying_on(self, name: str) -> dict[str, Header]:
         store = self._farm.fleet.stores[name]
-        self._forgotten.pop(name, None)  # Nobody can see whether they are still there.
         occasion = store.drain_changes, store.heard_s, name in self._farm.catalog.sealed
         if name not in self._reliances or self._reliances[name][0] != occasion:
             self._reliances[name] = occasion, Reliance(self._term, self._stores, name)

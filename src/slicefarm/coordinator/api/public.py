@@ -29,6 +29,8 @@ from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_js
 
 _PUBLICATIONS_A_PAGE = 2048
 _REFUSING_EVERY_S = 0.1
+_MANIFEST_WAIT_S = 2.0
+"""A status must tell of lost or unreachable data also while the archive hangs."""
 _UNLISTED = "Its missing frames cannot be listed, since its manifest is out of reach."
 
 
@@ -126,9 +128,10 @@ async def _in_full(term: Term, stored: ScanStatus) -> ScanStatus:
     """If the scan's manifest is in reach."""
     lacks_frames = stored.state != "complete" and stored.saved_frames < stored.frames and not stored.rerun_of
     try:
-        return term.farm.status(await term.scan(stored.name)) if lacks_frames or is_shortened(stored) else stored
-    except Problem as problem:
-        if problem.status < 500:
+        async with asyncio.timeout(_MANIFEST_WAIT_S if stored.lost or stored.unreachable else None):
+            return term.farm.status(await term.scan(stored.name)) if lacks_frames or is_shortened(stored) else stored
+    except (Problem, TimeoutError) as error:
+        if isinstance(error, Problem) and error.status < 500:
             raise
         return replace(stored, warnings=[*stored.warnings, _UNLISTED]) if lacks_frames else stored
 

@@ -25,11 +25,12 @@ class Store:
         await self.spare.begin()
         self.spare.spend(0.005)
 
-    async def play(self, seconds, readers_a_step=0, frames_a_step=1):
+    async def play(self, seconds, readers_a_step=0, frames_a_step=1, timely_a_step=0):
         """It has a tenth of a core. Returns what has become of each reader."""
         for _ in range(round(seconds * 10)):
             self.now_s += 0.1
             self.tally.frames += frames_a_step
+            self.tally.timely_frames += timely_a_step
             self.readers += [asyncio.create_task(self.read()) for _ in range(readers_a_step)]
             await asyncio.sleep(0)
             self.spare.review()
@@ -53,6 +54,38 @@ async def test_readers_do_not_wait_unless_scans_need_the_cpu(late_s, frames_a_st
 
 async def test_readers_do_not_wait_for_a_store_that_wakes_late_but_is_mostly_idle():
     assert await Store(late_s=0.03, occupied=0.3).play(1, 20) == "+" * 200
+
+
+async def test_readers_are_served_on_a_crowded_machine_beside_a_scan_that_keeps_its_pace():
+    store = Store(late_s=0.03)
+    assert (await store.play(5, 1, timely_a_step=1)).count("+") >= 45
+    assert store.spare.is_short  # So scrubbing still rests.
+
+
+async def test_readers_get_only_half_beside_a_scan_that_keeps_its_pace_and_are_not_left_at_the_door():
+    store = Store(late_s=0.03)
+    await store.play(0.1, timely_a_step=1)
+    store.spare.spend(0.1)  # What the store gets in a second.
+    assert await store.play(0.1, 1, timely_a_step=1) == await store.play(0.7, timely_a_step=1) == "."
+    assert not store.spare.is_used_up
+    assert await store.play(0.4, timely_a_step=1) == "+"
+
+
+@pytest.mark.parametrize("setback", ["a frame is late", "the gate holds back", "a crowd", "only workers are left"])
+async def test_readers_get_the_least_once_scans_do_not_show_that_they_keep_up(setback):
+    store = Store(late_s=0.03)
+    await store.play(1, timely_a_step=1)
+    store.tally.frames += setback == "a frame is late"
+    store.tally.held_back.set_running(setback == "the gate holds back")
+    if not (frames := int(setback != "only workers are left")):
+        store.now_s, store.tally.bands = store.now_s + 4, 1
+    assert (await store.play(2, 50 if setback == "a crowd" else 1, frames, frames)).count("+") <= 4
+
+
+async def test_readers_that_yielded_are_served_once_the_scan_keeps_its_pace_again():
+    store = Store(late_s=0.03)
+    assert "." in await store.play(1, readers_a_step=2)
+    assert await store.play(10, timely_a_step=1) == "+" * 20
 
 
 async def test_a_reader_that_has_begun_is_never_left_in_silence_for_long():

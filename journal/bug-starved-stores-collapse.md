@@ -66,6 +66,8 @@ Stores with CPU to spare were not timed.
 a slice took 6 to 35 s, against 0.4 to 1.5. Readers now wait only while the loop is also running or ready to run for over half the time, and one that has begun pauses for at most 2 s at a step.
 That slice then took 1.4 to 4.9 s, in one run. The one promise of a time for reads needs processors to spare, as it did in 0.7.0, so none is weaker for that. The figures for readers above are from before this. Since, 500 readers took a scan from 12.9 to 15 s, and with 20 more reads a second from 10.5 to 22.6 s.
 
+Their share has since been [raised while scans keep their pace](bug-readers-starve-on-a-crowded-machine.md).
+
 That model also noted that lateness was looked at every 0.1 s, the usual period of a quota. The pause is now drawn at random. Under such a quota, one scan then took 8.8 s against 10.9, in one run each, and nine no less.
 
 **The check still fails.** Its lone scans send 114 frames a second, so admission refuses two of the three, and their pairs cannot be compared. The one pair differed by at most 0.34 s in three runs, and by 2.07 s in the last. That came after the regression's fix, and on a machine that was a quarter slower for old and new code alike.

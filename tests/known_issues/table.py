@@ -43,6 +43,11 @@ OPEN_BUGS = {
     "A missed deadline can be reported as kept": [
         Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
     ],
+    "Health can misjudge a store": [
+        Plain("test_upkeep.py::test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble"),
+        Plain("test_upkeep.py::test_a_restarted_store_is_unproven_until_the_workers_have_reached_it"),
+        Plain("test_upkeep.py::test_a_manifest_that_becomes_readable_during_its_audit_is_not_called_lost"),
+    ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),

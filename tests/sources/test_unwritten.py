@@ -100,6 +100,16 @@ def test_the_ids_place_the_frames_of_a_stack_that_was_sized_for_the_plan(h5, chu
     assert Read(h5).is_the_scan(CAME)
 
 
+@pytest.mark.parametrize(("dtype", "fill"), [("u2", 65535), ("f4", np.nan)])
+@pytest.mark.parametrize("chunks", [None, (1, 5, 7), (4, 5, 7)])
+def test_frames_that_hold_only_the_fill_value_were_never_written(h5, chunks, dtype, fill):
+    data = {"shape": PROJECTIONS.shape, "dtype": dtype, "chunks": chunks, "fillvalue": fill}
+    with h5py.File(dxchange(h5, data=data, data_white=FLATS.astype(dtype), data_dark=DARKS.astype(dtype)), "a") as file:
+        file["exchange/data"][:10] = PROJECTIONS[:10]
+    assert (read := Read(h5)).is_the_scan(slice(10))
+    assert "Incomplete" in read.notes
+
+
 def test_ids_that_show_lost_frames_and_end_early_leave_even_angles_in_doubt(h5):
     dxchange(h5, {"defaults/NDArrayUniqueId": np.add(CAME[:6], 1)}, data=PROJECTIONS[CAME], theta=ANGLES[:10])
     with pytest.raises(Problem, match="shows lost frames, but ends before"):

@@ -61,6 +61,18 @@ class DatasetStack:
             return frame
 
     def frames(self) -> Frames:
+        """Storage that is shared with written frames shows nothing, but a fill value other than 0 does."""
+        frames = self._stored_frames()
+        if not self._dataset.fillvalue or (self._dataset.chunks and self._chunk[0] == 1):
+            return frames
+        written = [None if frame and self._is_fill(frame) else frame for frame in frames]
+        return written if any(written) else frames  # A constant stack may be meant so.
+
+    def _is_fill(self, frame: Frame) -> bool:
+        parts = (frame.read(rows) for rows in (range(1), None))
+        return all(np.array_equal(part, np.full_like(part, self._dataset.fillvalue), equal_nan=True) for part in parts)
+
+    def _stored_frames(self) -> Frames:
         """A frame is there if the file has storage for all of it."""
         dataset = self._dataset
         if not dataset.chunks:

@@ -7,7 +7,7 @@ from slicefarm.ledger.protocol import Status
 
 def fit_members(statuses: Mapping[str, Status], uses_etcd: bool) -> list[str]:
     """Members that serve and vote, have just committed, and all reach each other. Any majority of them could go on."""
-    valid = {name: each for name, each in statuses.items() if not each.expired}
+    valid = {name: each for name, each in statuses.items() if not (each.expired or each.catching_up)}
     serving = {name: each for name, each in valid.items() if each.serving and (each.seats or not uses_etcd)}
     if not (fit := {name: each for name, each in serving.items() if each.commits}):
         return sorted(serving)  # Without a majority nobody commits, and the ones to name are those that are down.

@@ -102,6 +102,15 @@ class Disk:
         """The size of this member's copy, in whichever form it has it."""
         return max((path.stat().st_size for path in (self.database, self._salvaged) if exists(path)), default=0)
 
+    def received_bytes(self) -> int:
+        """The size of etcd's database file, or of one that it is still being sent."""
+        sizes = [0]
+        with contextlib.suppress(OSError):
+            for path in self.database.parent.iterdir():
+                with contextlib.suppress(OSError):  # etcd renames them.
+                    sizes.append(path.stat().st_size)
+        return max(sizes)
+
     def database_inode(self) -> int | None:
         with contextlib.suppress(OSError):
             return self.database.stat().st_ino

@@ -31,7 +31,9 @@ _BRIEF_WAIT_S = 10.0
 _WATCH_S = 0.25
 _OVERTAKE_AFTER_S = 0.05
 """A commit that went to a dead leader is never answered."""
-_CATCH_UP_TIMEOUT_S = 120.0
+_STUCK_AFTER_S = 120.0
+_SLOWEST_OPENING_BYTES_PER_S = 2e6
+"""etcd shows no progress while it indexes a copy."""
 _OPENING_S, _OPENING_BYTES_PER_S = 0.5, 20e6
 _SEATS_TIMEOUT_S = 0.5
 _MOST_UNANSWERED = 20
@@ -41,7 +43,7 @@ _CHANGE_TIMEOUT_S = 5.0
 _ROLL_CALL_S = 0.5
 _LONGEST_ROLL_CALL_S = 2.0
 """Any more is a pause of this node, in which it cannot tell who was away."""
-_AUDIT_EVERY_S = 5.0
+_AUDIT_EVERY_S = _TEND_EVERY_S = 5.0
 _AUDIT_DUTY = 0.02
 _CATCHING_UP = "This ledger member is catching up."
 
@@ -78,6 +80,11 @@ class Incarnation:
         self.fitness = Fitness(child.gateway, peers, owners, lambda: self._seats)
         self._damage: DamagedError | None = None
         self._checked_file: int | None = None
+        self._progress_at = _now()
+        self._listing_s: dict[str, float] = {}
+        """How long each member last took to answer about a page, or to fail."""
+        self._waited_s = 0.0
+        self._complaints = Complaints(log)
         self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
     async def apply(self, request: Request) -> Reply:
@@ -99,6 +106,9 @@ class Incarnation:
             self._checked_file = None  # The next file may get its inode again.
         return self._checked_file is not None
 
+    def is_catching_up(self) -> bool:
+        return not self._is_checked()
+
     def served_founding(self) -> Founding:
         if self.founding is None:
             raise unavailable(_CATCHING_UP)
@@ -114,7 +124,7 @@ class Incarnation:
 
     async def load(self, contents: Contents) -> Seat:
         """Fills a new cluster, of which this member is the only one."""
-        async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
+        async with asyncio.timeout(_STUCK_AFTER_S):
             await self._child.answers()
         await self.keyspace.load(contents)
         self._checked_file = self._disk.database_inode()
@@ -154,18 +164,34 @@ class Incarnation:
             return await self._compare(*await self.keyspace.count_keys())
 
         async def catch_up() -> None:
-            async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
-                await run_together(self._child.answers(), self._notice_if_unannounced(may_restart))
-                if self._disk.has_snapshot():  # Otherwise it was made from the log, which has checksums.
-                    await _until(counted, "a voter to compare this copy with")
-                    await self.keyspace.check_deletions()
-                await _until(self._check_copy, "a voter to compare this copy with")
-                await self._disk.note_voting(self._cluster)
-                await _until(enrolled, "a place on the roster")
-                await _until(promoted, "a vote")
+            await run_together(self._child.answers(), self._notice_if_unannounced(may_restart), self._follow_download())
+            self._progress_at = _now()
+            if self._disk.has_snapshot():  # Otherwise it was made from the log, which has checksums.
+                await _until(counted, "a voter to compare this copy with")
+                await self.keyspace.check_deletions()
+            await _until(self._check_copy, "a voter to compare this copy with")
+            await self._disk.note_voting(self._cluster)
+            await _until(enrolled, "a place on the roster")
+            await _until(promoted, "a vote")
             self.votes = True
 
-        await run_together(self._watch(), self._commits.run(), self._serve_after(catch_up))
+        await run_together(
+            self._watch(),
+            self._commits.run(),
+            self._serve_after(lambda: run_together(catch_up(), self._notice_if_stuck())),
+        )
+
+    async def _follow_download(self) -> NoReturn:
+        most = 0
+        while True:
+            if (received := self._disk.received_bytes()) > most:
+                most, self._progress_at = received, _now()
+            await asyncio.sleep(_WATCH_S)
+
+    async def _notice_if_stuck(self) -> NoReturn:
+        while _now() - self._progress_at < _STUCK_AFTER_S + self._disk.received_bytes() / _SLOWEST_OPENING_BYTES_PER_S:
+            await asyncio.sleep(_WATCH_S)
+        raise TimeoutError
 
     async def _notice_if_unannounced(self, may_restart: bool) -> NoReturn:
         while not (may_restart and self._disk.has_snapshot()):
@@ -187,6 +213,7 @@ class Incarnation:
         await run_together(
             self.fitness.keep_showing(),
             self._audit(),
+            self._tend_the_folder(),
             self._shun_the_lead_while_slow(),
             self._call_the_roll(),
             self._keep_room(),
@@ -242,31 +269,47 @@ class Incarnation:
                     await self.gateway.hand_lead_to(seat)
                     log.warning("Gave up the lead, because this disk takes %.2f s to sync.", self.sync_s)
 
-    async def _audit(self) -> NoReturn:
+    async def _tend_the_folder(self) -> NoReturn:
         while True:
             await self._disk.renew_receipt()
-            began = time.monotonic()
             try:
                 await self._heed_operator()
+            except Problem as problem:
+                log.warning("Could not yet accept the loss of data: %s", problem.detail)
+            await asyncio.sleep(_TEND_EVERY_S)
+
+    async def _audit(self) -> NoReturn:
+        """Rests in proportion to this member's own work, which a wait for others is not."""
+        while True:
+            began, is_new, self._waited_s = _now(), not self._is_checked(), 0.0
+            try:
                 await self._check_copy()
             except Problem as problem:
                 log.warning("Could not finish checking this member's copy: %s", problem.detail)
-            due = time.monotonic() + max(_AUDIT_EVERY_S, (time.monotonic() - began) / _AUDIT_DUTY)
+            worked_s = 0.0 if is_new else _now() - began - self._waited_s
+            due = _now() + max(_AUDIT_EVERY_S, worked_s / _AUDIT_DUTY)
             await asyncio.sleep(_WATCH_S)
-            while self._is_checked() and time.monotonic() < due:
+            while self._is_checked() and _now() < due:
                 await asyncio.sleep(_WATCH_S)
 
     async def _check_copy(self) -> bool:
         """Returns whether every page of this file has by now been compared with another member's."""
-        file, matches = self._disk.database_inode(), list[bool]()
+        file, is_new, all_match = self._disk.database_inode(), not self._is_checked(), True
 
         async def compare(probe: Probe, own: Listing) -> None:
-            matches.append(all(matches) and await self._compare(probe, own))
+            nonlocal all_match
+            all_match = all_match and self._disk.database_inode() == file
+            if all_match and not await self._compare(probe, own):
+                if is_new:  # The page is read again, so that one miss does not undo all the others.
+                    if _now() - self._progress_at > _BRIEF_WAIT_S:
+                        self._complaints.add("Still waiting for a voter to compare this copy with", "none answers.")
+                    raise unavailable("No other member has compared this page.")
+                all_match = False
 
-        if self.votes and not self._is_checked():
+        if self.votes and is_new:
             await self.keyspace.commit([])  # etcd moves the file into place before it reads from it.
-        await self.keyspace.audit(compare, hurry=not self._is_checked())
-        if all(matches):
+        await self.keyspace.audit(compare, hurry=is_new)
+        if all_match:
             self._checked_file = file
         return self._is_checked()
 
@@ -276,10 +319,16 @@ class Incarnation:
         etcd builds its index anew from a copy that it is sent. Damage in that file can hide a key from every checksum.
         """
         seat_ids, theirs = {seat.id for seat in self._seats}, None
-        for name in [name for name, seat in self.peers.heard.items() if seat in seat_ids]:
+        names = [name for name, seat in self.peers.heard.items() if seat in seat_ids]
+        for name in sorted(names, key=lambda name: self._listing_s.get(name, 0.0)):
+            began = _now()
             with contextlib.suppress(Problem):
-                if (theirs := await self.peers.listing(name, probe)) == own:
-                    return True
+                theirs = await self.peers.listing(name, probe)
+            self._listing_s[name] = _now() - began
+            self._waited_s += self._listing_s[name]
+            if theirs == own:
+                self._progress_at = _now()
+                return True
         if theirs is not None:
             others = theirs.keys if theirs.keys != own.keys else "others"
             raise DamagedError(f"This copy has {own.keys} keys in a span, where another member's has {others}.")
@@ -305,6 +354,10 @@ class Incarnation:
                 raise unavailable("etcd has stopped answering.")
             if rules.quorum_is_gone(self._seats, self._owners, await self.peers.statuses()):
                 raise unavailable("Too many members have restarted for a quorum to form.")
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()
 
 
 async def _until(condition: Callable[[], Awaitable[bool]], what: str) -> None:

@@ -91,13 +91,16 @@ class Keyspace:
         return max(earlier + [founding.stamp(record.mod_revision) for record in found])
 
     async def audit(self, compare: Callable[[Probe, Listing], Awaitable[object]], hurry: bool = False) -> None:
-        """Raises `DamagedError` if any record in this member's copy fails its checksum. Has each page compared."""
+        """Raises `DamagedError` if any record in this member's copy fails its checksum. Has each page compared.
+
+        In a hurry, a page that cannot be read or compared is tried until it can.
+        """
 
         async def check(span: Unread, page: etcd.Range) -> None:
             unsealed(page.kvs)
             await compare(Probe(span, page.header.revision), Listing.of(page))
 
-        await self._read_all(check, _READING_LANES if hurry else 1)
+        await self._read_all(check, _READING_LANES if hurry else 1, persist=hurry)
 
     async def count_keys(self) -> tuple[Probe, Listing]:
         """All of them, as a page of one."""
@@ -189,7 +192,11 @@ class Keyspace:
         )
 
     async def _read_all(
-        self, take: Callable[[Unread, etcd.Range], Awaitable[None]], lanes: int, revision: int = 0
+        self,
+        take: Callable[[Unread, etcd.Range], Awaitable[None]],
+        lanes: int,
+        revision: int = 0,
+        persist: bool = False,
     ) -> None:
         unread, reading, progress = [Unread()], 0, Bell()
 
@@ -206,7 +213,9 @@ class Keyspace:
                     unread.extend(span.after(page))
                 except Problem:
                     if span.limit == 1:
-                        raise
+                        if not persist:
+                            raise
+                        await asyncio.sleep(_LOOK_AGAIN_S)
                     unread.append(replace(span, limit=1))  # The page may have been too large to come in time.
                 reading -= 1
                 progress.ring()

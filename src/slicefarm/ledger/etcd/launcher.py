@@ -79,6 +79,7 @@ class Launcher:
         return Status(
             folder_format=FOLDER_FORMAT,
             serving=bool(incarnation and incarnation.founding),
+            catching_up=bool(incarnation and incarnation.is_catching_up()),
             commits=bool(incarnation and incarnation.fitness.commits),
             disk_hangs=self._disk.hangs,
             reaches=incarnation.fitness.reaches if incarnation else [],

@@ -45,6 +45,7 @@ def test_a_script_hears_of_a_dead_worker_until_it_is_retired(start_farm):
     assert 'slicefarm_alarms{code="worker_down",level="warning"} 1.0' in farm.get("/metrics").text
     assert "No worker is named 'worker-9'" in refusal("retire", "worker-1", "worker-9", "--cluster", farm.file)
     assert "is running" in refusal("retire", "worker-0", "--cluster", farm.file)
+    eventually(lambda: not farm.cluster()["health"]["unproven"])  # Until then no store is spare.
     says(farm, "retire", "worker-1")
     assert says(farm, "health").startswith("All is well. It has no coordinator or ledger or worker to spare.")
 

@@ -80,6 +80,18 @@ async def test_no_copy_goes_to_a_sealed_store_while_the_others_restart():
     assert asked == {"s2", "s3"}
 
 
+@pytest.mark.parametrize(("failing", "holders"), [("", {"s1", "s2"}), ("s1", {"s0", "s2"})])
+async def test_a_draining_store_keeps_a_copy_only_if_two_others_do_not_take_one(failing, holders):
+    cluster, drains = config(stores=3), Drains(ledger_with(DRAINING_KEY, "s0").transact)
+
+    async def write(store):
+        if store == failing:
+            raise unavailable("It is restarting.")
+
+    writer = CopyWriter(cluster.stores[0], None, WillingPeers(None, cluster, "tier"), drains, Mock())
+    assert set(await writer.on_two(write, 1)) == holders
+
+
 async def outcomes(committer, *frames):
     commits = [Commit("5c", {f"flats/{index}": Record("aa", holders)}) for index, holders in frames]
     return [each.created if isinstance(each, Saved) else each.status for each in await committer._commit_all(commits)]

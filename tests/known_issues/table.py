@@ -12,6 +12,9 @@ OPEN_BUGS = {
     "A ledger that has gone back to a snapshot can be served while a node is down": [
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],
+    "A drain can overlook scans that a restored ledger has forgotten": [
+        Plain("test_upkeep.py::test_a_forgotten_folder_still_counts_after_a_takeover_while_its_store_is_down"),
+    ],
     "A bridge can mistake unlabelled frames": [
         Plain("test_bridge.py::test_an_unmarked_still_image_of_a_part_of_the_sample_does_not_replace_the_flats"),
         Plain("test_bridge.py::test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart"),
@@ -33,6 +36,7 @@ OPEN_BUGS = {
         Plain(
             "test_science.py::test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"
         ),
+        Plain("test_science.py::test_frames_out_of_order_are_a_finding_if_the_views_differ_mostly_by_noise"),
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
         Plain("test_science.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
         Plain("test_science.py::test_a_sound_wide_laminate_has_no_finding"),

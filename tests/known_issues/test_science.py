@@ -58,6 +58,14 @@ def test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets
 
 
 @open_bug
+def test_frames_out_of_order_are_a_finding_if_the_views_differ_mostly_by_noise():
+    scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=9)
+    found = report(FAULTY["sorted by name"][0](scan))
+    with the_bug():
+        assert codes(found)
+
+
+@open_bug
 def test_a_sound_wide_laminate_has_no_finding():
     found = report(AWKWARD["wide plates"](random_scan(223)))
     with the_bug():

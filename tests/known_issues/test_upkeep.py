@@ -1,4 +1,4 @@
-"""What health makes of stores that have just restarted, or whose files have another owner."""
+"""What health and drains make of stores that are down or have just restarted, or whose files have another owner."""
 
 import asyncio
 from unittest.mock import AsyncMock
@@ -6,11 +6,12 @@ from unittest.mock import AsyncMock
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.coordinator.callbacks import keep_asking_for_archive
 from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.greeter import Greeter
 from tests.coordinator.stage import settings
 from tests.coordinator.test_health import Watched
-from tests.coordinator.test_upkeep import ended
+from tests.coordinator.test_upkeep import Term, Upkeep, ended
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -56,3 +57,29 @@ async def test_a_manifest_that_becomes_readable_during_its_audit_is_not_called_l
     assert len(stage.holders("manifest")) == 2
     with the_bug():
         assert not stage.farm.losses.lost
+
+
+@open_bug
+async def test_a_forgotten_folder_still_counts_after_a_takeover_while_its_store_is_down(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.reconciler.Reliance.scans", relying := AsyncMock(return_value={}))
+    stage = Upkeep()
+    stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
+    stage.farm.draining_requested("s0", True)
+
+    async def drain_until(is_over):
+        draining = asyncio.create_task(Reconciler(Term(stage.farm, stage.disks), stage.disks)._keep_draining())
+        async with asyncio.timeout(20):
+            while not is_over():
+                await asyncio.sleep(0)
+        draining.cancel()
+
+    await drain_until(lambda: stage.farm.fleet.stores["s0"].scans_to_move)
+    stage.settle()
+    stage.fail_over()
+    stage.tick(0.1)
+    stage.give_up_on("s0")
+    await drain_until(lambda: relying.await_count >= 5)
+    assert "s0" in stage.farm.fleet.draining
+    with the_bug():
+        assert stage.farm.fleet.stores["s0"].scans_to_move != []

@@ -34,6 +34,9 @@ Going by frames alone did best here, but one punctual trickle would then let rea
 **Cost.** On a strained store, a scan can slip by 0.5 s before readers yield, or 1.5 s if its first frame was late. While frames keep their pace, readers can take up to half of the CPU from workers' requests.
 Starved re-runs beside a trickle and 100 readers took 1.6 to 2.5 s, against 1.8 to 3.0 before. That was not timed with a few readers. Each store wakes once more a second.
 
+**The checks afterwards.** Seed 6 kept every promise. Seed 2 kept the two that it had broken, but broke `readable_with_one_down` with 6.0 s, whose cause was not traced. The load had fallen to between 55 and 130, and seed 2 stopped another store, so neither proves the fix.
+`overload --scarce stores` fails with and without it. Its one pair differed by 3.69 s with the fix, and by 1.79 s in a run with a rush of 16 s. Without it, that was 1.66 s under less load, and 3.56 s on a980d6d. So a cost there is neither shown nor ruled out.
+
 **Left.** A store cannot tell a detector that it slows from one that is slow, has paused, or runs ahead. Readers then still get 3%, as they do of a store that serves only workers.
 The sender would have to say how many frames it has waiting. Even with half, the oldest of several readers can time out, since the newest goes first.
 

@@ -9,7 +9,7 @@ Found by a model testing the file readers from outside. Its script was `chosen_s
 **Fix.** `sources/files/neighbours.py` tells from the names whether flats, darks or angles may be another scan's. Then the folder is refused, with the flag to give. The message suggests no pattern, since the series' own would match both scans again. One shared set is still used, with a note. Picking the set with the most similar name was rejected as a guess: `flat_before` need not belong to a sample called `before`. A pattern that matches in both places is refused.
 
 **Cost.** Such folders need `--flats` and `--darks`. The note [must not stop a resume](bug-resume-depended-on-a-neighbour.md).
-A scan's number claims flats after any word, since `flat_001_*` passed for shared beside `proj_001_*` and `proj_002_*`. It must be written alike, with no unit and not beside this scan's own: a first version refused `flat_1s_*` beside `sample1` (`stray_number_claims_flats`).
+A scan's number claims flats after any word, since `flat_001_*` passed for shared beside `proj_001_*` and `proj_002_*`. A first version refused `flat_1s_*` beside `sample1` (`stray_number_claims_flats`), and the second [took a neighbour's flats again](bug-neighbours-flats-taken-again.md).
 
 **Flats that are numbered straight through** have just the names of one shared set, so no rule about names can tell. Refusing every shared set would stop folders that 0.7.0 read rightly.
 So the frames are asked, in `takings.py`: a series is one set only if no frame differs from the one before by over 0.5%, beyond noise. The same test settles names that only may hold a scan's number.

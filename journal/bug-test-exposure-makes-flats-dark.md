@@ -6,6 +6,6 @@ Found by a model testing the bridges from outside, with `long_test_exposure_repl
 
 **Fix.** No dark is brighter than the first projection, or than half of it if that has beam. If `--order` has no darks, flats are not held against that range at all.
 
-**Cost.** None is known.
+**Cost.** It let [a still of a dense sample replace the flats](bug-dense-still-replaces-flats.md), which has its own fix.
 
 **Test.** `test_a_long_test_exposure_does_not_make_the_flats_look_dark` in `tests/bridges/test_series.py`.

@@ -411,3 +411,17 @@ def test_the_flats_of_a_sample_that_takes_no_counts_serve_it_unless_others_were_
 def test_a_long_test_exposure_does_not_make_the_flats_look_dark(order, darks, test, sample, counts):
     detector = unmarked(order, f"t {darks} fff pppp", {"t": test, "d": 0.01, "f": 2500, "p": sample}, **counts)
     assert (taken_as(detector, "darks"), taken_as(detector, "flats")) == (darks, "fff")
+
+
+@pytest.mark.parametrize("stills", ["s", "s s"])
+@pytest.mark.parametrize(("still", "sample"), [(1414, 1400), (1400, 1400), (0.02, 0.01)])
+def test_a_lone_still_of_a_dense_sample_leaves_the_scan_its_flats(stills, still, sample):
+    detector = unmarked("fp", f"fff {stills} pppp", {"f": 20_000, "s": still, "p": sample})
+    assert taken_as(detector, "flats") == "fff" and doubts_its_flats(detector)
+
+
+@pytest.mark.parametrize(("order", "darks"), [("fp", ""), ("dfp", "dd")])
+@pytest.mark.parametrize(("text", "still"), [("fff s", 1600), ("fff ss", 1414), ("fff ssss", 1414), ("f s", 1414)])
+def test_no_flats_are_used_if_the_last_series_may_be_stills_of_a_dense_sample(order, darks, text, still):
+    detector = unmarked(order, f"{darks} {text} pppp", {"d": 0.01, "f": 20_000, "s": still, "p": 1400})
+    assert taken_as(detector, "flats") == "" and detector.assembly.scans[0].has_lost_flats

@@ -1,5 +1,6 @@
 """Another scan's frames never pass for this one's flats or darks."""
 
+import re
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -208,7 +209,6 @@ def test_a_scans_number_before_a_clock_is_no_hour(tmp_path, form):
         ("rod2/img", ["rod/img"], "flats/img"),
         ("sample2", ["sample1"], "flat_1s"),
         ("sample2", ["sample1"], "sample2_flat1"),
-        ("sample2", ["sample1"], "flat_00001"),
         ("rod/img", ["rod2/img", "rod3/img"], "flats/img"),
     ],
 )
@@ -320,3 +320,41 @@ def test_a_stack_that_is_named_for_flats_may_drift(tmp_path):
     assert np.array_equal(Read(scan, flats=str(tmp_path / "oak_flats_pre.tif"), **angles).flats, flats)
     with pytest.raises(Problem, match="seem to be projections"):
         Read(scan, flats=str(tmp_path / "white_elm.tif"), **angles)
+
+
+@pytest.mark.parametrize(
+    ("projections", "flats"),
+    [
+        ("proj_{k:04}_{scan:03}", "flat_{k:04}_002"),
+        ("proj_{scan:03}_{k:03}_{angle:06.2f}", "flat_002_{k:03}"),
+        ("proj_{scan:03}_{k:04}", "flat_2_{k:04}"),
+        ("proj_{scan}_{k:04}", "flat_002_{k:04}"),
+        ("proj_{scan:03}_{k:04}", "flat_002a_{k:04}"),
+        ("proj_{scan:03}_{k:04}", "flat_002_001"),
+        ("proj_{scan:03}_{k:04}", "flat_2"),
+    ],
+)
+def test_another_scans_number_claims_flats_wherever_and_however_it_is_written(tmp_path, projections, flats):
+    for scan in 1, 2:
+        tiffs(tmp_path, "{}.tif", PROJECTIONS, [projections.format(scan=scan, k=k, angle=15 * k) for k in range(12)])
+    for k, flat in enumerate(FLATS):
+        tifffile.imwrite(tmp_path / f"{flats.format(k=k)}.tif", flat)
+    own = re.sub(r"\{[ka].*?\}", "*", projections).format(scan=1)
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, projections=f"{own}.tif", angle_range=(0, 165))
+
+
+@pytest.mark.parametrize("flats", [FLATS, FLATS[0]], ids=["stack", "one frame"])
+@pytest.mark.parametrize(("own", "other"), [("001", "002"), ("002", "001")])
+def test_another_stacks_number_claims_flats(tmp_path, own, other, flats):
+    for name, frames in (f"proj_{own}", PROJECTIONS), (f"proj_{other}", PROJECTIONS), (f"flat_{other}", flats):
+        tifffile.imwrite(tmp_path / f"{name}.tif", frames, photometric="minisblack")
+    with pytest.raises(Problem, match="holds several scans"):
+        Read(tmp_path, projections=f"proj_{own}*", angle_range=(0, 165))
+
+
+def test_the_counter_of_a_lone_flat_is_no_scans_number(tmp_path):
+    _scan(tmp_path, ("sample2", None, "dark"))
+    _scan(tmp_path, ("sample1", None, None), 1)
+    tifffile.imwrite(tmp_path / "flat_00001.tif", FLATS[0])
+    assert np.array_equal(Read(tmp_path, projections="sample2_*", angle_range=(0, 165)).flats, FLATS[:1])

@@ -35,6 +35,10 @@ def is_mixed(levels: Collection[float], brightest: float) -> bool:
     return len(levels) > dark > len(levels) / 4
 
 
+def dwarfs(level: float | None, other: float | None) -> bool:
+    return level is not None and other is not None and other < level / _CONTRAST
+
+
 class Brightness:
     """Of the unmarked series ahead of a scan, and of its first projection."""
 
@@ -56,10 +60,13 @@ class Brightness:
     def outshines_the_sample(self, level: float | None) -> bool:
         return level is not None and level > (1 + _LEAST_SHADOW) * self._projection
 
+    def is_darkest(self, level: float | None) -> bool:
+        return level is not None and level <= self._most_dark
+
     def allows(self, kind: FrameKind, level: float | None) -> bool:
         if level is None or not self._can_compare:
             return True
-        is_darkest = level <= self._most_dark
+        is_darkest = self.is_darkest(level)
         if kind == "darks":
             return is_darkest and level < (1 - _BEAM_DRIFT) * self._brightest
         return level >= self._projection / 2 and not (self._has_darks and is_darkest and self.is_clear)

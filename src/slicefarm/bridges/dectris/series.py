@@ -15,7 +15,7 @@ from statistics import median
 import msgspec
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
-from slicefarm.bridges.dectris.brightness import Brightness, is_mixed, may_close
+from slicefarm.bridges.dectris.brightness import Brightness, dwarfs, is_mixed, may_close
 from slicefarm.bridges.dectris.messages import Axis, Image, Marker, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
@@ -406,7 +406,7 @@ class Sorter:
             if kind and not brightness.allows(kind, waiting.level):
                 self._unused(waiting, f"they are too {'bright' if kind == 'darks' else 'dark'} to be the {kind}")
             elif kind == "flats" and self._may_be_a_still(waiting, guessed, brightness):
-                self._unused(waiting, "they are no brighter than the projections, and may show the sample")
+                self._unused(waiting, "they are dimmer than another series, and may show the sample")
                 is_still = True
             elif kind:
                 references = lead.setdefault(kind, References(0))
@@ -444,7 +444,11 @@ class Sorter:
         """The brighter series before it need not be the flats either: it may be a test with a longer exposure."""
         brighter = (each for each in unmarked if brightness.outshines_the_sample(each.level))
         is_dim = last.level is not None and not brightness.outshines_the_sample(last.level)
-        return is_dim and any(self._could_replace(last, each, brightness) for each in brighter)
+        return any(
+            is_dim or (dwarfs(each.level, last.level) and not len(each.ids) == 1 < len(last.ids))
+            for each in brighter
+            if self._could_replace(last, each, brightness)
+        )
 
     def _could_replace(self, flats: Part, other: Part, brightness: Brightness) -> bool:
         """Nothing tells a still image of the sample from flats in a weaker beam, but for a count that was given."""
@@ -463,6 +467,8 @@ class Sorter:
             fitting = [part for part in alike if len(part.ids) == count]
             if not fitting and kind in self._given.before and kind not in marked:
                 fitting = [part for part in alike if not count or self._kind_by_order(part, start) == kind]
+            if kind == "flats" and not count:
+                fitting = _without_lone_stills(fitting, brightness)
             for part in fitting[-1:]:
                 part.kind = kind
                 chosen.append(part)
@@ -509,6 +515,12 @@ class Sorter:
             self._assembly.remark(f"Setting aside images of series {series.key[0]}.", is_loss=True)
         series.strays.append(frame.number)
         self._assembly.set_aside(series.label, [frame], None)
+
+
+def _without_lone_stills(parts: list[Part], brightness: Brightness) -> list[Part]:
+    """Single images that are as dark as the sample, if they follow a series of several with ten times the counts."""
+    rest = [part for part in parts if len(part.ids) > 1 or not brightness.is_darkest(part.level)]
+    return rest if rest and len(rest[-1].ids) > 1 and dwarfs(rest[-1].level, parts[-1].level) else parts
 
 
 def _part_of(series: Series, image_id: int) -> tuple[Part, int]:

@@ -14,8 +14,8 @@ from slicefarm.sources.files import names
 _Mark = tuple[str, int, int | None]
 """A word, which of the numbers after it this is, and that number."""
 _PARTS = re.compile(r"[0-9]+|[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_A-Za-z]+")
-_WHOLE_NUMBER = re.compile(r"[0-9]+(?![^\W_])")
-"""Without a unit, as the one in `flat_1s` has."""
+_DIGITS = re.compile(r"[0-9]+")
+_EXPOSURE = re.compile(r"[0-9]+(?:[mu]?s|sec)(?![a-z])")
 _CLOCK = re.compile(
     r"""(?<!\d)(?:
         20\d\d(?:\D?\d\d){2}\D(?:\d{6}|(?:\d\d-\d\d-|\d\d_\d\d_|\d\d\.\d\d\.)\d\d(?!\D\d\d(?!\d)))  # After a date.
@@ -44,8 +44,9 @@ class Neighbours:
         """Of other scans. Neither a stray image is one, nor a part of this scan's series that was not chosen."""
         self._theirs = frozenset().union(*map(_marks, self.projections)).difference(*map(_marks, own))
         self._theirs |= frozenset().union(*map(_naming, scans)) - _naming(own)  # `rod2_7` is no `rod_2`.
-        theirs, ours = (frozenset().union(*map(_scan_numbers, some)) for some in (self.projections, own))
-        self._their_numbers, self._own_numbers = theirs - ours, ours - theirs
+        naming = frozenset().union(*map(_naming, scans))
+        self._their_numbers = _numbers(naming) - _numbers(_naming(own))
+        self._ours = {mark for mark in self._common - naming if mark[2] is not None}
         shorter = [some for some in scans if some[0] not in alike and _common(some) < self._common]
         self._shorter = [(_common(some), _telling(some, own)) for some in shorter]
         """Of scans such as `rod` beside `rod2`, which have no mark of their own."""
@@ -68,11 +69,22 @@ class Neighbours:
 
     def claim_series(self, series: Sequence[PurePath]) -> bool:
         """A counter may pass through another scan's number, as `flat_rod_2` does beside `rod2`."""
-        numbers = frozenset.intersection(*(frozenset(_WHOLE_NUMBER.findall(str(name))) for name in series))
-        if numbers & self._their_numbers and not numbers & self._own_numbers:  # As `flat_001_7` beside `proj_001_7`.
+        common = _common([PurePath(_EXPOSURE.sub("_", str(name))) for name in series])
+        numbers = _numbers(common) - self._lone_counter(series)
+        if numbers & self._their_numbers and not common & self._ours:  # As `flat_001_7` beside `proj_001_7`.
             return True
         claimed = sum(map(self.claim, series))
         return 2 * claimed >= len(series) if len(names.changing_numbers(series)) == 1 else claimed > 0
+
+    def _lone_counter(self, series: Sequence[PurePath]) -> set[int]:
+        """The 1 of a single frame such as `flat_00001`, unless another scan's number is written just so."""
+        digits = _DIGITS.findall(str(series[0]))
+        if len(series) > 1 or len(digits) != 1 or not re.fullmatch("00+[01]", digits[0]) or self._is_stack(series[0]):
+            return set()
+        theirs, ours = (
+            sum(digits[0] in _DIGITS.findall(str(name)) for name in some) for some in (self.projections, self._own)
+        )
+        return set() if theirs > ours else {int(digits[0])}
 
     def _numbers_scans(self, series: Sequence[PurePath]) -> bool:
         """Whether some of its names have this scan's number, and the rest another in its place."""
@@ -93,9 +105,8 @@ def _common(series: Sequence[PurePath]) -> frozenset[_Mark]:
     return frozenset.intersection(*map(_marks, series)) if series else frozenset()
 
 
-def _scan_numbers(name: PurePath) -> list[str]:
-    """As they are written, and without the last, which counts frames."""
-    return _WHOLE_NUMBER.findall(str(name))[:-1]
+def _numbers(marks: frozenset[_Mark]) -> set[int]:
+    return {number for _, _, number in marks if number is not None}
 
 
 def _naming(series: Sequence[PurePath]) -> frozenset[_Mark]:

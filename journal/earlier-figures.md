@@ -263,3 +263,18 @@ A killed or paused worker, a paused store and a killed leader were not run on th
 As far as is known, the stores' CPU is the cause. Each store is one Python event loop, which saturates near 1,200 mixed frames a second,
 and shifts peak at 2,700 to 6,400 a second. A store is slower still beside 20 workers that burn their cores. Of the 55 refusals at 60%, 52 name `stores`.
 That may not explain the link at 200%, where seed 10 missed four deadlines although acknowledgements took 0.63 s at p99.
+
+## The cost of the fixes on ed37505
+
+Taken in turn, by [the same method](../docs/performance.md#what-the-fixes-of-080-cost).
+
+| Measure | 0.7.0 | ed37505 |
+|---|---|---|
+| Tail, s | 1.49, 1.33, 1.25 | 1.52, 1.39, 1.39 |
+| First look, s | 0.21, 0.20, 0.20 | 0.21, 0.20, 0.22 |
+| Core-seconds of all nodes | 91, 62, 61 | 67, 64, 65 |
+| Of those, the ledger's | 14.6, 17.0, 16.1 | 17.1, 16.7, 16.7 |
+| Memory of a worker, MB | 840, 770, 766 | 870, 865, 869 |
+| Small frames a second, of 10,000 offered | 9,816, 9,883, 9,859 | 9,879, 9,823, 9,879 |
+| Their acknowledgements at p99, s | 0.18, 0.13, 0.16 | 0.40, 0.45, 0.35 |
+| CPU of all nodes for each, µs | 721, 621, 637 | 716, 780, 701 |

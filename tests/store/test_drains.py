@@ -92,6 +92,17 @@ async def test_a_draining_store_keeps_a_copy_only_if_two_others_do_not_take_one(
     assert set(await writer.on_two(write, 1)) == holders
 
 
+async def test_a_draining_store_gets_no_copy_for_a_store_that_let_a_write_down_just_before():
+    cluster, drains, failures = config(stores=3), Drains(ledger_with(DRAINING_KEY, "s0").transact), ["s1"]
+
+    async def write(store):
+        if store in failures:
+            raise unavailable(f"{failures.pop()} is busy.")
+
+    writer = CopyWriter(cluster.stores[0], None, WillingPeers(None, cluster, "tier"), drains, Mock())
+    assert [set(await writer.on_two(write, 1)) for _ in range(2)] == [{"s0", "s2"}, {"s1", "s2"}]
+
+
 async def outcomes(committer, *frames):
     commits = [Commit("5c", {f"flats/{index}": Record("aa", holders)}) for index, holders in frames]
     return [each.created if isinstance(each, Saved) else each.status for each in await committer._commit_all(commits)]

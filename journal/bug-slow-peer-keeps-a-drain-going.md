@@ -1,0 +1,13 @@
+# A drain under load never ended beside a slow store
+
+Found by a model testing drains from outside. Script: `slow_peer_keeps_drain_going`. It was a regression from [sealing a store only once it is empty](bug-both-copies-on-drained-stores.md).
+
+**How it showed.** One of three stores took 0.2 s to sync, and another was drained under 100 frames a second. That one went from 40 blobs to 2,590 in 75 s.
+
+**Cause.** A draining store ranked with those that had lately lost a hedge, and often won the tie.
+
+**Fix.** It ranks with the stores that are down, behind all others. So it gets a copy only by a hedge, or if another refuses.
+
+**Cost.** During a drain, frames wait for the slow store, as they will after it.
+
+**Test.** `test_a_draining_store_gets_no_copy_for_a_store_that_let_a_write_down_just_before` in `tests/store/test_drains.py`.

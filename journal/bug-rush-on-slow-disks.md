@@ -1,6 +1,6 @@
 # A rush on slow disks delayed earlier scans
 
-**Mended only in part.** The manual of 0.7.0 admitted it, and `python -m checker overload --scarce disk` shows it on a busy machine: earlier scans ended up to 3.05 s later, against 2.
+**Open.** The manual of 0.7.0 admitted it, and `python -m checker overload --scarce disk` shows it on a busy machine: earlier scans ended up to 3.05 s later, against 2.
 
 **Cause.** Their frames never waited at the gate. But later scans kept the window full, so each frame took 0.25 to 0.4 s. With 8 connections, a detector then sends at most 32 frames a second, and these needed 38.
 
@@ -30,7 +30,7 @@ A later scan's frames were then saved up to 17 s late, against 0.6 s without the
 
 **Cost of undoing it.** The delays are again those of the first row. One run of the check on three cores had 2.22 s, and kept every other promise. The script of the paused detector has a worst lag of 0.65 s.
 
-## A shorter target
+## A shorter target, which was undone too
 
 For a second after a frame has passed later scans' frames, the window aims at 0.15 s, and not 0.25. It does so only on a store that is not strained, and whose path takes under 0.04 s when empty.
 So it needs no guess about the detector, and slow syncs leave the window as it was. Each figure is the delay of earlier scans in one run, on three to six cores of a machine with a load of 110 to 170.
@@ -49,6 +49,7 @@ The median failed because a rush fills the window for seconds before anything wa
 With syncs of 15 ms, a later scan lagged by 1.2 s against 0.9, side by side. An earlier run of that had 8 s, with two more clusters on its cores and nothing to compare it with.
 `overload --scarce memory` kept every promise with and without it, side by side. One run with it, on a busier machine, refused work that fits for lack of `stores`.
 
-**Left.** A sender with fewer connections, or a slower path, is delayed as before.
+**Why it was undone.** A model testing the change from outside slowed the syncs of three stores to 130 to 190 ms, under three detectors at their rates (`later_scan_lag`).
+The path still counted as quick, so the window shrank to its floor. The third scan lagged by 9 to 18 s, against 2 to 3 s, which is more than a detector holds.
 
-**Tests.** `test_an_earlier_scans_frames_take_less_long_in_a_flood_only_if_the_path_is_quick`. `test_a_rush_onto_slow_disks_delays_no_earlier_scan` can still fail by chance. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.
+**Tests.** `test_a_rush_onto_slow_disks_delays_no_earlier_scan` is expected to fail. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.

@@ -1,6 +1,6 @@
 # A drain under load never ended beside a slow store
 
-Found by a model testing drains from outside. Script: `slow_peer_keeps_drain_going`. It was a regression from [sealing a store only once it is empty](bug-both-copies-on-drained-stores.md).
+Found by a model testing drains from outside. Scripts: `slow_peer_keeps_drain_going` and `drain_beside_a_slow_store`. It was a regression from [sealing a store only once it is empty](bug-both-copies-on-drained-stores.md).
 
 **How it showed.** One of three stores took 0.2 s to sync, and another was drained under 100 frames a second. That one went from 40 blobs to 2,590 in 75 s.
 

@@ -83,15 +83,6 @@ async def test_a_slow_path_is_not_mistaken_for_a_full_one(latency_s):
     assert got["early"][0] > 0.35 and got["late"][0] > 0.3
 
 
-@pytest.mark.parametrize(("latency_s", "least_s", "most_s"), [(0.01, 0.1, 0.2), (0.1, 0.2, 0.3)])
-async def test_an_earlier_scans_frames_take_less_long_in_a_flood_only_if_the_path_is_quick(latency_s, least_s, most_s):
-    store, flood = Bottleneck(4e6, latency_s), {"late": 3, "early": 0.2}
-    await store.play(2, 12_000, {"early": 0.05})
-    await store.play(3, 12_000, flood)
-    got = await store.play(4, 12_000, flood)
-    assert least_s < got["early"][1] < most_s and got["late"][0] > 0.7
-
-
 async def test_a_stall_at_the_start_of_a_flood_leaves_no_long_queue_behind():
     store = Bottleneck(40e6)
     store.free_at_s = store.now_s + 2

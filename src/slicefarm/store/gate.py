@@ -23,10 +23,6 @@ REQUEST_BYTES = 1 << 15
 _LEAST_BYTES, _FIRST_BYTES, _MOST_BYTES = 1 << 18, 4 << 20, 512 << 20
 _TARGET_S = 0.25
 """Batches and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
-_PASSING_TARGET_S, _PASSING_S = 0.15, 1.0
-"""The target for so long after a frame has passed later scans, since its sender may have few connections."""
-_QUICK_PATH_S = 0.04
-"""Only a path that is so quick when empty gets that target. On a slower one, a smaller window would save less."""
 _KEPT_A_TARGET = 0.95
 """Of a window that is not in use, after each `_TARGET_S`."""
 _LEAST_ROUND_S, _FORGET_AFTER_S = 0.02, 1.0
@@ -55,8 +51,7 @@ class Window:
         self._count = 0
         self._smallest_took_s = self._unqueued_s = 0.0
         """How long service takes when the window is at its smallest. No smaller one would make it quicker."""
-        self._is_quick = False
-        self.passed_s = self._round_s = self._ended_s = -math.inf
+        self._round_s = self._ended_s = -math.inf
         self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
 
@@ -79,13 +74,11 @@ class Window:
         is_smallest = self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES
         if is_smallest and not is_strained:  # One such round may have met a stall.
             self._unqueued_s, self._smallest_took_s = min(now_s - began_s, self._smallest_took_s), now_s - began_s
-            self._is_quick = 0 < self._unqueued_s < _QUICK_PATH_S
         elif took_s < self._unqueued_s:
             self._unqueued_s += (took_s - self._unqueued_s) / 4
         elif took_s > 1.4 * self._unqueued_s:  # A lasting queue would hide that the path has become quicker.
             self._unqueued_s *= 0.97
-        is_short = now_s - self.passed_s < _PASSING_S and self._is_quick and not is_strained
-        target_s = max(_PASSING_TARGET_S if is_short else _TARGET_S, 1.5 * self._unqueued_s)
+        target_s = max(_TARGET_S, 1.5 * self._unqueued_s)
         # By Little's law, this much on its way takes the target time. A lull is no reason to shut out the next burst.
         kept = _KEPT_A_TARGET ** ((now_s - self._round_s) / target_s) if took_s < target_s else 0.5
         wanted_bytes = max(bytes_per_s * target_s, kept * self.limit_bytes)
@@ -278,15 +271,9 @@ class Gate:
                 return
             self._arriving.add(turn)
         self._window.begin(turn.since_s)
-        if turn.priority is Priority.LIVE and self._queues and self._passes_later_frames(turn):
-            self._window.passed_s = turn.since_s
         self._bytes[turn.priority] += turn.size_bytes
         self._counts[turn.priority] += 1
         turn.is_counted = True
-
-    def _passes_later_frames(self, turn: Turn) -> bool:
-        rank = self._urgency.rank
-        return any(priority is Priority.LIVE and rank(other) > rank(turn.scan_id) for priority, other in self._queues)
 
     def _uncount(self, turn: Turn) -> None:
         self._moved_s = self._clock()

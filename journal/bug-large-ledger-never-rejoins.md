@@ -14,3 +14,4 @@ A new copy's page is read again until it has been compared, so a pass never star
 **Costs.** A joiner that is stuck holds the one learner's seat for longer: 7 minutes in place of 2 with a copy of 600 MB. A rejoin is no quicker than it was.
 
 **Tests.** The first four in `tests/ledger/test_etcd_pace.py`, on a fake etcd and clock. `python -m tests.ledger.long_life` times real rejoins.
+After the fix, one rejoin with 100,000 scans (114 MB) took 27 s on four busy, shared cores. A run with 550,000 was stopped after ten minutes, before its rejoin, so no real one has yet outlasted 120 s.

@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.reconciler import Reconciler
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_upkeep import Upkeep, ended
@@ -99,3 +101,13 @@ async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypa
             await asyncio.sleep(0)
     draining.cancel()
     assert store.scans_to_move == ["blobs/f0f0 (unknown to the ledger)"]
+
+
+async def test_a_store_outside_the_tier_is_sealed_before_it_is_empty(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    stage = await ended()
+    store = stage.farm.fleet.stores["s0"]
+    store.node = replace(store.node, zone="nodes")
+    stage.farm.draining_requested("s0", True)
+    assert await Reconciler(stage.term, stage.disks)._count("s0")
+    assert stage.farm.catalog.sealed == {"s0"}

@@ -224,13 +224,14 @@ class Reconciler:
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
 
     async def _count(self, name: str) -> dict[str, Header] | None:
-        """It is sealed only once it seems empty, so that until then it can stand in for a store that fails."""
+        """One of the tier is sealed only once it seems empty, so that until then it can stand in for another."""
         fleet = self._farm.fleet
 
         async def look() -> dict[str, Header]:
             return await (self._relying_on(name) if fleet.stores[name].lost else self._scans_to_move(name))
 
-        if name not in self._farm.catalog.sealed and ((held := await look()) or is_needed_for_frames(name, fleet)):
+        may_stand_in = fleet.stores[name].node.zone == "tier" and name not in self._farm.catalog.sealed
+        if may_stand_in and ((held := await look()) or is_needed_for_frames(name, fleet)):
             return held or None
         return await look() if await self._seal(name) else None
 

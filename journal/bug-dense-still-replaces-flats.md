@@ -16,3 +16,5 @@ A model testing the fix showed that with `test_series_strands_scan`: the scan st
 The two exceptions can still be wrong where the true flats are a single image: before several stills of a dense sample, or after a long test of several images if the sample takes under 2%.
 
 **Tests.** `test_a_lone_still_of_a_dense_sample_leaves_the_scan_its_flats` and `test_no_flats_are_used_if_the_last_series_may_be_stills_of_a_dense_sample` in `tests/bridges/test_series.py`.
+
+`test_an_unmarked_series_of_long_test_exposures_leaves_the_scan_its_flats` is expected to fail, for that case and for a single flat before a faint sample.

@@ -7,8 +7,12 @@ A regression from [the refusal of leading flats](bug-many-flats-among-projection
 
 **Cause.** A frame counts as lit if any part of it is, and noise lights some part. The logarithm then gives such frames far more contrast than the sample has.
 
-**Fix.** Frames that are dim all over count as showing the sample only if they are most of the scan, and their pattern lasts from one to the next.
+**Fix.** Frames that are dim all over count as showing the sample only if they are most of the scan.
 
-**Cost.** Leading flats before a dense, wide sample are no longer refused if they outnumber its projections, or if its views are mostly noise.
+**Cost.** Leading flats before a dense, wide sample are no longer refused if they outnumber its projections.
 
-**Tests.** The last two in `tests/engine/test_mixups.py`.
+**Still open.** A beam that is lost for over half of a noisy scan can pass for a sample. Asking also that the pattern lasts from one frame to the next mended that, and was undone.
+A model testing it from outside (`leading_flats_pass_before_a_dense_sample`) got errors of 15 to 55%: at golden or interlaced angles a sample's pattern does not last either, so its leading flats passed.
+It also found that they pass before a wide sample with little detail, in every version. No fix was tried for that.
+
+**Tests.** The last three in `tests/engine/test_mixups.py`. The two open cases are the last in `tests/known_issues/test_science.py`.

@@ -88,12 +88,31 @@ def test_a_loss_of_the_beam_in_a_noisy_scan_is_no_sample_that_suddenly_appears()
     assert Case(settings, frames).refusal() == ""
 
 
-@pytest.mark.parametrize("back_at", [100, None])
-def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats(back_at):
+def refusal_of_a_noisy_scan_that_loses_its_beam(back_at):
     settings, frames = scan(radius=1.2, attenuation=0.5, rows=8)
     frames["projections"][40:back_at], noise = 100, 0.2 * frames["flats"].mean()
     rng = np.random.default_rng(0)
     for kind in "flats", "projections":
         frames[kind] = rng.normal(frames[kind], noise).clip(0).astype("uint16")
-    refusal = Case(settings, frames).refusal()
-    assert not refusal
+    return Case(settings, frames).refusal()
+
+
+def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats():
+    assert not refusal_of_a_noisy_scan_that_loses_its_beam(back_at=100)
+
+
+def refusal_of_flats_that_lead_a_wide_ellipse(step_deg, half_axes, attenuation, counts):
+    settings, frames = scan(rows=8, columns=128, angles_deg=tuple(np.arange(360) * step_deg % 180))
+    (a, b), turned = half_axes, np.radians(settings.angles_deg)[40:, None, None]
+    reach = (a * np.cos(turned)) ** 2 + (b * np.sin(turned)) ** 2
+    light = {kind: np.full(frames[kind].shape, 1.0 * counts) for kind in ("flats", "projections")}
+    light["projections"][40:] *= np.exp(
+        -2 * attenuation * a * b / reach * (reach - np.linspace(-1, 1, 128) ** 2) ** 0.5
+    )
+    rng = np.random.default_rng(0)
+    frames = {kind: rng.poisson(each).astype("uint16") for kind, each in light.items()} | {"darks": 0 * frames["darks"]}
+    return Case(settings, frames).refusal()
+
+
+def test_flats_that_lead_a_wide_dense_sample_at_golden_angles_are_refused():
+    assert "--skip-projections 0-39" in refusal_of_flats_that_lead_a_wide_ellipse(111.246, (1.01, 2), 1.2, counts=1000)

@@ -9,7 +9,7 @@ from tests.bridges.rig import Bridges, new_scan
 from tests.bridges.test_delivery import run
 from tests.bridges.test_previous import PREVIOUS, bare_scan
 from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
-from tests.bridges.test_series import LEVELS, Detector
+from tests.bridges.test_series import LEVELS, Detector, taken_as, unmarked
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -96,3 +96,12 @@ async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_
         status = await run(farm, bridges, [bare_scan()], **PREVIOUS)
     with the_bug():
         assert status == 4, "The scan was sent with the flats of the scan before last."
+
+
+@open_bug
+@pytest.mark.parametrize(("flats", "sample"), [("fffff", 2200), ("f", 2470)])
+def test_an_unmarked_series_of_long_test_exposures_leaves_the_scan_its_flats(flats, sample):
+    detector = unmarked("fp", f"ttt {flats} pppp", {"t": 50_000, "f": 2500, "p": sample})
+    used = taken_as(detector, "flats")
+    with the_bug():
+        assert used == flats

@@ -10,6 +10,10 @@ from slicefarm import engine
 from tests.engine.test_bad_frames import listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
+from tests.engine.test_mixups import (
+    refusal_of_a_noisy_scan_that_loses_its_beam,
+    refusal_of_flats_that_lead_a_wide_ellipse,
+)
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -91,3 +95,17 @@ def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored():
     found = report(porous(random_scan(210), size=1.5).but(drift=0.2))
     with the_bug():
         assert codes(found) == []
+
+
+@open_bug
+def test_a_noisy_scan_that_loses_its_beam_for_good_is_not_told_to_skip_its_good_projections():
+    refusal = refusal_of_a_noisy_scan_that_loses_its_beam(back_at=None)
+    with the_bug():
+        assert not refusal
+
+
+@open_bug
+def test_a_file_whose_flats_lead_a_wide_plain_sample_is_refused():
+    refusal = refusal_of_flats_that_lead_a_wide_ellipse(0.5, (2.27, 2.27), 0.33, counts=1000)
+    with the_bug():
+        assert refusal

@@ -122,8 +122,7 @@ def _opening_like_flats(views: np.ndarray, flats: np.ndarray, noise: float, open
     lit, patterns = views.min(axis=1) < _NO_BEAM, levelled(views)
     contrast = patterns.var(axis=1)
     dim = (views.mean(axis=1) > _NO_BEAM) & (views.min(axis=1) > _NO_BEAM / 4)
-    # The noise of a lost beam is no sample. A dense one would be there for longer, and last from view to view.
-    if 2 * dim.sum() < len(views) or np.diff(patterns[dim], axis=0).var() > contrast[dim].mean():
+    if 2 * dim.sum() < len(views):  # The noise of a lost beam is no sample. A dense one would be there for longer.
         lit &= ~dim
     if len(views) < opening or not lit[:opening].any():
         return None

@@ -8,6 +8,9 @@ Found by a model testing drains from outside. Scripts: `slow_peer_keeps_drain_go
 
 **Fix.** It ranks with the stores that are down, behind all others. So it gets a copy only by a hedge, or if another refuses.
 
+At first that was done before one store of each machine was chosen. A model testing the fix showed that a neighbour which refused writes then hid it from every frame
+(`drain_beside_a_refusing_neighbour`, and `test_a_draining_store_is_asked_if_the_other_on_its_machine_refuses`). [Half of that is left](bug-dead-neighbour-hides-draining-store.md).
+
 **Cost.** During a drain, frames wait for the slow store, as they will after it.
 
 **Test.** `test_a_draining_store_gets_no_copy_for_a_store_that_let_a_write_down_just_before` in `tests/store/test_drains.py`.

@@ -1,10 +1,13 @@
 """What HDF5 makes up for a part that is missing, or was never written, does not pass for the scan's."""
 
+from unittest.mock import Mock
+
 import h5py
 import numpy as np
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 from tests.sources.scan_files import (
     ANGLES,
     DARKS,
@@ -146,3 +149,12 @@ def test_a_flip_that_may_be_behind_a_broken_link_has_the_file_refused(h5, name):
     with pytest.raises(Problem, match=r"gone\.h5, which cannot be opened.*--as-stored"):
         Read(nxtomo(h5, **{name: h5py.ExternalLink("gone.h5", "x")}))
     assert Read(h5, as_stored=True).is_the_scan()
+
+
+def test_only_the_wanted_frames_are_searched_for_a_fill_value(h5, monkeypatch):
+    dxchange(h5, data={"data": PROJECTIONS, "fillvalue": 65535})
+    asked, read = set(), DatasetStack.read
+    monkeypatch.setattr(DatasetStack, "read", lambda stack, index, rows: asked.add(index) or read(stack, index, rows))
+    with h5py.File(h5) as file:
+        assert all(frames_of(file["exchange/data"], Mock(), [7]))
+    assert asked == {7}

@@ -1,11 +1,13 @@
 """What a store knows of the drains, and the commits that they refuse."""
 
 import asyncio
+import contextlib
 import time
 from unittest.mock import Mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import DRAINS_VALID_S
@@ -120,3 +122,18 @@ async def test_no_record_names_a_sealed_store_until_its_drain_is_undone():
     assert holders == {"flats/0": on_it, "flats/1": elsewhere, "flats/3": elsewhere}
     ledger.values[SEALED_KEY] = msgspec.msgpack.encode([])
     assert await outcomes(committer, (2, on_it)) == [{"flats/2"}]
+
+
+async def test_a_draining_store_is_asked_if_the_other_on_its_machine_refuses():
+    own, refusing, draining = config(stores=3).stores
+    cluster = replace(config(), stores=[own, refusing, replace(draining, machine=refusing.machine)])
+    drains = Drains(ledger_with(DRAINING_KEY, draining.name).transact)
+    writer = CopyWriter(own, None, WillingPeers(None, cluster, "tier"), drains, Mock())
+
+    async def write(store):
+        if store == refusing.name:
+            raise unavailable("Its disk is full.")
+
+    with contextlib.suppress(Problem):
+        await writer.on_two(write, 1)
+    assert set(await writer.on_two(write, 1)) == {own.name, draining.name}

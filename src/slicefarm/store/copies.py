@@ -56,8 +56,9 @@ class Writer(abc.ABC):
         draining, sealed = await self.drains.current()
         stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in sealed])
         stores.sort(key=lambda s: (self._hedger.suspects(s), s != self._node.name, s != peer))
+        stores = one_a_machine(stores, self._stores.nodes)
         stores.sort(key=lambda s: s in draining or self._stores.is_down(s))  # Or a slow peer would keep it filling.
-        holders = tuple(await self._hedger.ask(one_a_machine(stores, self._stores.nodes), write, size_bytes, need=2))
+        holders = tuple(await self._hedger.ask(stores, write, size_bytes, need=2))
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return holders
 

@@ -4,6 +4,7 @@ HDF5 answers with a fill value, and no error, for a chunk that was never written
 is gone. So both are looked for here before any frame is read.
 """
 
+import contextlib
 import math
 import posixpath
 import re
@@ -14,7 +15,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.contents import Frame, Frames, reading
 from slicefarm.sources.files.hdf5_gzip import GzipChunks
@@ -60,19 +61,21 @@ class DatasetStack:
             frame: Pixels = self._select(range(index, index + 1), rows)[0]
             return frame
 
-    def frames(self) -> Frames:
+    def without_fills(self, frames: Frames) -> Frames:
         """Storage that is shared with written frames shows nothing, but a fill value other than 0 does."""
-        frames = self._stored_frames()
-        if not self._dataset.fillvalue or (self._dataset.chunks and self._chunk[0] == 1):
+        has_own = self._dataset.id.get_create_plist().fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED
+        if not (has_own and self._dataset.fillvalue) or (self._dataset.chunks and self._chunk[0] == 1):
             return frames
         written = [None if frame and self._is_fill(frame) else frame for frame in frames]
-        return written if any(written) else frames  # A constant stack may be meant so.
+        return written if any(written) or not self._is_fill(Frame(self, 0)) else frames  # A constant may be meant so.
 
     def _is_fill(self, frame: Frame) -> bool:
-        parts = (frame.read(rows) for rows in (range(1), None))
-        return all(np.array_equal(part, np.full_like(part, self._dataset.fillvalue), equal_nan=True) for part in parts)
+        parts, fill = (frame.read(rows) for rows in (range(1), None)), self._dataset.fillvalue
+        with contextlib.suppress(Problem):  # Damage is reported if those rows are needed.
+            return all(np.array_equal(part, np.full_like(part, fill), equal_nan=True) for part in parts)
+        return False
 
-    def _stored_frames(self) -> Frames:
+    def frames(self) -> Frames:
         """A frame is there if the file has storage for all of it."""
         dataset = self._dataset
         if not dataset.chunks:
@@ -132,7 +135,7 @@ def frames_of(
     if dataset.is_virtual:
         return _virtual_frames(dataset, stack, files, wanted, nesting)
     frames = stack.frames()
-    return [frames[index] if index < stack.count else None for index in wanted]
+    return stack.without_fills([frames[index] if index < stack.count else None for index in wanted])
 
 
 def _virtual_frames(

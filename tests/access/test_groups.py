@@ -122,6 +122,7 @@ def test_stores_check_tokens_without_a_coordinator_and_answer_503_without_the_le
         unseen.send(scan, scan.slots)
         farm.signal("coordinator-0", signal.SIGCONT)
 
+        assert own.http.head(f"{own.ingest[0]}/v1/").status_code == 403  # A sender probes only stores that know it.
         farm.kill("ledger-0")
         eventually(lambda: requests.get(link).status_code == 503)
         assert own.http.head(f"{own.ingest[0]}/v1/").status_code == 403, "A liveness probe does not need the ledger"

@@ -12,8 +12,8 @@ def test_a_cluster_that_is_ready_has_been_measured(farm):
     assert [name for name, resource in resources.items() if not resource["measured"]] in ([], ["stores"])
 
 
-def test_the_stores_cores_are_probed(farm):
-    log = farm.file.parent / "logs/coordinator-0.log"
+def test_the_stores_cores_are_probed(start_farm):
+    log = start_farm().file.parent / "logs/coordinator-0.log"
     eventually(lambda: "cores_measured" in log.read_text())
     assert 0 < float(re.findall(r"thread gets ([\d.]+) of a core", log.read_text())[0]) <= 1
 

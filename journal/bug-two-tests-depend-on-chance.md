@@ -1,0 +1,10 @@
+# Two tests depended on chance
+
+Found by a full run of the tests, in which each failed for the first time. The product is unchanged.
+
+**`test_the_stores_cores_are_probed`** read the log of the cluster that tests share. Another test rotates that log, and the line was then in `coordinator-0.log.1`.
+It now starts a cluster of its own.
+
+**`test_stores_check_tokens_without_a_coordinator_and_answer_503_without_the_ledger`** sent a liveness probe while the ledger was down, and got 503 in place of 403.
+Each process of a store needs the ledger the first time that it sees a token. A directed run gave 403 to a token that the store had seen, and 503 to another.
+The probe's connection had probably met a process to which that token had sent nothing. The test now probes once before the ledger is killed too, on the same connection.

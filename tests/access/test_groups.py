@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
@@ -122,12 +123,21 @@ def test_stores_check_tokens_without_a_coordinator_and_answer_503_without_the_le
         unseen.send(scan, scan.slots)
         farm.signal("coordinator-0", signal.SIGCONT)
 
-        assert own.http.head(f"{own.ingest[0]}/v1/").status_code == 403  # A sender probes only stores that know it.
         farm.kill("ledger-0")
         eventually(lambda: requests.get(link).status_code == 503)
-        assert own.http.head(f"{own.ingest[0]}/v1/").status_code == 403, "A liveness probe does not need the ledger"
         farm.restart("ledger-0")
         own.check(scan)
+
+
+def test_a_liveness_probe_with_a_token_that_the_process_has_seen_does_not_need_the_ledger(start_farm):
+    farm = start_farm(store_cores=1)  # Each process needs the ledger the first time that it sees a token.
+    with member(farm, "g01") as own:
+        own.open(random_scan("g01/a"))
+        probe = f"{own.ingest[0]}/v1/"
+        assert own.http.head(probe).status_code == 403
+        farm.kill("ledger-0")
+        time.sleep(TRUST_S + 1)  # Then any request with a route would need the ledger.
+        assert own.http.head(probe).status_code == 403
 
 
 def test_the_commands_issue_list_and_revoke(farm, tmp_path):

@@ -1,6 +1,6 @@
 # Two tests depended on chance
 
-Found by a full run of the tests, in which each failed for the first time. The product is unchanged.
+Found by a full run of the tests, in which each failed for the first time. The product is unchanged, and the cost is two more clusters in a run of the tests.
 
 **`test_the_stores_cores_are_probed`** read the log of the cluster that tests share. That log had been rotated, and the line was in `coordinator-0.log.1`.
 It now starts a cluster of its own.

@@ -1,5 +1,6 @@
 """What an operator sees: metrics, logs and format stamps."""
 
+import contextlib
 import json
 import logging
 import re
@@ -17,7 +18,7 @@ from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from tests.system.commands import refusal
 from tests.system.scans import random_scan
-from tests.waiting import eventually
+from tests.waiting import eventually, passes_eventually
 
 
 def scrape(farm, url):
@@ -29,26 +30,46 @@ def total(samples, name, **labels):
     return sum(s.value for s in samples if s.name == f"slicefarm_{name}" and labels.items() <= s.labels.items())
 
 
+@contextlib.contextmanager
+def statuses_heard(farm):
+    statuses = []
+    farm.http.hooks["response"].append(lambda reply, **_: statuses.append(reply.status_code))
+    yield statuses
+    farm.http.hooks["response"].pop()
+
+
 def test_metrics_count_what_happened_and_only_the_leader_speaks_for_the_cluster(start_farm):
     farm, scan = start_farm(coordinators=2), random_scan("hidden-group/hidden-name")
-    farm.run(scan)
+    farm.open(scan)
+    with statuses_heard(farm) as answers:  # A first send gets 200 if the store's call to the ledger had to be repeated.
+        farm.send(scan, scan.slots)
+    assert 201 in answers
+    farm.check(scan)
     for n in range(3):
         farm.ask(("GET", "PATCH", "COPY")[n], f"/v1/hidden-{n}")
-    standby, leader = sorted((scrape(farm, url) for url in farm.endpoints), key=lambda each: total(each, "leader"))
-    assert (total(standby, "leader"), total(standby, "store_healthy")) == (0, 0)
-    assert [total(leader, name) for name in ("leader", "store_healthy", "worker_healthy")] == [1, 3, 2]
-    assert total(leader, "scans", phase="complete") == total(leader, "scans") == 1
-    assert total(standby + leader, "http_requests_total", route="unknown", status="404") == 3
 
-    stores = [sample for url in farm.ingest for sample in scrape(farm, url)]
-    frames = "PUT /v1/scans/{group}/{name}/{kind}/{index}"
-    assert total(stores, "http_requests_total", route=frames, status="201") == len(scan.slots)
-    assert total(stores, "http_request_seconds_count", route=frames) == len(scan.slots)
-    assert total(stores, "http_received_bytes_total", route=frames) == sum(f.nbytes for f in scan.frames.values())
-    assert total(stores, "http_sent_bytes_total", route="GET /links/{link}/{signature}") > scan.reference.nbytes
-    assert total(stores, "disk_free_bytes") > 0
-    assert "process_open_fds" in {sample.name for sample in stores}
-    assert "hidden" not in repr([leader, standby, stores])
+    @passes_eventually
+    def _():
+        standby, leader = sorted((scrape(farm, url) for url in farm.endpoints), key=lambda each: total(each, "leader"))
+        assert (total(standby, "leader"), total(standby, "store_healthy")) == (0, 0)
+        assert [total(leader, name) for name in ("leader", "store_healthy", "worker_healthy")] == [1, 3, 2]
+        assert total(leader, "scans", phase="complete") == total(leader, "scans") == 1
+        assert total(standby + leader, "http_requests_total", route="unknown", status="404") == 3
+        assert "hidden" not in repr([leader, standby])
+
+    @passes_eventually  # A store's helper processes tell their counts a few times a second.
+    def _():
+        stores = [sample for url in farm.ingest for sample in scrape(farm, url)]
+        frames, size = "PUT /v1/scans/{group}/{name}/{kind}/{index}", scan.frames["darks"][0].nbytes
+        for status in {200, 201, *answers}:
+            assert total(stores, "http_requests_total", route=frames, status=str(status)) == answers.count(status)
+        assert total(stores, "http_request_seconds_count", route=frames) == len(answers)
+        # Only a frame that was answered 503 may have been left unread.
+        assert len(scan.slots) <= total(stores, "http_received_bytes_total", route=frames) / size <= len(answers)
+        assert total(stores, "http_sent_bytes_total", route="GET /links/{link}/{signature}") > scan.reference.nbytes
+        assert total(stores, "disk_free_bytes") > 0
+        assert "process_open_fds" in {sample.name for sample in stores}
+        assert "hidden" not in repr(stores)
 
 
 def test_logs_are_json_lines_without_tokens(farm):

@@ -6,10 +6,10 @@ Found by a model testing drains from outside. Scripts: `slow_peer_keeps_drain_go
 
 **Cause.** A draining store ranked with those that had lately lost a hedge, and often won the tie.
 
-**Fix.** It ranks with the stores that are down, behind all others. So it gets a copy only by a hedge, or if another refuses.
+**Fix.** It ranks behind all stores that are not down. So it gets a copy only by a hedge, or if another refuses.
 
 At first that was done before one store of each machine was chosen. A model testing the fix showed that a neighbour which refused writes then hid it from every frame
-(`drain_beside_a_refusing_neighbour`, and `test_a_draining_store_is_asked_if_the_other_on_its_machine_refuses`). [Half of that is left](bug-dead-neighbour-hides-draining-store.md).
+(`drain_beside_a_refusing_neighbour`, and `test_a_draining_store_is_asked_if_the_other_on_its_machine_refuses`). [The rest of that is fixed too](bug-dead-neighbour-hides-draining-store.md).
 
 **Cost.** During a drain, frames wait for the slow store, as they will after it.
 

@@ -1,7 +1,11 @@
 """A new leader carries on with a scan that is partly in the archive."""
 
+import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
 from slicefarm.coordinator.archiver import Archiver
@@ -17,6 +21,9 @@ class SlowArchive:
     def __init__(self, config, sound, damaged):
         self.nodes = {store.name: store for store in config.stores}
         self.sound, self.damaged, self.asked_to_write = set(sound), set(damaged), set()
+
+    def machine_of(self, store):
+        return self.nodes[store].failure_domain
 
     async def find_in_archive(self, *asked):
         return await self.list_archived_blobs(*asked)
@@ -63,3 +70,20 @@ async def test_a_store_that_takes_no_writes_leaves_no_manifest_in_the_ledger():
     for _ in range(40):
         await ManifestWriter(term, archive).write_for_archive(scan)
     assert archive.sound and not any(ScanKeys(scan.id).spare in write.put for write in stage.farm.catalog.writes)
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(["s0", "s1", "s2"])))
+async def test_a_manifest_goes_to_two_machines_although_one_store_of_a_machine_is_full(order):
+    stage = Stage()
+    stage.finish(scan := stage.accept("g/a", settings(rows=8, columns=64, angles=40)))
+    stores = SlowArchive(stage.config, (), ())
+    stores.nodes["s2"] = msgspec.structs.replace(stores.nodes["s2"], machine=stores.machine_of("s1"))
+
+    async def put_copy(store, *_):
+        if store == "s1":
+            raise unavailable("Its disk is full.")
+
+    stores.put_copy = put_copy
+    writer = ManifestWriter(SimpleNamespace(farm=stage.farm, running_tier=lambda: list(order)), stores)
+    writer._hedger.best_first = list
+    assert set((await writer._write(scan)).holders) == {"s0", "s2"}

@@ -49,9 +49,6 @@ OPEN_BUGS = {
             "test_science.py::test_a_noisy_scan_that_loses_its_beam_for_good_is_not_told_to_skip_its_good_projections"
         ),
     ],
-    "A drain can get frames refused": [
-        Plain("test_drains.py::test_a_draining_store_takes_every_frame_for_a_dead_one_on_its_machine"),
-    ],
     "A missed deadline can be reported as kept": [
         Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
     ],

@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import random
 import types
 from collections import Counter
@@ -95,7 +96,7 @@ async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
     assert Counter(asked) == {"a": 100, "b": 4}
 
 
-async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later():
+async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later(steady_clock):
     crowded = {"a": 2}
     hedger, peers = Hedger(crowding=lambda peer: crowded.get(peer, 1)), Peers()
     for _ in range(1000):
@@ -111,7 +112,13 @@ async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later
     assert firsts["a"] < 100
 
 
-async def test_a_size_that_is_new_is_judged_by_its_neighbours():
+@pytest.fixture
+def steady_clock(monkeypatch):
+    """By the real one, a stall of the machine would pass for a slow peer."""
+    monkeypatch.setattr(hedging, "time", types.SimpleNamespace(monotonic=itertools.count(step=2**-20).__next__))
+
+
+async def test_a_size_that_is_new_is_judged_by_its_neighbours(steady_clock):
     hedger = Hedger(least_delay_s=0.1, first_guess_bytes_per_s=1)
     for _ in range(4):
         await hedger.ask(["a"], Peers().ask, 1500)
@@ -133,3 +140,36 @@ async def test_peers_that_each_fail_slowly_do_not_take_turns_for_ever():
     with pytest.raises(Problem, match="Silence"):
         async with asyncio.timeout(30):
             await Hedger(0.001).ask(["a", "b"], fails_once_the_other_is_asked, 1, patience_s=0.3)
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(["paused", "neighbour", "other"])))
+async def test_the_neighbour_of_a_silent_peer_is_asked_if_no_other_machine_is_left(order):
+    hedger = Hedger(least_delay_s=0.001, machine_of=lambda peer: "b" if peer == "other" else "a")
+    assert set(await hedger.ask(order, Peers().ask, 1, need=2)) == {"neighbour", "other"}
+
+
+async def test_a_silent_machine_with_many_peers_does_not_use_up_the_spare_attempts():
+    asked = []
+
+    async def ask(peer):
+        asked.append(peer)
+        if peer != "b1":
+            await asyncio.Future()
+
+    hedger = Hedger(least_delay_s=0.001, machine_of=lambda peer: peer[0])
+    assert await hedger.ask(["a1", "a2", "a3", "a4", "b1"], ask, 1) == {"b1": None}
+    assert asked[:2] == ["a1", "b1"]
+
+
+async def test_two_answers_that_come_at_once_from_one_machine_count_as_one():
+    second_asked = asyncio.Event()
+
+    async def ask(peer):
+        if peer == "a2":
+            second_asked.set()
+        await second_asked.wait()
+        if peer == "b1":
+            raise unavailable("Its disk is full.")
+
+    with pytest.raises(Problem, match="full"):
+        await Hedger(least_delay_s=0.001, machine_of=lambda peer: peer[0]).ask(["a1", "a2", "b1"], ask, 1, need=2)

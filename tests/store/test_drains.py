@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
+import math
 import time
+from itertools import permutations, product
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
@@ -134,6 +138,79 @@ async def test_a_draining_store_is_asked_if_the_other_on_its_machine_refuses():
         if store == refusing.name:
             raise unavailable("Its disk is full.")
 
-    with contextlib.suppress(Problem):
-        await writer.on_two(write, 1)
-    assert set(await writer.on_two(write, 1)) == {own.name, draining.name}
+    assert [set(await writer.on_two(write, 1)) for _ in range(2)] == [{own.name, draining.name}] * 2
+
+
+@functools.cache
+def cluster_on(machines):
+    """With a letter for each store."""
+    stores = zip(config(stores=len(machines)).stores, machines, strict=True)
+    return replace(config(), stores=[replace(store, machine=machine) for store, machine in stores])
+
+
+def writer_that_prefers(order, machines, marks, down=()):
+    """That of s0."""
+    peers, drains = WillingPeers(None, cluster := cluster_on(machines), "tier"), Drains(None)
+    peers.down = {*down, *marks.draining}  # As in the leader's orders.
+    drains.hear(marks, math.inf)
+    writer = CopyWriter(cluster.stores[0], None, peers, drains, SimpleNamespace(busy=None))
+    writer._hedger._rotation.order = lambda names: sorted(names, key=order.index)
+    return writer
+
+
+@pytest.mark.parametrize("order", list(permutations(["s0", "s1", "s2"])))
+async def test_a_draining_store_takes_every_frame_for_a_dead_one_on_its_machine(order):
+    asked = []
+
+    async def write(store):
+        asked.append(store)
+
+    await writer_that_prefers(order, "abb", Marks({"s2"}), down={"s1"}).on_two(write, 1)
+    assert asked == ["s0", "s2"]
+
+
+@pytest.mark.parametrize("machines", ["abbb", "aabb", "aaab", "abbc", "aabc"])
+@pytest.mark.parametrize("peers", list(permutations(["s1", "s2", "s3"])))
+async def test_one_request_succeeds_whenever_two_unsealed_stores_on_different_machines_take_it(machines, peers):
+    machine_of, asked, refusing = dict(zip(names := ["s0", "s1", "s2", "s3"], machines, strict=True)), [], set()
+
+    async def write(store):
+        asked.append(store)
+        if store in refusing:
+            raise unavailable("Its disk is full.")
+
+    for states in product(["sound", "full", "draining", "sealed"], repeat=4):
+        sound, refusing, draining, sealed = (
+            {name for name, state in zip(names, states, strict=True) if state == wanted}
+            for wanted in ("sound", "full", "draining", "sealed")
+        )
+        asked.clear()
+        writer, holders = writer_that_prefers(["s0", *peers], machines, Marks(draining | sealed, sealed)), set()
+        writer._hedger.delay_s = lambda _: math.inf
+        with contextlib.suppress(Problem):
+            holders = set(await writer.on_two(write, 1))
+        staying, willing = ({machine_of[name] for name in some} for some in (sound, sound | draining))
+        assert len(holders) == len({machine_of[name] for name in holders}) == (2 if len(willing) > 1 else 0)
+        assert holders <= sound | draining
+        assert sealed.isdisjoint(asked)
+        if holders:
+            assert set(asked) - refusing == holders
+            assert len(holders & draining) == max(0, 2 - len(staying))
+
+
+async def test_a_write_ends_although_its_silent_peers_time_out_in_turns(monkeypatch):
+    monkeypatch.setattr("slicefarm.store.copies._DISK_SILENCE_S", 0.2)
+    writer, waiting = writer_that_prefers(["s0", "s1", "s2"], "abb", Marks()), []
+    writer._hedger.delay_s = lambda _: 0
+
+    async def write(store):
+        if store != "s0":
+            waiting.append(mine := object())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(1):
+                    while waiting[-1] is mine:
+                        await asyncio.sleep(0.01)
+            raise unavailable("It timed out.")
+
+    with pytest.raises(Problem, match="timed out"):
+        await asyncio.wait_for(writer.on_two(write, 1), 30)

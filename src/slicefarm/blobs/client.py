@@ -62,6 +62,9 @@ class Stores:
         """How many times the usual amount it has under way, as the coordinator last said. It is at least 1."""
         return self.crowded.get(store, 1)
 
+    def machine_of(self, store: str) -> str:
+        return self.nodes[store].failure_domain
+
     def in_zone(self, zone: Placement) -> list[str]:
         return [name for name, store in self.nodes.items() if store.zone == zone]
 

@@ -23,7 +23,6 @@ from slicefarm.blobs.protocol import ArchiveRequest
 from slicefarm.coordinator.core.catalog import compacted_values
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import FORMAT, Record
 from slicefarm.net.complaints import Complaints
@@ -55,7 +54,7 @@ class Written:
 class ManifestWriter:
     def __init__(self, term: _Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._hedger, self._complaints = Hedger(), Complaints(log)
+        self._hedger, self._complaints = Hedger(machine_of=lambda store: stores.machine_of(store)), Complaints(log)
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
 
@@ -142,17 +141,18 @@ class ManifestWriter:
             await self._stores.put_copy(store, scan.id, batch)
 
         staying = [store for store in self._term.running_tier() if store not in self._farm.catalog.draining]
-        candidates = one_a_machine(self._hedger.best_first(staying), self._stores.nodes)
+        candidates = self._hedger.best_first(staying)
         return Written(Record(digest, tuple(await self._hedger.ask(candidates, write, len(batch.body), need=2))), salt)
 
     async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:
         """It goes by way of any store whose disk takes it, and is erased there afterwards."""
-        if len(stores := one_a_machine(self._hedger.best_first(self._term.running_tier()), self._stores.nodes)) < 2:
+        stores, machine_of = self._hedger.best_first(self._term.running_tier()), self._stores.machine_of
+        if len(set(map(machine_of, stores))) < 2:
             raise unavailable("No second machine can check the archive just now.")
         digest, batch = pack_manifest(values)
         request = ArchiveRequest(scan.id, list(batch.blobs))
         (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), len(batch.body))
-        checker = self._hedger.best_first([store for store in stores if store != writer])[0]
+        checker = self._hedger.best_first([store for store in stores if machine_of(store) != machine_of(writer)])[0]
         await self._stores.write_to_archive(writer, request)
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
             raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")

@@ -34,9 +34,10 @@ class Hedger:
         is_down: Callable[[str], bool] = lambda _: False,
         first_guess_bytes_per_s: float = _FIRST_GUESS_BYTES_PER_S,
         crowding: Callable[[str], float] = lambda _: 1,
+        machine_of: Callable[[str], str] = lambda peer: peer,
     ) -> None:
         self._least_delay_s, self._is_down, self._rotation = least_delay_s, is_down, Rotation(crowding)
-        self._first_guess_bytes_per_s = first_guess_bytes_per_s
+        self._first_guess_bytes_per_s, self._machine_of = first_guess_bytes_per_s, machine_of
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
         self._hedges_left = _MOST_HEDGES
@@ -63,33 +64,37 @@ class Hedger:
         need: int = 1,
         patience_s: float = math.inf,
     ) -> dict[str, T]:
-        """Returns the first `need` answers by peer, going through `peers` in order.
+        """Returns the first `need` answers by peer, each from another machine, going through `peers` in order.
 
         A 503 moves on to the next peer at once, and any other `Problem` is raised. Silence adds an attempt beside the
         running ones. Raises a 503 once too few peers are left; but while a silent one is still being waited for, those
         that refused are asked again now and then. After `patience_s` they are not, since silent ones may take turns.
         """
-        untried, answers = deque(peers), dict[str, T]()
+        untried, answers = list(peers), dict[str, T]()
         running: dict[asyncio.Task[T], tuple[str, float]] = {}
         refused, refused_at, patient_until = list[str](), 0.0, time.monotonic() + patience_s
         failure = unavailable("Too few nodes are left to ask.")
         delay_s, answered_attempt_began = self.delay_s(size_bytes), 0.0
         try:
             while (missing := need - len(answers)) > 0:
-                if len(running) + len(untried) < missing:
+                answered = set(map(self._machine_of, answers))
+                untried = [peer for peer in untried if self._machine_of(peer) not in answered]
+                awaited = [(peer, began) for peer, began in running.values() if self._machine_of(peer) not in answered]
+                if len({self._machine_of(peer) for peer in (*untried, *dict(awaited))}) < missing:
                     raise failure
                 if not untried and refused_at + delay_s < time.monotonic() < patient_until:
-                    untried, refused = deque(refused), []
-                while untried and self._may_add(running.values(), untried[0], missing, delay_s):
-                    peer = untried.popleft()
-                    running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
+                    untried, refused = [peer for peer in refused if self._machine_of(peer) not in answered], []
+                while (peer := self._next(untried, awaited, missing, delay_s)) is not None:
+                    untried.remove(peer)
+                    awaited.append((peer, time.monotonic()))
+                    running[asyncio.create_task(attempt(peer))] = awaited[-1]
                     self._rotation.begin(peer)
                 done, _ = await asyncio.wait(running, timeout=_LOOK_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     peer, began = running.pop(task)
                     self._rotation.end(peer)
                     try:
-                        answers[peer] = task.result()
+                        answer = task.result()
                     except Problem as problem:
                         if problem.status != 503:
                             raise
@@ -97,6 +102,8 @@ class Hedger:
                         refused.append(peer)
                         self._avoid(peer)
                     else:
+                        if self._machine_of(peer) not in map(self._machine_of, answers):
+                            answers[peer] = answer
                         self._learn(peer, size_bytes, time.monotonic() - began)
                         answered_attempt_began = max(answered_attempt_began, began)
             for peer, began in running.values():
@@ -109,16 +116,30 @@ class Hedger:
                 self._rotation.end(peer)
             await asyncio.gather(*running, return_exceptions=True)
 
+    def _next(
+        self, untried: Sequence[str], running: Collection[tuple[str, float]], missing: int, delay_s: float
+    ) -> str | None:
+        """Whom to ask now. Silence may be the machine's, so a silent peer's neighbours come after other machines."""
+        asked = [self._machine_of(peer) for peer, _ in running]
+        fresh = {self._machine_of(peer) for peer, began in running if time.monotonic() - began < delay_s}
+        choices = [peer for peer in untried if self._machine_of(peer) not in fresh]
+        peer = min(choices, key=lambda peer: asked.count(self._machine_of(peer)), default=None)
+        return peer if peer is not None and self._may_add(running, peer, missing, delay_s) else None
+
     def _may_add(self, running: Collection[tuple[str, float]], next_peer: str, missing: int, delay_s: float) -> bool:
         """Takes from the budget, if the further attempt is a hedge."""
         if len(running) >= missing + _SPARE_ATTEMPTS:
             return False
-        alive = [began for peer, began in running if self._is_down(next_peer) or not self._is_down(peer)]
-        if len(alive) < missing:
+        alive = {  # When each machine was last asked.
+            self._machine_of(peer): began
+            for peer, began in running
+            if self._is_down(next_peer) or not self._is_down(peer)
+        }
+        if len(alive) < missing and self._machine_of(next_peer) not in alive:
             return True
         # Each spare attempt doubles the wait, so that a slow network is not made slower.
         delay_s *= 2 ** (len(running) - missing) * (1 if self._hedges_left >= 1 else _DELAYS_BEYOND_THE_BUDGET)
-        if sum(time.monotonic() - began < delay_s for began in alive) >= missing:
+        if sum(time.monotonic() - began < delay_s for began in alive.values()) >= missing:
             return False
         self._hedges_left = max(0, self._hedges_left - 1)
         return True

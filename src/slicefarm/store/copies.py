@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.model.config import StoreNode, one_a_machine
+from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.blob_source import NoCopyError
@@ -27,8 +27,8 @@ _DISK_SILENCE_S = 60.0
 
 class Writer(abc.ABC):
     def __init__(self, node: StoreNode, stores: Stores, drains: Drains) -> None:
-        self._node, self._stores, self._hedger = node, stores, Hedger(is_down=stores.is_down, crowding=stores.crowding)
-        self.drains = drains
+        self._node, self._stores, self.drains = node, stores, drains
+        self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, machine_of=stores.machine_of)
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 
@@ -56,9 +56,9 @@ class Writer(abc.ABC):
         draining, sealed = await self.drains.current()
         stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in sealed])
         stores.sort(key=lambda s: (self._hedger.suspects(s), s != self._node.name, s != peer))
-        stores = one_a_machine(stores, self._stores.nodes)
-        stores.sort(key=lambda s: s in draining or self._stores.is_down(s))  # Or a slow peer would keep it filling.
-        holders = tuple(await self._hedger.ask(stores, write, size_bytes, need=2))
+        # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
+        stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
+        holders = tuple(await self._hedger.ask(stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S))
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return holders
 

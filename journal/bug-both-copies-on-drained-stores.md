@@ -37,5 +37,12 @@ lets go of a frame's bytes before its commit. Reading the drains before every wr
 **Cost.** Once a drain has ended, frames and slices wait while fewer than two other machines take them. They used to go to the drained store. Every drain of a store takes at least two seconds, and stores that end together take turns.
 A frame's transaction compares one more key. A process without fresh orders makes one read a second while it writes, and its writes wait for that. It takes no slice if it reaches neither leader nor ledger.
 
+**A seal that comes and goes.** A write can be paused before its commit while a store is drained, wiped and taken back. It then meets no seal, and its record names that store.
+That loses nothing, since a drain also moves copies that have no record yet, and the watcher has the holders put right. In `write_paused_across_wipes` all three stores that had such a frame
+were wiped in turn, and two always had it. Both runs ended in 503, as the writer's timeout fired when it woke, so only
+`test_a_write_that_is_paused_while_its_stores_are_drained_and_wiped_keeps_two_copies` reaches the commit.
+By the code, a copy can escape the move if it is also held up on its way, lands after the count of 0, and is wiped before the next count. The frame then has one copy until it is repaired,
+as when any disk is lost between its sync and the acknowledgement. That was not reproduced. Refusing it would need each commit to carry the number of seals that its write had seen.
+
 **Tests.** `test_drains.py` in `tests/system` has the three rows, a pause in the middle of a write, and a drain beside a dead store. Those in `tests/store` and `tests/coordinator` have each refusal.
 The script `restarted_drained_stores_keep_both_copies` first showed it.

@@ -40,5 +40,24 @@ Starved re-runs beside a trickle and 100 readers took 1.6 to 2.5 s, against 1.8 
 **Left.** A store cannot tell a detector that it slows from one that is slow, has paused, or runs ahead. Readers then still get 3%, as they do of a store that serves only workers.
 The sender would have to say how many frames it has waiting. Even with half, the oldest of several readers can time out, since the newest goes first.
 
+## A second attempt, left out
+
+A detector that is slow by itself should leave a store with nothing to do. So readers also got half while no frame or copy was under way for over 30% of the last 3 s, unless the gate held back or a crowd waited.
+Each row has two scans of 10 s for each rule, beside six readers, at a load of 200 to 280 (`readers_beside_slow_detectors`).
+
+| Stores | Frames a second, and connections | Time with nothing under way | Reads served, before | With the rule | The scan took, before | With the rule |
+|---|---|---|---|---|---|---|
+| Crowded | 10 of a declared 20, over 8 | 39 to 50% | 51, 83 | 117, 122 | 10.1, 10.3 s | 10.1, 10.4 s |
+| Crowded | 4 of a declared 20, over 8 | 71 to 78% | 93, 95 | 107, 140 | 10.2, 10.5 s | 10.1, 10.1 s |
+| Crowded | 10, over 2 | 50 to 54% | 71, 95 | 151, 153 | 12.8, 13.6 s | 12.4, 13.1 s |
+| Starved | 38, over 8 | 11 to 18% | 29, 49 | 35, 48 | 12.4, 14.2 s | 12.5, 13.3 s |
+| Starved | 15, over 2 | 51 to 62% | 150, 162 | 184, 219 | 12.0, 12.3 s | 12.9, 15.6 s |
+| Starved | 10, over 1 | 73 to 78% | 199, 207 | 209, 236 | 13.2, 14.9 s | 11.9, 13.8 s |
+
+It helps readers, but it does not tell the two kinds apart. A sender with one or two connections that the stores do hold up leaves them as idle as a slow detector does, so readers would take more just when it is late.
+Like runs differed by up to 5 s, so no harm could be ruled out. The code is unchanged, and the attempt cost nothing.
+
+`overload --scarce stores` has since had 7.9 s for its pair, against 3.7. Two runs with the half share and two without did not end within 280 s at that load, so the cause is still unknown.
+
 **Tests.** Those with `pace` or `keep_up` in their names in `tests/store/test_strain.py`, `test_a_detector_that_falls_behind_or_catches_up_does_not_keep_its_pace` and `test_only_a_frame_that_keeps_its_scans_pace_is_counted_as_timely`.
 `test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself` is expected to fail.

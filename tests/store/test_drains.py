@@ -13,9 +13,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.blobs.protocol import Listing
+from slicefarm.coordinator.core.upkeep.repair import plan_repairs
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import DRAINS_VALID_S
-from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys
+from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys, blob_name
 from slicefarm.store.commits import Commit, Committer, Saved
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.drains import Drains, Marks
@@ -214,3 +216,25 @@ async def test_a_write_ends_although_its_silent_peers_time_out_in_turns(monkeypa
 
     with pytest.raises(Problem, match="timed out"):
         await asyncio.wait_for(writer.on_two(write, 1), 30)
+
+
+@pytest.mark.parametrize("order", list(permutations(["s0", "s1", "s2", "s3"])))
+async def test_a_write_that_is_paused_while_its_stores_are_drained_and_wiped_keeps_two_copies(order):
+    stores, blob = {store.name: store for store in config(stores=4).stores}, blob_name("flats/0", "aa")
+    having, committer = {"s0", "s1"}, Committer(ledger := ledger_with(SEALED_KEY), Outbox())
+
+    def audit(draining=()):
+        listings = {store: Listing({blob} if store in having else set(), set(), "") for store in stores}
+        records = ScanKeys("5c").records_in(ledger.values)
+        repairs = plan_repairs(records, listings, stores, list(stores), ended=False, draining=draining)
+        having.difference_update(repairs.drops)
+        having.update(copy.target for copy in repairs.copies)
+        return repairs
+
+    for store in order:  # Each drain is undone before the next, so the commit meets no seal.
+        for _ in ("copy", "drop"):
+            audit({store})
+        assert store not in having and len(having) == 2
+    assert await outcomes(committer, (0, ("s0", "s1"))) == [{"flats/0"}]
+    assert set(audit().holders.get("flats/0", ("s0", "s1"))) == having
+    assert len(having) == 2

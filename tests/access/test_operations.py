@@ -14,6 +14,7 @@ from slicefarm.access.tokens import Holder, seal
 from slicefarm.cli.logs import _Discreet
 from slicefarm.ledger.files import read_file, write_file
 from slicefarm.ledger.formats import FOLDER_FORMAT, STAMP_FILE, stamp_folder
+from slicefarm.local.ports import Ports
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from tests.system.commands import refusal
@@ -107,12 +108,11 @@ def test_a_node_refuses_a_folder_from_a_later_version_and_leaves_it_alone(farm, 
     text, config = farm.file.with_name("config.toml").read_text(), load_config(farm.file.with_name("config.toml"))
     node = next(node for node in config.nodes if node.name == f"{role}-0")
     assert read_file(farm.file.parent / node.name / STAMP_FILE, int) == FOLDER_FORMAT
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    moved = re.sub(rf"\bport = {node.port}\b", f"port = {port}", text.replace(str(farm.file.parent), str(tmp_path)))
-    (tmp_path / "c.toml").write_text(moved)
     write_file(tmp_path / node.name / STAMP_FILE, FOLDER_FORMAT + 1)
-    assert "Upgrade slicefarm" in refusal(role, "--config", tmp_path / "c.toml", "--name", node.name)
+    with Ports() as ports:
+        moved = text.replace(str(farm.file.parent), str(tmp_path))
+        (tmp_path / "c.toml").write_text(re.sub(rf"\bport = {node.port}\b", f"port = {ports.claim_any()}", moved))
+        assert "Upgrade slicefarm" in refusal(role, "--config", tmp_path / "c.toml", "--name", node.name)
     assert [path.name for path in (tmp_path / node.name).iterdir()] == [STAMP_FILE]
 
 

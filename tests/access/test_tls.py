@@ -64,6 +64,7 @@ def test_a_group_runs_a_scan_with_its_own_file_and_curl_reads_it(secure, tmp_pat
     assert "PRIVATE" not in authority.read_text() + own.read_text()
     for endpoint in json.loads(own.read_text())["endpoints"]:
         flags = ["-sSfL", "--noproxy", "*", "--cacert", authority, "-H", f"Authorization: Bearer {token}", "-o", out]
+        flags += "--retry", "6"  # After a 503, which a slow ledger can cause.
         subprocess.run(["curl", *flags, f"{endpoint}/v1/scans/g01/tls/slices/3"], check=True)
         assert out.read_bytes() == expected
 

@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+import io
 import os
 import re
 import signal
+import struct
 
 import aiohttp
 import pytest
 
+from slicefarm.ledger.checksums import DamagedError
+from slicefarm.ledger.etcd.bolt import BoltFile
 from slicefarm.ledger.etcd.gateway import Gateway
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
@@ -34,6 +38,19 @@ async def assert_every_member_has(rig, records):
     for member in ALL:
         async with rig.caller(f"reader-{member}", through=member) as reader:
             assert await everything(reader) == records
+
+
+async def written_to_database(rig, content, *members):
+    """etcd writes that file every 0.1 s, unless the disk is slow. It syncs the pages before it makes them count."""
+
+    def is_in_force(member):
+        with contextlib.suppress(DamagedError, struct.error):  # It is being written.
+            file = BoltFile(io.BytesIO((rig.data_dir(member) / "etcd/member/snap/db").read_bytes()))
+            return any(content in name + value for name, value in file.bucket(b"key"))
+
+    async with asyncio.timeout(TIMEOUT_S):
+        while not all(map(is_in_force, members)):
+            await asyncio.sleep(0.02)
 
 
 async def assert_not_served(rig):
@@ -168,7 +185,7 @@ async def test_a_stale_disk_founds_nothing_while_newer_ones_are_only_full(etcd):
 async def test_bits_that_flip_under_a_running_member_are_never_served(etcd):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 10)
-    await asyncio.sleep(0.5)  # etcd writes its database file every 0.1 s.
+    await written_to_database(etcd, b"value of k9", 1)
     seat_id = (await etcd.status(1)).seat_id
     assert etcd.flip_bits(1, inside=b"value of")
 
@@ -182,8 +199,8 @@ async def test_a_disk_on_which_a_flipped_bit_hides_something_from_etcd_founds_no
         records = await write_records(ledger, "k", 10)
         records |= await write_records(ledger, "fone", 1)
         await write_records(ledger, "gone", 1)
-        await ledger.transact(delete_prefixes=["gone"])
-    await asyncio.sleep(0.5)  # etcd writes its database file every 0.1 s. With equal disks, the first member founds.
+        await eventually(lambda: ledger.transact(delete_prefixes=["gone"]))
+    await written_to_database(etcd, b"t\x0a\x0adata/gone0", *ALL)  # With equal disks, the first member founds.
     etcd.kill(*ALL)
     database = etcd.data_dir(0) / "etcd/member/snap/db"
     sound, flipped = {
@@ -217,7 +234,7 @@ async def test_a_joiner_that_is_sent_a_copy_waits_for_no_timeout_and_refuses_hid
         async with rig.caller() as ledger:
             await write_records(ledger, "fone", 1)
             await write_records(ledger, "gone", 1)
-            await ledger.transact(delete_prefixes=["gone"])
+            await eventually(lambda: ledger.transact(delete_prefixes=["gone"]))
 
             async def lengthen_the_log():
                 for _ in range(400):

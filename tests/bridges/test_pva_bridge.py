@@ -148,6 +148,7 @@ def test_a_scan_whose_rest_may_be_live_view_is_not_finished(farm, bridges, start
     shooter.shoot("projections", scan.frames["projections"][9:])
     bridge.exits(3)
     assert "break 3 projections before the end" in bridge.log and "--incomplete" in bridge.log
+    eventually(lambda: farm.status(scan)["saved_frames"] >= 15)  # A status trails the acknowledgements.
     assert [farm.status(scan)[field] for field in ("saved_frames", "final_slices")] == [15, 0]
     assert np.array_equal(frames_aside(bridges), scan.frames["projections"][11:])
 

@@ -25,6 +25,8 @@ from slicefarm.sources.files.assembly import ZEROS_LAST
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.system.commands import refusal, slicefarm, succeeds
+from tests.system.farm import scan_path
+from tests.waiting import eventually
 
 SETTINGS = synthetic_settings(rows=2, columns=16, angles=150, flats=3, darks=2, fps=1e5, deadline_s=MAX_DEADLINE_S)
 FRAMES = frames_of(SETTINGS)
@@ -224,6 +226,8 @@ async def test_a_stalled_scan_is_checked_too(start_farm, scan):
     farm = await asyncio.to_thread(start_farm, workers=1, stall_after_s=2)
     async with AsyncClient.from_file(farm.file) as client:
         await interrupted(client, scan, saved := FRAMES[30:40])
+        stalled = {"state": "stalled", "saved_frames": len(saved)}.items()
+        await asyncio.to_thread(eventually, lambda: farm.get(scan_path(scan)).json().items() >= stalled)
         with pytest.raises(Problem, match="Other pixels"):
             await send_file(client, scan, File(FRAMES[:31]))
         assert (await client.status(scan)).state == "stalled"

@@ -2,6 +2,7 @@
 
 import re
 import signal
+import uuid
 
 import numpy as np
 import pytest
@@ -109,7 +110,8 @@ def test_a_scan_that_has_stopped_shows_its_last_frame_and_offers_a_row(site, vis
 
 
 def test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_that_say_what_they_assume(site, visitor):
-    site.open(scan := random_scan(rows=300, columns=130, angles=24, center=None, fps=0.01))
+    name = f"{uuid.uuid4().hex}/first"  # An earlier scan of its group would lend what it lacks.
+    site.open(scan := random_scan(name, rows=300, columns=130, angles=24, center=None, fps=0.01))
     site.send(scan, scan.slots[4:-4])
     page = visitor.open(site, scan.name)
     expect(page.get_by_label("Slice", exact=True)).to_contain_text(re.compile("The centre, 64.5, is.*no flats yet"))

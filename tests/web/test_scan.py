@@ -118,7 +118,7 @@ def test_each_line_of_a_cut_shows_the_row_that_a_click_on_it_leads_to(farm, visi
     """In floating point, 1 / 49 * 49 is less than 1. Of 300 rows, 256 have a line."""
     farm.run(scan := random_scan(rows=rows, columns=32, angles=8))
     page, lines = visitor.open(farm, scan.name), min(rows, 256)
-    expect(visitor.part("cutsDetail")).to_have_text(f"from {lines} of {rows} rows")
+    expect(visitor.part("cutsDetail")).to_have_text(f"from {lines} of {rows} rows", timeout=150_000)  # A request each.
     visitor.set_grey_range(-0.05, 0.05)
     cut = page.get_by_label("The cut along x")
     middles = ((np.arange(lines) + 0.5) * rows / lines).astype(int)

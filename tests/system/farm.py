@@ -1,5 +1,6 @@
 """A running cluster as an outsider sees it: cluster.json, HTTP and signals."""
 
+import contextlib
 import io
 import json
 import os
@@ -29,6 +30,13 @@ def problem_code(reply, status):
     return reply.json()["code"]
 
 
+def found_in(folder, pattern):
+    """`Path.glob` raises if a folder goes while it looks, as those for drafts do in a running cluster's archive."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            return list(folder.glob(pattern))
+
+
 class Farm:
     def __init__(self, file):
         described = json.loads(file.read_text())
@@ -51,7 +59,7 @@ class Farm:
 
     def ask(self, method, path, urls=None, **options):
         """The first answer other than "try again" from any of the URLs."""
-        deadline = time.monotonic() + 60
+        deadline, outcome = time.monotonic() + 60, None
         while True:
             for url in urls or self.endpoints:
                 try:
@@ -60,6 +68,7 @@ class Farm:
                     outcome = error
                     continue
                 if reply.status_code != 503:
+                    reply.is_to_a_repeat = outcome is not None
                     return reply
                 outcome = reply.text
             assert time.monotonic() < deadline, f"{method} {path}: {outcome}"
@@ -75,7 +84,8 @@ class Farm:
 
     def open(self, scan):
         reply = self.declare(scan)
-        assert reply.status_code == 201, reply.text
+        # An attempt that got 503, as when a slow ledger makes a standby take over, may have taken effect.
+        assert reply.status_code == 201 or (reply.status_code == 200 and reply.is_to_a_repeat), reply.text
         self.ingest = reply.json()["ingest"]
 
     def put(self, scan, kind, index, pixels=None):

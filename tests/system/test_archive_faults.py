@@ -11,7 +11,7 @@ import pytest
 import requests
 
 from slicefarm.store.recent import _RECENT_S
-from tests.system.farm import scan_path
+from tests.system.farm import found_in, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import flip, restart, settled
 from tests.system.test_reruns import rerun
@@ -35,9 +35,9 @@ def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path
     (folder / next(tmp_path.glob("full/identity-*")).name).touch()
     archived(farm, scan)
     for tree in (folder, folder / "second-copies"):
-        pixels = [file for file in tree.glob("*/*.*.*") if not file.name.startswith("manifest.")]
+        pixels = [file for file in found_in(tree, "*/*.*.*") if not file.name.startswith("manifest.")]
         assert len(pixels) == len(scan.slots) + scan.rows
-    eventually(lambda: len(list(folder.glob("*/manifest.*"))) == 1)
+    eventually(lambda: len(found_in(folder, "*/manifest.*")) == 1)
 
 
 @contextlib.contextmanager
@@ -65,7 +65,7 @@ def test_nothing_is_written_to_a_mount_point_or_erased_for_it_even_by_a_new_lead
     with unmounted(folder):
         farm.ask("DELETE", scan_path(scan.name))
         time.sleep(1)
-    eventually(lambda: not list(folder.glob("*/*")))
+    eventually(lambda: not found_in(folder, "*/*"))
 
 
 def test_an_archive_of_an_earlier_release_is_claimed_only_where_its_scans_are(tmp_path):
@@ -103,7 +103,7 @@ def test_descriptions_that_are_damaged_but_still_json_are_written_anew(start_far
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
     archived(farm, scan)
-    first, second = folder.glob("**/scan.json")
+    first, second = found_in(folder, "**/scan.json")
     sound = first.read_text()
     for file in (first, second):
         file.write_text(sound.replace('"rows":10', '"rows":11'))
@@ -116,7 +116,7 @@ def test_reading_from_an_archive_that_hangs_does_not_freeze_the_stores(start_far
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
     archived(farm, scan)
-    (blob,) = folder.glob("*/slices.0.*")
+    (blob,) = found_in(folder, "*/slices.0.*")
     blob.unlink()
     os.mkfifo(blob)  # Opening it blocks, as on a hard NFS mount whose server is away.
     try:
@@ -155,7 +155,7 @@ def test_a_rerun_with_one_damaged_frame_holds_up_no_other_scan(start_farm, tmp_p
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"), gups=0.005)
     farm.run(scan := random_scan(rows=32, columns=128, angles=60))  # 3 s of work for each worker.
     only_in_the_archive(farm, scan)
-    first, second = folder.glob("**/projections.1.*")
+    first, second = found_in(folder, "**/projections.1.*")
     farm.signal("worker-0", signal.SIGSTOP), farm.signal("worker-1", signal.SIGSTOP)
     again = rerun(farm, scan, center=60)  # Once the loss is known, it would be refused.
     assert again.status_code == 201

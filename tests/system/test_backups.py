@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.system.farm import scan_path
+from tests.system.farm import found_in, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import settled
 from tests.system.test_retention import archive, blobs_on
@@ -84,7 +84,7 @@ def test_a_backup_of_a_scan_that_was_just_archived(start_farm, tmp_path):
     archive(farm, scan)
     while farm.status(scan)["archive"] != "done":
         pass
-    with restoring(farm, [*(tmp_path / "archive").glob("**/" + before[0]["id"])], tmp_path / "backup"):
+    with restoring(farm, found_in(tmp_path / "archive", "**/" + before[0]["id"]), tmp_path / "backup"):
         pass
     assert told(farm, scan) == before
     farm.check(scan)

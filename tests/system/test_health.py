@@ -6,20 +6,19 @@ from msgspec.structs import replace
 from slicefarm.local.ports import Ports
 from tests.system.scans import random_scan
 from tests.system.test_retention import restart_with
-from tests.waiting import eventually
+from tests.waiting import eventually, passes_eventually
 
 
 def check_that_health_warns(farm, node, role, peer="store-2"):
     """Once what the restart raises has passed."""
-
-    def settled_health():
-        health = farm.cluster()["health"]
-        return health if [alarm["code"] for alarm in health["alarms"]] == ["out_of_reach"] else None
-
     farm.run(random_scan())
-    health = eventually(settled_health)
-    assert f"{peer} by {node}." in health["summary"]
-    assert [each["can_lose"] for each in health["roles"] if each["role"] == role] == [0]
+
+    @passes_eventually
+    def _():
+        health = farm.cluster()["health"]
+        assert [alarm["code"] for alarm in health["alarms"]] == ["out_of_reach"]
+        assert f"{peer} by {node}." in health["summary"]
+        assert [each["can_lose"] for each in health["roles"] if each["role"] == role] == [0]
 
 
 def test_health_warns_of_a_store_that_cannot_reach_another(start_farm):

@@ -36,6 +36,7 @@ def git_url(sources):
     return f"git+{sources.as_uri()}"
 
 
+@pytest.mark.timeout(900)  # It compiles, and fetches and unpacks every dependency.
 @pytest.mark.parametrize("package", [wheel, git_url])
 def test_the_demo_runs_from_an_installed_package_outside_the_checkout(sources, tmp_path, package):
     programs = tmp_path / "venv/bin"

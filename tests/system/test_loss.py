@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -9,7 +10,7 @@ import psutil
 
 from slicefarm.blobs.format import BLOSC_MAGIC, blosc_chunk, join_blocks
 from tests.system.commands import refusal, succeeds
-from tests.system.farm import problem_code, scan_path
+from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
 from tests.system.test_retention import archived, blobs_on
@@ -17,8 +18,11 @@ from tests.waiting import eventually
 
 
 def settled(farm, *scans):
+    """A hedged write may leave a third copy after a scan's first audit. Its store asks for another only 2 s later."""
     for scan in scans:
         farm.run(scan)
+    for scan in scans:
+        eventually(lambda scan=scan: set(Counter(copy.name for copy in copies_of(farm, scan, "")).values()) == {2})
     eventually(lambda: farm.cluster()["audits_pending"] == 0)
 
 
@@ -191,19 +195,20 @@ def test_the_archive_mends_itself_and_reports_what_it_cannot_mend(start_farm, tm
     archived(farm, scan)
 
     def contents():
-        return {file: file.read_bytes() for file in archive.glob("**/*.*") if file.is_file()}
+        return {file: file.read_bytes() for file in found_in(archive, "**/*.*") if file.is_file()}
 
-    eventually(lambda: len(list(archive.glob("**/manifest.*"))) == 2 and farm.cluster()["audits_pending"] == 0)
+    eventually(lambda: len(found_in(archive, "**/manifest.*")) == 2 and farm.cluster()["audits_pending"] == 0)
     whole = contents()
+    farm.kill("coordinator-0")  # Or it might mend the folder while that is being removed.
     shutil.rmtree(archive / "second-copies")  # As release 0.4.0 left it.
-    restart(farm, "coordinator-0")
+    farm.restart("coordinator-0")
     eventually(lambda: contents() == whole)
 
-    flip(next(archive.glob("*/projections.1.*")))
-    next(archive.glob("*/projections.2.*")).unlink()
+    flip(found_in(archive, "*/projections.1.*")[0])
+    found_in(archive, "*/projections.2.*")[0].unlink()
     next(archive.glob("*/scan.json")).write_text("{")
     next(archive.glob("second-copies/*/flats.0.*")).write_bytes(b"")
-    for copy in list(archive.glob("**/slices.4.*")):
+    for copy in found_in(archive, "**/slices.4.*"):
         copy.unlink()
     assert farm.get(f"{scan_path(scan.name)}/projections/1").content == scan.frames["projections"][1].tobytes()
     farm.check(scan)

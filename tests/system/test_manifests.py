@@ -6,7 +6,7 @@ import pytest
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.records import blob_name
-from tests.system.farm import problem_code, scan_path
+from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
 from tests.system.test_retention import archived, blobs_on
@@ -57,7 +57,7 @@ def test_a_backup_from_before_a_rerun_restores_the_scan(start_farm, tmp_path):
     farm.run(scan := random_scan())
     old, _ = settled(farm)
     for store in stores:
-        shutil.copytree(farm.nodes[store]["data_dir"], tmp_path / store)
+        shutil.copytree(farm.nodes[store]["data_dir"], tmp_path / store, ignore=shutil.ignore_patterns("*.draft"))
     rerun(farm, scan, center=7)
     farm.wait(again := as_if_sent(scan))
     farm.ask("DELETE", scan_path(again.name))
@@ -82,12 +82,12 @@ def test_without_any_manifest_frames_and_slices_are_read_but_never_a_contested_o
     settled(farm)
     if in_archive:
         archived(farm, scan)
-        eventually(lambda: len(list(folder.glob("**/manifest.*"))) == 2 and farm.cluster()["audits_pending"] == 0)
+        eventually(lambda: len(found_in(folder, "**/manifest.*")) == 2 and farm.cluster()["audits_pending"] == 0)
     farm.kill("coordinator-0")
     copies = list(folder.glob("[0-9a-f]*/*")) if in_archive else blobs_on(farm)
     single = next(copy for copy in copies if copy.name.startswith("flats.0."))
     winners = [copy for copy in copies if copy.name.startswith("darks.0.")]
-    for copy in [*manifests(farm), *folder.glob("**/manifest.*"), *winners, *[single] * (not in_archive)]:
+    for copy in [*manifests(farm), *found_in(folder, "**/manifest.*"), *winners, *[single] * (not in_archive)]:
         copy.unlink()
     rival = blob_name("darks/0", "0" * 32)
     ((single.parent if in_archive else single.folder) / rival).write_bytes(pack_blocks(rival, bytes(64), 64, 2))

@@ -16,7 +16,7 @@ from slicefarm.blobs.format import pack_blocks
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import load_config
 from slicefarm.model.records import blob_name
-from tests.system.farm import problem_code, scan_path
+from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
 from tests.waiting import eventually
@@ -83,11 +83,12 @@ def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(sta
 def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_archived(start_farm, tmp_path):
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
-    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    copies = 2 * (len(scan.slots) + scan.rows + 1)  # With the manifest. A hedged write leaves a third for a while.
+    eventually(lambda: len(blobs_on(farm)) == copies and farm.cluster()["audits_pending"] == 0)
     folder.rename(tmp_path / "mended")
     archive(farm, scan)
     eventually(lambda: any("Archiving is held up" in warning for warning in farm.status(scan)["warnings"]))
-    assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)  # With the manifest.
+    assert len(blobs_on(farm)) == copies
 
     for blob in blobs_on(farm, "store-1"):
         blob.write_bytes(blob.read_bytes()[:-1] + bytes([blob.read_bytes()[-1] ^ 1]))
@@ -96,7 +97,7 @@ def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_arch
     draft.touch()
     (tmp_path / "mended").rename(folder)
     archived(farm, scan)
-    assert not list(folder.glob("*/draft-*"))
+    assert not found_in(folder, "*/draft-*")
     farm.check(scan)
     assert not any("Archiving" in warning for warning in farm.status(scan)["warnings"])
 
@@ -131,6 +132,7 @@ def test_a_store_and_a_worker_that_were_drained_during_a_scan_can_be_taken_away(
     farm.restart("coordinator-0")
     eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
     assert not blobs_on(farm, "store-0")
+    eventually(lambda: farm.total("healthy") == 2)  # Until they report, the new leader lists them without figures.
     updates = farm.workers()["worker-0"]["updates"]
     farm.run(random_scan(rows=32))
     assert farm.workers()["worker-0"]["updates"] == updates

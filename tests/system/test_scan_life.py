@@ -35,10 +35,10 @@ def test_the_first_pixels_of_a_frame_stand_even_after_the_scan_is_complete(farm)
 
 
 def test_overload_is_refused_with_its_cause_and_passes_when_work_is_cancelled(start_farm):
-    farm = start_farm(workers=3, gups=0.02, stall_after_s=300)
+    farm = start_farm(workers=3, gups=0.002, stall_after_s=300)  # Or the stores of a busy machine may be scarcer.
     accepted = []
     for _ in range(20):  # Each is 16 s of one worker's time, so they cannot all meet a deadline of 60 s.
-        scan = random_scan(rows=64, columns=128, angles=300, fps=1000)
+        scan = random_scan(rows=64, columns=128, angles=30)
         if (reply := farm.declare(scan)).status_code != 201:
             break
         accepted.append(scan)

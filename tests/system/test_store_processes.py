@@ -24,6 +24,7 @@ from slicefarm.net.front import Front, route
 from slicefarm.store.processes import Loads, Owner, _loads, _pass, _passed, load_of
 from slicefarm.store.tally import Tally
 from tests.access.test_groups import member
+from tests.ledger.rig import is_alive
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
@@ -86,7 +87,7 @@ def test_a_store_ends_as_a_whole_and_the_others_carry_on(start, victim):
     processes = [owner := psutil.Process(farm.nodes["store-0"]["pid"]), *owner.children()]
     assert [os.getpgid(process.pid) for process in processes] == [owner.pid] * 3
     processes[victim].send_signal(signal.SIGKILL)
-    eventually(lambda: not any(each.is_running() and each.status() != psutil.STATUS_ZOMBIE for each in processes))
+    eventually(lambda: not any(map(is_alive, processes)))
     farm.send(scan, scan.slots[20:])
     farm.check(scan)
 

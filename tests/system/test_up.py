@@ -105,7 +105,7 @@ def test_each_argv_starts_its_node_again_and_stores_may_be_empty(start_farm):
     for name in farm.nodes:
         farm.restart(name)
     farm.check(scan)
-    eventually(lambda: farm.cluster()["admitting"] and farm.workers())
+    eventually(lambda: farm.cluster()["admitting"] and farm.total("healthy"))
     farm.run(random_scan())
 
 

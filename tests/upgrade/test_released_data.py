@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from slicefarm.local.cluster import LocalPlan, local_cluster
-from tests.system.farm import Farm, problem_code, scan_path
+from tests.system.farm import Farm, found_in, problem_code, scan_path
 from tests.system.scans import Scan
 from tests.system.test_reruns import as_if_sent, rerun
 from tests.system.test_retention import archive
@@ -94,7 +94,7 @@ def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_
         scans = {name: filled_in(farm, name, told["settings"]) for name, told in sent.items()}
         if "g/archived" in scans:
             farm.check(as_if_sent(scans["g/archived"], "unfinished", center=5))
-            (first,) = folder.glob("archive/*/projections.1.*")
+            (first,) = found_in(folder, "archive/*/projections.1.*")
             eventually(lambda: list(folder.glob("archive/second-copies/*/projections.1.*")))
             first.write_bytes(b"rot")  # The release wrote only this copy. It is read again below.
         eventually(lambda: farm.cluster()["audits_pending"] == 0)

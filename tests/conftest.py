@@ -10,6 +10,7 @@ import pytest
 
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from tests import tidying
+from tests.clocks import patient_hedgers, steady_clock  # noqa: F401
 
 SHARED = Path(__file__).resolve().parents[2] / "shared"
 

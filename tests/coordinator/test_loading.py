@@ -52,6 +52,7 @@ async def takeover():
     return await Takeover().prepare()
 
 
+@pytest.mark.usefixtures("steady_clock")
 async def test_a_standby_has_the_catalog_when_it_wins_without_another_call(takeover):
     fence = await takeover.win()
     calls = len(takeover.ledger.history)
@@ -106,6 +107,7 @@ async def test_a_reading_that_outlasts_the_claim_must_be_proved_by_a_later_write
 
 async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.core.catalog._IDLE_SCANS_IN_MEMORY", 0)
+    monkeypatch.setattr("slicefarm.coordinator.term._BEAT_S", 60)  # So only `settle` writes.
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
     takeover.stage.finish(takeover.scan)
     takeover.stage.settle()

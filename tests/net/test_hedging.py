@@ -81,7 +81,7 @@ async def test_a_slow_path_gets_few_turns_until_it_recovers_and_a_quick_one_no_m
     assert (await turns(100))["slow"] == pytest.approx(20, abs=2)
 
 
-async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
+async def test_peers_that_are_all_slow_get_only_a_few_second_requests(steady_clock):
     hedger, asked, answer = Hedger(least_delay_s=0.1), [], asyncio.Event()
 
     async def slow(peer):
@@ -110,12 +110,6 @@ async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later
         crowded.clear()
         firsts[hedger.best_first("abcd")[0]] += 1
     assert firsts["a"] < 100
-
-
-@pytest.fixture
-def steady_clock(monkeypatch):
-    """By the real one, a stall of the machine would pass for a slow peer."""
-    monkeypatch.setattr(hedging, "time", types.SimpleNamespace(monotonic=itertools.count(step=2**-20).__next__))
 
 
 async def test_a_size_that_is_new_is_judged_by_its_neighbours(steady_clock):

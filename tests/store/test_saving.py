@@ -60,7 +60,7 @@ class Store:
 
 
 @pytest.fixture
-async def store(tmp_path):
+async def store(tmp_path, patient_hedgers):
     with Threads(2) as pool:
         store = Store(tmp_path, pool)
         await store.ledger.transact(put={ScanKeys(scan_id).open: OPEN for scan_id in ("5c", "6d", "bad")})
@@ -90,7 +90,7 @@ async def test_frames_that_a_strained_store_takes_in_one_by_one_still_share_a_ba
 
     async def save(index):
         await asyncio.sleep(0.02 * index)
-        await store.save(("5c", index, "aa"))
+        await store.saver.save("5c", [Frame(f"flats/{index}", "aa", b"blob")])  # No task, which a stall would put last.
 
     await asyncio.gather(*map(save, range(4)))
     assert [len(names) for _, _, names in store.peers.batches] == [4]

@@ -12,7 +12,14 @@ Found by a model testing overload from outside. Script: `overload/deadline_repor
 
 **Cost.** A status that is asked for just as its scan completes waits for one more write to the ledger.
 
-**What is left.** A leader that dies between the two writes leaves the shorter tail, and `test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies` is expected to fail. No fix was tried: the next leader cannot tell when the first write landed. After a pause, a tiny scan can complete before the store's report comes, and has the shorter tail until then.
+**A leader that died between the two writes** still left the shorter tail (`leader_dies_in_last_write`). Now the first write marks the tail as open, and the second always closes it.
+A leader that loads an open one ends it at its own takeover. No status can have said `complete` before that, since it waits for the second write. The header has one more field, and the format keeps its number.
+
+That costs one more header in a write that a status waited for anyway. And it errs on the long side: the next leader cannot tell when the first write landed. If the leader dies in the few
+milliseconds after that, or the second write never lands, a reader may have had the last slice, and the tail runs until the takeover all the same.
+Holding the slice back until the second write would only move the doubt to that write.
+
+**What is left.** After a pause, a tiny scan can complete before the store's report comes, and has the shorter tail until then.
 
 The script pauses the ledger 0.7 s after the last frame. On a crowded machine the scan can be complete by then, and the script calls its true tail of 0.3 s wrong. With 0.1 s it passed both times.
 

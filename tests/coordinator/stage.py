@@ -144,10 +144,13 @@ class Stage:
         self.farm.result_stored(scan, Result(name, scan.id, row, record=Record(digest, holders), **fields))
 
     def settle(self):
+        self.farm.endings_settled(self.farm.ending.copy())
+        self.land_writes()
+        self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
+
+    def land_writes(self):
         while self.farm.catalog.writes:
             apply(self.ledger, take_batch(self.farm.catalog.writes))
-        self.farm.ending.clear()
-        self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
     def fail_over(self):
         unix_s, self.farm = self.farm.unix_s, take_over(self.config, self.ledger, "second")

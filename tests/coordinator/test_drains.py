@@ -3,11 +3,16 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+import pytest
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.reconciler import Reconciler
-from tests.coordinator.stage import Stage, settings
-from tests.coordinator.test_upkeep import Upkeep, ended
+from slicefarm.model.records import FORGOTTEN_KEY
+from tests.coordinator.memory_ledger import MemoryLedger
+from tests.coordinator.stage import ENGINE, Stage, settings
+from tests.coordinator.test_upkeep import Term, Upkeep, ended
 
 
 def seal(stage, store):
@@ -111,3 +116,58 @@ async def test_a_store_outside_the_tier_is_sealed_before_it_is_empty(monkeypatch
     stage.farm.draining_requested("s0", True)
     assert await Reconciler(stage.term, stage.disks)._count("s0")
     assert stage.farm.catalog.sealed == {"s0"}
+
+
+async def left_on_a_dead_store(stage, monkeypatch):
+    """What the drain of s0 waits for under the next leader."""
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.reconciler.Reliance.scans", AsyncMock(return_value={}))
+    stage.settle()
+    stage.farm = Farm(stage.config, await Loader(MemoryLedger(stage.ledger)).begin(), ENGINE, "second")
+    stage.wait(1)
+    stage.give_up_on("s0")
+    stage.farm.draining_requested("s0", True)
+    draining = asyncio.create_task(Reconciler(Term(stage.farm, stage.disks), stage.disks)._keep_draining())
+    async with asyncio.timeout(60):
+        while (left := stage.farm.fleet.stores["s0"].scans_to_move) is None:
+            await asyncio.sleep(0)
+    draining.cancel()
+    return left
+
+
+def with_a_forgotten_folder(*stores):
+    stage = Upkeep()
+    stage.disks.scan_id = "f0f0"
+    stage.disks.blobs |= {store: {"flats.0.abc"} for store in stores}
+    return stage
+
+
+@pytest.mark.parametrize("seen_by", ["its drain", "a search for leftovers"])
+async def test_a_forgotten_folder_still_counts_after_a_takeover_while_its_store_is_down(monkeypatch, seen_by):
+    reconciler = (stage := with_a_forgotten_folder("s0")).auditor._reconciler
+    await (reconciler._scans_to_move("s0") if seen_by == "its drain" else reconciler._find_leftovers())
+    assert await left_on_a_dead_store(stage, monkeypatch) == ["blobs/f0f0 (unknown to the ledger)"]
+
+
+async def test_a_store_that_has_been_down_since_the_restore_may_hold_what_the_others_do(monkeypatch):
+    stage = with_a_forgotten_folder("s0", "s1")
+    assert await left_on_a_dead_store(stage, monkeypatch) == ["blobs/f0f0 (unknown to the ledger)"]
+    stage.disks.blobs["s1"].clear()
+    assert await left_on_a_dead_store(stage, monkeypatch) == ["blobs/f0f0 (unknown to the ledger)"]
+
+
+async def test_forgotten_folders_do_not_hold_up_a_dead_store_that_was_last_seen_without_them(monkeypatch):
+    stage = with_a_forgotten_folder("s0", "s1", "s2")
+    for _ in range(2):
+        await stage.auditor._reconciler._find_leftovers()
+        stage.disks.blobs["s0"].clear()
+    assert await left_on_a_dead_store(stage, monkeypatch) == []
+
+
+def test_the_ledger_keeps_only_some_of_very_many_forgotten_folders_and_only_news_is_written():
+    stage, ids = Stage(), {f"{n:032x}" for n in range(10_000)}
+    stage.farm.forgotten.listed({"s0": ids})
+    stage.settle()
+    stage.farm.forgotten.listed({"s0": ids})
+    assert not stage.farm.catalog.writes and len(stage.farm.forgotten.on("s0")) == len(ids)
+    assert 0 < len(stage.ledger[FORGOTTEN_KEY]) < 10_000

@@ -135,6 +135,37 @@ async def test_a_store_that_cannot_read_the_archive_while_others_can_is_in_troub
     assert stage.codes() == codes and stage.margins()["store"] == (not codes)
 
 
+async def test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.callbacks._EVERY_S", 0)
+    stage, listed = Watched(archive_dir="/archive"), []
+    stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.archive_claimed("identity-1")
+    stage.farm.scan_archived(scan)
+
+    async def list_archived_blobs(_, scan_id):
+        listed.append(scan_id)
+        if scan_id == scan.id and stage.farm.fleet.stores["s0"].report.boot == "as another user":
+            raise unavailable("Permission denied.")
+
+    stores = AsyncMock(list_archived_blobs=list_archived_blobs)
+    asking = asyncio.create_task(keep_asking_for_archive(stage.farm, stores, "s0"))
+    for boot, is_troubled, listings in ("1", False, 1), ("as another user", True, 3), ("2", False, 1):
+        stage.farm.store_reported(StoreReport(name="s0", boot=boot, free_bytes=10**12))
+        listed.clear()
+        while len(listed) < 3 and not asking.done():
+            await asyncio.sleep(0)
+        assert ("store_trouble" in stage.codes(0), listed.count(scan.id)) == (is_troubled, listings)
+    asking.cancel()
+
+
+def test_a_restarted_store_is_unproven_until_the_workers_have_reached_it():
+    stage = Watched()
+    for answering, unproven in (["s0", "s1"], ["s2"]), (["s0", "s1", "s2"], []), ([], []):
+        stage.workers["w0"] = {"reaches": frozenset(["s0", "s1", "s2"]), "answering": frozenset(answering)}
+        assert not stage.codes() and stage.margins()["store"] == (not unproven)
+        assert judge(stage.farm, "coordinator").unproven == unproven
+
+
 def test_a_store_that_has_just_come_back_is_not_called_out_of_reach():
     stage = Watched()
     stage.wait(5)

@@ -1,5 +1,8 @@
 """What people are told of a scan's tail: before it is accepted, and once it is complete."""
 
+import time
+from unittest.mock import Mock
+
 import pytest
 
 from slicefarm.model.errors import Problem
@@ -55,6 +58,26 @@ def test_a_tail_runs_until_the_last_slice_is_in_the_ledger(before_s, write_s, ta
     stage.fail_over()
     status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
     assert (status.tail_s, status.missed_deadline) == (tail_s, tail_s > 5)
+
+
+@pytest.mark.parametrize("has_a_rerun", [False, True])
+@pytest.mark.parametrize(("dies", "tail_s"), [("during that write", 16), ("after the next", 1)])
+async def test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies(monkeypatch, dies, tail_s, has_a_rerun):
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=5)))
+    stage.wait(1)
+    stage.finish(scan)
+    if has_a_rerun:  # The takeover itself then loads the scan.
+        stage.rerun("g/b", scan, center=2)
+    (stage.land_writes if dies == "during that write" else stage.settle)()
+    for later_s in 15, 1000:
+        clock = Mock(time=Mock(return_value=scan.header.saved_at + 1 + later_s), monotonic=time.monotonic)
+        monkeypatch.setattr("slicefarm.coordinator.term.time", clock)
+        async with next_term(stage) as term:
+            stage.farm.clock_advanced(100)
+            status = await term.status("g/a")
+            await term.settle()
+        assert (status.state, status.tail_s, status.missed_deadline) == ("complete", tail_s, tail_s > 5)
 
 
 async def test_no_reader_gets_the_tail_from_before_a_slow_last_write():

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.manifests import pack_manifest
+from slicefarm.blobs.manifests import MANIFEST_MISSING, pack_manifest
 from slicefarm.blobs.protocol import (
     ARCHIVE_DESCRIPTION,
     NO_COPY,
@@ -686,3 +686,27 @@ async def test_a_dead_store_may_have_the_last_copy_of_what_an_archived_scan_lack
     for slots, relying in ((([], []), []), (absent, ["g/a"]), (([], []), [])):
         stage.farm.losses.found(stage.scan, *slots)
         assert list(await stage.auditor._reconciler._relying_on("s0")) == relying
+
+
+async def test_a_new_leader_tries_the_stores_on_a_scan_that_it_finds_archived():
+    stage = await ended(archive_dir="/archive")
+    stage.farm.catalog.mark_archived(stage.scan)
+    stage.disks.list_archive = AsyncMock(return_value={stage.scan.id, "f0f0"})
+    await stage.auditor._reconciler._search_archive()
+    assert stage.farm.audits.archived_id == stage.scan.id
+
+
+@pytest.mark.parametrize(
+    ("is_marked", "second_read", "is_lost"),
+    [(False, "works", False), (True, "works", False), (True, "gets no answer", False), (True, "fails", True)],
+)
+async def test_a_manifest_that_becomes_readable_during_its_audit_is_not_called_lost(is_marked, second_read, is_lost):
+    stage = await ended()
+    stage.term.scan = AsyncMock(side_effect=Problem(503, MANIFEST_MISSING, "No holder could read it."))
+    for store in stage.holders("manifest") * is_marked:
+        stage.disks.marked[store].add(blob_name("manifest/0", stage.scan.header.manifest.digest))
+    if second_read != "works":
+        stage.disks.verify = AsyncMock(return_value=[], side_effect=None if is_lost else unavailable("No answer."))
+    await stage.auditor._load("g/a")
+    assert len(stage.holders("manifest")) == 2
+    assert list(stage.farm.losses.lost) == ["g/a"] * is_lost

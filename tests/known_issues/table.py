@@ -12,9 +12,6 @@ OPEN_BUGS = {
     "A ledger that has gone back to a snapshot can be served while a node is down": [
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],
-    "A drain can overlook scans that a restored ledger has forgotten": [
-        Plain("test_upkeep.py::test_a_forgotten_folder_still_counts_after_a_takeover_while_its_store_is_down"),
-    ],
     "A bridge can mistake unlabelled frames": [
         Plain("test_bridge.py::test_an_unmarked_still_image_of_a_part_of_the_sample_does_not_replace_the_flats"),
         Plain("test_bridge.py::test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart"),
@@ -48,14 +45,6 @@ OPEN_BUGS = {
         Plain(
             "test_science.py::test_a_noisy_scan_that_loses_its_beam_for_good_is_not_told_to_skip_its_good_projections"
         ),
-    ],
-    "A missed deadline can be reported as kept": [
-        Plain("test_coordinator.py::test_a_tail_counts_a_slow_last_write_although_its_leader_then_dies"),
-    ],
-    "Health can misjudge a store": [
-        Plain("test_upkeep.py::test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble"),
-        Plain("test_upkeep.py::test_a_restarted_store_is_unproven_until_the_workers_have_reached_it"),
-        Plain("test_upkeep.py::test_a_manifest_that_becomes_readable_during_its_audit_is_not_called_lost"),
     ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),

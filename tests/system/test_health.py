@@ -47,3 +47,27 @@ def test_a_standby_that_a_worker_cannot_reach_is_no_spare(start_farm):
 
         restart_with(farm, "worker-0", cut)
         check_that_health_warns(farm, "worker-0", "coordinator", standby)
+
+
+def test_a_restart_does_not_make_a_spare_of_a_store_that_a_worker_cannot_reach(start_farm):
+    farm = start_farm(stores=3, workers=1)
+
+    def looks():
+        cluster = farm.cluster()
+        is_up, health = cluster["stores"][2]["healthy"], cluster["health"]
+        has_worker = cluster["workers"][0]["healthy"]
+        return is_up and has_worker, "store-2" in health["unproven"], "store-2 by worker-0" in str(health["alarms"])
+
+    def is_warned_of_again():
+        are_up, is_unproven, is_warned_of = looks()
+        assert is_unproven or not are_up
+        return is_warned_of
+
+    with Ports() as ports:
+        closed = ports.claim_any()
+        restart_with(farm, "worker-0", lambda c: replace(c, stores=[*c.stores[:2], replace(c.stores[2], port=closed)]))
+        eventually(lambda: all(looks()))
+        farm.kill("store-2")
+        eventually(lambda: not farm.cluster()["stores"][2]["healthy"])
+        farm.restart("store-2")
+        eventually(is_warned_of_again)

@@ -155,9 +155,16 @@ class Auditor:
         records, listings = await salvage.records(header, ""), await salvage.listings(header)
         if failure.code == MANIFEST_MISSING and (manifest := header.manifest):
             could_have_it = {*manifest.holders, *self._stores.in_zone("tier")} - (draining - {*manifest.holders})
-            unasked |= self._farm.fleet.stores.keys() - listings  # Such as one that cannot read the scan's folder.
-            all_were_read = unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
-            self._farm.losses.manifest_missing(name, all_were_read, records)
+            # It is read again, since a store may have got its files back between the first read and the listing.
+            blob = blob_name(MANIFEST_SLOT, manifest.digest)
+            sound = await self._read(
+                header.id, {s: [blob] for s, it in listings.items() if blob in it.sound | it.damaged}
+            )
+            # Such as one that cannot read the scan's folder.
+            unasked |= self._farm.fleet.stores.keys() - (listings.keys() & sound)
+            is_back = any(sound.values())
+            is_lost = not is_back and unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
+            self._farm.losses.manifest_missing(name, is_lost, records)
         else:
             self._farm.losses.unreadable(name, False, MANIFEST_SLOT, failure.detail)
         self._term.act()

@@ -10,7 +10,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.errors import Problem
 
-_EVERY_S, _AGAIN_S = 1.0, 0.2
+_EVERY_S, _AGAIN_S, _LIST_A_SCAN_EVERY_S = 1.0, 0.2, 60.0
 _EXCUSED_S = 5.0
 """After its last answer. One that has never answered is not excused."""
 
@@ -30,12 +30,18 @@ async def keep_calling_back(farm: Farm, stores: Stores, store: str) -> NoReturn:
 
 
 async def keep_asking_for_archive(farm: Farm, stores: Stores, store: str) -> NoReturn:
-    """Readers of archived scans are sent to any store of the tier, and one may have started without the mount."""
-    blind, indexes = farm.audits.without_archive, farm.catalog.indexes
+    """Readers of archived scans are sent to any store of the tier, and one may have started without the mount.
+
+    Or under an account that may not open the scans' folders. Those are long, so it lists one only now and then.
+    """
+    blind, indexes, passed = farm.audits.without_archive, farm.catalog.indexes, None
     while True:
+        report, scan_id = farm.fleet.stores[store].report, farm.audits.archived_id
+        trial = report and report.boot, scan_id, farm.fleet.now_s // _LIST_A_SCAN_EVERY_S
         try:
             if farm.catalog.archive_identity and indexes.pages("list", None) != indexes.pages("stored", None):
-                await stores.list_archived_blobs(store, "0")
+                await stores.list_archived_blobs(store, "0" if trial == passed else scan_id)
+                passed = trial
             blind.pop(store, None)
         except Problem as problem:
             with contextlib.suppress(Problem):  # Then it is not the archive that fails.

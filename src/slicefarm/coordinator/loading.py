@@ -24,6 +24,7 @@ from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ARCHIVE_KEY,
     DRAINING_KEY,
+    FORGOTTEN_KEY,
     FORMAT_KEY,
     HEADERS_PREFIX,
     INCIDENTS_KEY,
@@ -41,7 +42,17 @@ from slicefarm.model.scan import ScanSettings
 
 log = logging.getLogger(__name__)
 
-_SINGLE_KEYS = [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY, INCIDENTS_KEY, RESCUED_KEY, ROSTER_KEY, SEALED_KEY, SILENCES_KEY]
+_SINGLE_KEYS = [
+    ARCHIVE_KEY,
+    DRAINING_KEY,
+    FORGOTTEN_KEY,
+    FORMAT_KEY,
+    INCIDENTS_KEY,
+    RESCUED_KEY,
+    ROSTER_KEY,
+    SEALED_KEY,
+    SILENCES_KEY,
+]
 _READ_AHEAD_S = 1.0
 _LARGE_READS_AT_ONCE = 8
 """Beats would wait behind more, until they timed out."""

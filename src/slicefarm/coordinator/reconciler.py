@@ -53,8 +53,7 @@ class Reconciler:
         self._excused = term.farm.fleet.excused_stores()
         self._troubled: set[tuple[str, bool]] = set()
         """The stores that report trouble, and whether each takes writes."""
-        self._forgotten: dict[str, set[str]] = {}
-        """By the draining store, its folders of scans that the ledger lacks. As last seen. No audit can move those."""
+        self._has_listed = False
         self._reliances: dict[str, tuple[tuple[int, float, bool], Reliance]] = {}
 
     async def run(self) -> None:
@@ -184,6 +183,8 @@ class Reconciler:
             is_shared = sum(name.startswith("identity-") for name in scan_ids) > 1  # With an unrelated cluster.
             headers = await self._term.history.named(scan_ids)
             self._note_unknown(() if is_shared else scan_ids, headers, "the archive")
+            if archived := [header for header in headers.values() if header.in_archive]:
+                self._farm.audits.archived_id = max(archived, key=lambda header: header.number).id
             for header in headers.values():
                 if header.phase == "deleted":
                     self.left_in_archive.add(header.id)
@@ -202,8 +203,6 @@ class Reconciler:
         while True:
             for name, store in self._farm.fleet.stores.items():
                 held, drain_changes = None, store.drain_changes
-                if name not in self._farm.fleet.draining:
-                    self._forgotten.pop(name, None)
                 if name in self._farm.fleet.draining and (store.lost or self._farm.fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         moving[name] = await self._term.history.headers(list(moving.get(name, ())))
@@ -214,7 +213,7 @@ class Reconciler:
                     if header.on_stores and not header.archive and audits.is_pending(header.id)
                 }
                 remaining = unsettled | (held or {})
-                forgotten = [f"blobs/{each} (unknown to the ledger)" for each in sorted(self._forgotten.get(name, ()))]
+                forgotten = [f"blobs/{each} (unknown to the ledger)" for each in self._farm.forgotten.on(name)]
                 store.scans_to_move = (
                     None if held is None or store.drain_changes != drain_changes else sorted(remaining) + forgotten
                 )
@@ -254,6 +253,8 @@ class Reconciler:
         return name in catalog.sealed
 
     async def _relying_on(self, name: str) -> dict[str, Header]:
+        if not self._has_listed:  # The others may show that it holds forgotten scans.
+            await self._held()
         store = self._farm.fleet.stores[name]
         occasion = store.drain_changes, store.heard_s, name in self._farm.catalog.sealed
         if name not in self._reliances or self._reliances[name][0] != occasion:
@@ -274,7 +275,7 @@ class Reconciler:
             if set(summaries.values()) - {"", UNREADABLE}:
                 break
         held = await self._term.history.named(folders := [each for each in scan_ids if summaries.get(each) != ""])
-        self._forgotten[store] = _unknown(folders, held)
+        self._farm.forgotten.listed({store: _unknown(folders, held)})
         return {
             name: header
             for name, header in held.items()
@@ -287,6 +288,10 @@ class Reconciler:
         self._all_told &= all_told
         headers = await self._term.history.named(folders := set[str]().union(*answers.values()))
         self._note_unknown(folders, headers, "the stores")
+        # A drain keeps its own count, which leaves out folders with no copy.
+        unknown, draining = _unknown(folders, headers), self._farm.fleet.draining
+        self._farm.forgotten.listed({s: unknown.intersection(ids) for s, ids in answers.items() if s not in draining})
+        self._has_listed = True
         return headers
 
     def _note_unknown(self, folders: Collection[str], headers: dict[str, Header], place: str) -> None:

@@ -63,7 +63,7 @@ class Term:
         self.manifests = ManifestWriter(self, stores)
         self._complaints = Complaints(log)
         self._over = False
-        farm.clock_advanced(time.time())
+        farm.took_over(time.time())
         self._clock_read_at = time.monotonic()
         self._write_due = asyncio.Event()
         self._change_due = asyncio.Event()

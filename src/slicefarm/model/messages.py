@@ -146,7 +146,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     usage: Usage = msgspec.field(default_factory=Usage)
     fails_own_test: bool = False
     reaches: frozenset[str] | None = None
-    """As in `StoreReport`."""
+    answering: frozenset[str] | None = None
+    """Both as in `StoreReport`."""
 
 
 class Windows(msgspec.Struct, frozen=True, array_like=True):

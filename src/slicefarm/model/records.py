@@ -6,6 +6,7 @@ draining                      the names of the workers and stores that are being
 sealed                        those of these stores that no new record of a frame or a slice may name
 archive                       the name of the file by which the archive is known
 silences                      for how many seconds each store that is given up on has been silent
+forgotten                     by store, the ids of some scans that it may hold and the ledger lacks
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
@@ -53,7 +54,7 @@ FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
 ARCHIVE_KEY = "archive"
-SILENCES_KEY = "silences"
+SILENCES_KEY, FORGOTTEN_KEY = "silences", "forgotten"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
 LOST_PREFIX = "lost/"
 HEADERS_PREFIX = "scans/"
@@ -86,6 +87,8 @@ class Header(msgspec.Struct, frozen=True):
     saved_at: float | None = None
     """Unix time at which a leader first knew of all its frames. It too decides nothing."""
     tail_s: float | None = None
+    tail_is_open: bool = False
+    """It was timed before the write of its last slice, and no leader has seen that land yet."""
     rerun_of: str | None = None
     flats_from: str | None = None
     reason: str | None = None

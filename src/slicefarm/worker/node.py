@@ -384,5 +384,6 @@ class _Worker:
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,
             reaches=frozenset(self._stores.greeter.reached | self._leader.greeter.reached),
+            answering=self._stores.greeter.answering | self._leader.greeter.answering,
             fails_own_test=self._engine != self._first_engine,
         )

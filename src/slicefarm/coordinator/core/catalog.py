@@ -25,6 +25,7 @@ from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
+    FORGOTTEN_KEY,
     FORMAT,
     FORMAT_KEY,
     INCIDENTS_KEY,
@@ -84,6 +85,7 @@ class Catalog:
         """The draining stores that no new record of a frame or a slice may name."""
         self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = _decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
+        self.forgotten = _decoded(values.get(FORGOTTEN_KEY), dict[str, list[str]]) or {}
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
         self.open: dict[str, Scan] = {}

@@ -31,6 +31,7 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
+from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.silences import Silences
@@ -70,6 +71,7 @@ class Farm:
         self.config, self.catalog, self.fleet = config, catalog, Fleet(config, catalog.draining)
         self.changed: set[Topic] = set()
         self.audits, self._silences = Audits(), Silences(catalog, self.fleet, config.repair_after_s)
+        self.forgotten = Forgotten(catalog, self.fleet.stores)
         self.probes = Probes(self.fleet, config)
         self.archive_troubles: dict[str, str] = {}
         """Why archiving gets no further, by the scan's id."""
@@ -81,7 +83,7 @@ class Farm:
         """The sum of those of the completed scans."""
         self.unix_s = 0.0
         """It advances through pauses too, so that tails can be timed across takeovers."""
-        self._paused_at = self._resumed_at = -math.inf
+        self._paused_at = self._resumed_at = self._took_over_at = -math.inf
         self.ending: set[Scan] = set()
         """They are complete, but their tails run on until that is in the ledger."""
         self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
@@ -115,8 +117,8 @@ class Farm:
         return [s.name for s, at in running if at is not None and self.unix_s - at > s.settings.deadline_s]
 
     def clock_advanced(self, by_s: float) -> None:
-        """Unlike `time_passed`, this counts the time for which the leader was paused. It starts from the Unix epoch."""
-        if self.unix_s and by_s > _PAUSE_S:
+        """Unlike `time_passed`, this counts the time for which the leader was paused."""
+        if by_s > _PAUSE_S:
             self._paused_at = self._paused_at if self._is_catching_up else self.unix_s
             self._resumed_at = self.unix_s + by_s
         self.unix_s += by_s
@@ -204,9 +206,13 @@ class Farm:
         """They were among `ending` before the writes that have now landed were taken."""
         self.ending -= scans
         for scan in scans:
-            if (tail_s := self._tail_s(scan)) > (scan.header.tail_s or 0) + _TAIL_SLACK_S:
-                self._lengthen_tail(scan, tail_s)
-                self.catalog.change_header(scan)
+            self._close_tail(scan, self.unix_s)
+
+    def took_over(self, unix_s: float) -> None:
+        """The first event of a term."""
+        self.unix_s = self._took_over_at = unix_s
+        for source in {source for scan in self.catalog.active() for source in scan.sources}:
+            self._close_tail(source, unix_s)
 
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
@@ -247,6 +253,7 @@ class Farm:
         """Every blob was checked in the archive."""
         if scan.header.phase != "deleted":
             self.catalog.mark_archived(scan)
+            self.audits.archived_id = scan.id
             self.notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
 
     def scan_found_in_archive(self, scan: Scan, ended: Scan) -> None:
@@ -294,6 +301,7 @@ class Farm:
     def scan_loaded(self, scan: Scan) -> None:
         """Its silence counts from now."""
         scan.last_frame_s = self.fleet.now_s
+        self._close_tail(scan, self._took_over_at)  # The last leader may have died before it could tell anyone.
         if not scan.source:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
 
@@ -576,14 +584,18 @@ class Farm:
             self.catalog.change_header(scan, saved_at=last_at)
 
     def _end_tail(self, scan: Scan) -> None:
-        """The header is saved with the last slice, and again if that write is slow."""
+        """The header is saved with the last slice, and again once that write has landed."""
         self._start_tail(scan)
-        self._lengthen_tail(scan, self._tail_s(scan))
+        self._lengthen_tail(scan, _tail_s(scan, self.unix_s))
+        scan.header = replace(scan.header, tail_is_open=True)
         self.counters["completed_scans"] += 1
         self.ending.add(scan)
 
-    def _tail_s(self, scan: Scan) -> float:
-        return round(max(0, self.unix_s - (scan.header.saved_at or 0)), 2)
+    def _close_tail(self, scan: Scan, ended_at: float) -> None:
+        if scan.header.tail_is_open:
+            if (tail_s := _tail_s(scan, ended_at)) > (scan.header.tail_s or 0) + _TAIL_SLACK_S:
+                self._lengthen_tail(scan, tail_s)
+            self.catalog.change_header(scan, tail_is_open=False)
 
     def _lengthen_tail(self, scan: Scan, tail_s: float) -> None:
         counted_s, deadline_s = scan.header.tail_s or 0, scan.settings.deadline_s
@@ -692,6 +704,10 @@ class Farm:
         phase = scan.header.phase
         tail = {"tail_s": scan.header.tail_s} if phase == "complete" else {}
         self.notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", logging.INFO, scan=scan.name, **tail)
+
+
+def _tail_s(scan: Scan, ended_at: float) -> float:
+    return round(max(0, ended_at - (scan.header.saved_at or 0)), 2)
 
 
 def _put_off(holders: tuple[str, ...]) -> str:

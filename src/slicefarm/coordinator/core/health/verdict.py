@@ -78,7 +78,8 @@ def judge(farm: "Farm", leader: str) -> Health:
     able = {w.report.name for w in running if w.report.engine == farm.engine} & working
     expected = [name for name in farm.logbook.workers if name not in fleet.draining]
     needed = _greeted_stores(fleet).union(called.greeted)
-    cut_workers = _out_of_reach(needed, (worker.report for worker in running if worker.report.name in working))
+    at_work = [worker.report for worker in running if worker.report.name in working]
+    cut_workers = _out_of_reach(needed, at_work)
     cut_from_stores = {name for name, lacked in cut_workers.items() if not lacked.isdisjoint(fleet.stores)}
     workers = _role("worker", len(working), sorted(set(expected) - working), len(able - cut_from_stores) - 1)
 
@@ -92,7 +93,8 @@ def judge(farm: "Farm", leader: str) -> Health:
     troubled = {name: why for name in up if (why := up[name].trouble or failing.get(name))}
     cut_stores = _out_of_reach(needed, up.values())
     peers = up_tier.union(called.coordinators) - {leader}
-    proofs = [*(it.answering for it in up.values()), *(w.report.reaches for w in running if w.report.name in working)]
+    # Nobody has answered a worker before its first report, and that casts no doubt.
+    proofs = [*(it.answering for it in up.values()), *(it.answering or it.reaches for it in at_work)]
     unproven = {name for name in peers if any(proof is not None and name not in proof for proof in proofs)}
     unsound = unproven.union(troubled, *cut_stores.values())
     sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in unsound})

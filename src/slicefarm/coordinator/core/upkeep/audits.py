@@ -56,6 +56,8 @@ class Audits:
         """Why the leader's calls fail, by the store."""
         self.without_archive: dict[str, str] = {}
         """Why a store that answers cannot read the archived scans."""
+        self.archived_id = "0"
+        """Of the scan that stores are tried on. The folder of the default never exists."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}

@@ -1,6 +1,7 @@
 """Sealing a draining store, after which nothing new relies on it."""
 
 import asyncio
+from itertools import chain, repeat
 from unittest.mock import AsyncMock
 
 import pytest
@@ -171,3 +172,19 @@ def test_the_ledger_keeps_only_some_of_very_many_forgotten_folders_and_only_news
     stage.farm.forgotten.listed({"s0": ids})
     assert not stage.farm.catalog.writes and len(stage.farm.forgotten.on("s0")) == len(ids)
     assert 0 < len(stage.ledger[FORGOTTEN_KEY]) < 10_000
+
+
+@pytest.mark.parametrize(("manifest", "left"), [("sound", ["g/a"]), ("lost", []), ("unreachable", [])])
+async def test_a_drain_waits_for_a_moved_scans_audit_only_if_it_has_a_manifest(monkeypatch, manifest, left):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    stage = await ended()
+    stage.farm.draining_requested("s0", True)
+    if manifest != "sound":
+        stage.farm.losses.manifest_missing("g/a", manifest == "lost", ())
+    reconciler = Reconciler(stage.term, stage.disks)
+    reconciler._count = counting = AsyncMock(side_effect=chain([{"g/a": stage.scan.header}], repeat({})))
+    draining = asyncio.create_task(reconciler._keep_draining())
+    while counting.await_count < 3 and not draining.done():
+        await asyncio.sleep(0)
+    draining.cancel()
+    assert stage.farm.audits.is_pending(stage.scan.id) and stage.farm.fleet.stores["s0"].scans_to_move == left

@@ -198,6 +198,7 @@ class Reconciler:
 
         A scan has moved only once its audit is over, since its manifest is written anew after the last copy has left.
         One that is being archived gets no new manifest here, and its audit may wait long for the archive.
+        Nor does one whose manifest is missing, and its audits may follow each other without a gap.
         """
         audits, moving = self._farm.audits, dict[str, dict[str, Header]]()
         while True:
@@ -211,6 +212,7 @@ class Reconciler:
                     scan: header
                     for scan, header in moving.get(name, {}).items()
                     if header.on_stores and not header.archive and audits.is_pending(header.id)
+                    if not self._farm.losses.lacks_manifest(scan)
                 }
                 remaining = unsettled | (held or {})
                 forgotten = [f"blobs/{each} (unknown to the ledger)" for each in self._farm.forgotten.on(name)]

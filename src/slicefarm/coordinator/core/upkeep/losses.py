@@ -90,6 +90,9 @@ class Losses:
         if name in self.lost:
             self._catalog.record_loss(name, None)
 
+    def lacks_manifest(self, name: str) -> bool:
+        return any(it and MANIFEST_SLOT in it.some for it in (self.lost.get(name), self.unreachable.get(name)))
+
     def lacks_frames(self, name: str) -> bool:
         return any(absent and absent.frames for absent in (self.lost.get(name), self.unreachable.get(name)))
 

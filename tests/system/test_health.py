@@ -55,7 +55,7 @@ def test_a_restart_does_not_make_a_spare_of_a_store_that_a_worker_cannot_reach(s
     def looks():
         cluster = farm.cluster()
         is_up, health = cluster["stores"][2]["healthy"], cluster["health"]
-        has_worker = cluster["workers"][0]["healthy"]
+        has_worker = any(worker["healthy"] for worker in cluster["workers"])
         return is_up and has_worker, "store-2" in health["unproven"], "store-2 by worker-0" in str(health["alarms"])
 
     def is_warned_of_again():

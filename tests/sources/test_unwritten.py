@@ -1,5 +1,6 @@
 """What HDF5 makes up for a part that is missing, or was never written, does not pass for the scan's."""
 
+import ctypes
 from unittest.mock import Mock
 
 import h5py
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 from tests.sources.scan_files import (
     ANGLES,
@@ -158,3 +160,43 @@ def test_only_the_wanted_frames_are_searched_for_a_fill_value(h5, monkeypatch):
     with h5py.File(h5) as file:
         assert all(frames_of(file["exchange/data"], Mock(), [7]))
     assert asked == {7}
+
+
+def test_a_stack_whose_fill_value_is_undefined_is_read(h5):
+    layout, u2 = h5py.h5p.create(h5py.h5p.DATASET_CREATE), h5py.h5t.NATIVE_UINT16
+    layout.set_chunk((4, 5, 7))
+    # h5py cannot do this, but the library that it has loaded can.
+    ctypes.CDLL(h5py.h5p.__file__).H5Pset_fill_value(ctypes.c_int64(layout.id), ctypes.c_int64(u2.id), None)
+    assert layout.fill_value_defined() == h5py.h5d.FILL_VALUE_UNDEFINED
+    with h5py.File(dxchange(h5), "a") as file:
+        del file["exchange/data"]
+        h5py.h5d.create(file["exchange"].id, b"data", u2, h5py.h5s.create_simple(PROJECTIONS.shape), dcpl=layout)
+        file["exchange/data"][...] = PROJECTIONS
+    assert Read(h5).is_the_scan()
+
+
+def test_the_search_for_a_fill_value_leaves_damage_to_those_who_need_that_row(h5):
+    dxchange(h5, data={"data": PROJECTIONS, "chunks": (4, 1, 7), "compression": "gzip", "fillvalue": 65535})
+    with h5py.File(h5, "a") as file:
+        file["exchange/data"].id.write_direct_chunk((4, 0, 0), b"damaged" * 9)
+    with open_scan(h5, Choices()) as scan:
+        np.testing.assert_array_equal(scan.read_band("projections", range(12), range(2, 4)), PROJECTIONS[:, 2:4])
+    with pytest.raises(Problem, match="damaged"):
+        Read(h5)
+
+
+def test_the_source_of_virtual_angles_is_not_opened_for_each_of_them(tmp_path, monkeypatch):
+    source = h5py.VirtualSource(write_hdf5(tmp_path / "a.h5", {"x": STACK_ANGLES}).name, "x", STACK_ANGLES.shape)
+    opened, counts, open_file = [], [], h5py.File.__init__
+    monkeypatch.setattr(
+        h5py.File, "__init__", lambda file, name, *a, **k: opened.append(name) or open_file(file, name, *a, **k)
+    )
+    for step in len(STACK_ANGLES), 1:
+        layout = h5py.VirtualLayout(STACK_ANGLES.shape, STACK_ANGLES.dtype)
+        for first in range(0, len(STACK_ANGLES), step):
+            layout[first : first + step] = source[first : first + step]
+        path = nxtomo(tmp_path / f"{step}.nx", angles=layout)
+        opened.clear()
+        assert Read(path).is_the_scan()
+        counts.append(opened.count(tmp_path / "a.h5"))
+    assert counts[0] == counts[1] > 0

@@ -204,3 +204,8 @@ def test_a_channel_of_another_type_is_refused():
 )
 def test_markers(user_data, kind):
     assert marker(user_data) == kind
+
+
+@pytest.mark.parametrize(("sent", "exposure"), [(0.2, 0.2), (0, None), ("long", None)])
+def test_a_series_has_the_exposure_that_its_start_gives(sent, exposure):
+    assert decode(stream2_message("start", 1, number_of_images=1, count_time=sent), None)[0].count_time == exposure

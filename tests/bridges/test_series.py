@@ -26,13 +26,12 @@ class Detector:
         self.options = SeriesOptions(order=tuple(KINDS[letter] for letter in order), **agreed)
         self.assembly, self.memory, self.ids, self.truth = Assembly("g01/scan"), Memory(), itertools.count(1), []
 
-    def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE, levels=None):
+    def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE, levels=None, exposure=None):
         """One letter for each image."""
         sorter, series_id = Sorter(self.assembly, self.options, self.memory), next(self.ids)
         marker = KINDS[letters[0]] if marked == "start" else None
-        sorter.started(
-            Start(series_id=series_id, number_of_images=len(letters), goniometer=goniometer, marker=marker), ""
-        )
+        described = {"goniometer": goniometer, "marker": marker, "count_time": exposure}
+        sorter.started(Start(series_id=series_id, number_of_images=len(letters), **described), "")
         for image_id, letter in enumerate(letters):
             if image_id not in lost:
                 image = Image(
@@ -218,10 +217,11 @@ def test_unmarked_flats_of_the_given_count_stay_if_darks_of_another_are_taken_ag
     assert detector.scans() == ["d3.0 f1.0 f1.1 p4.0 p4.1 p4.2"]
 
 
-def unmarked(order, text, levels=LEVELS, **counts):
+def unmarked(order, text, levels=LEVELS, exposures=None, **counts):
     detector = Detector(order, counts=counts)
     for letters in text.split():
-        detector.series(letters, None, goniometer=MOVING if letters[0] == "p" else {}, levels=levels)
+        goniometer, exposure = MOVING if letters[0] == "p" else {}, exposures and exposures.get(letters[0], 1)
+        detector.series(letters, None, goniometer=goniometer, levels=levels, exposure=exposure)
     return detector
 
 
@@ -424,4 +424,22 @@ def test_a_lone_still_of_a_dense_sample_leaves_the_scan_its_flats(stills, still,
 @pytest.mark.parametrize(("text", "still"), [("fff s", 1600), ("fff ss", 1414), ("fff ssss", 1414), ("f s", 1414)])
 def test_no_flats_are_used_if_the_last_series_may_be_stills_of_a_dense_sample(order, darks, text, still):
     detector = unmarked(order, f"{darks} {text} pppp", {"d": 0.01, "f": 20_000, "s": still, "p": 1400})
+    assert taken_as(detector, "flats") == "" and detector.assembly.scans[0].has_lost_flats
+
+
+@pytest.mark.parametrize(("order", "darks"), [("fp", ""), ("dfp", "dd")])
+@pytest.mark.parametrize(("tests", "flats"), [("ttt", "fffff"), ("ttt", "f"), ("t", "f"), ("ttttt", "ff")])
+@pytest.mark.parametrize("sample", [2200, 2470])
+def test_an_unmarked_series_of_long_test_exposures_leaves_the_scan_its_flats(order, darks, tests, flats, sample):
+    levels = {"t": 50_000, "d": 0.01, "f": 2500, "p": sample}
+    detector = unmarked(order, f"{tests} {darks} {flats} pppp", levels, exposures={"t": 20})
+    assert taken_as(detector, "flats") == flats and doubts_its_flats(detector)
+
+
+@pytest.mark.parametrize(
+    ("flats", "still", "exposures"),
+    [(20_000, 1600, {"f": 1}), (40_000, 1600, {"f": 2}), (40_000, 3200, {"f": 2, "s": 2}), (20_000, 1600, {"s": 0.08})],
+)
+def test_an_exposure_that_does_not_explain_the_contrast_lets_no_still_pass_for_flats(flats, still, exposures):
+    detector = unmarked("fp", "fff ss pppp", {"f": flats, "s": still, "p": 1400}, exposures)
     assert taken_as(detector, "flats") == "" and detector.assembly.scans[0].has_lost_flats

@@ -59,10 +59,18 @@ class Part(msgspec.Struct):
     group: str | None = None
     levels: list[float] = []
     """The mean counts of some images, if it is unmarked. Its kind is then open until the projections come."""
+    exposure_s: float | None = None
 
     @property
     def level(self) -> float | None:
         return median(self.levels) if self.levels else None
+
+    def dwarfs(self, other: "Part", projections: Start) -> bool:
+        """Whether it has ten times the counts, and not just by a longer exposure than that and the projections have."""
+        level = self.level
+        if level and self.exposure_s and other.exposure_s and projections.count_time:
+            level *= min(1, max(other.exposure_s, projections.count_time) / self.exposure_s)
+        return dwarfs(level, other.level)
 
     def is_same(self, other: "Part") -> bool:
         return (self.label, self.ids[0]) == (other.label, other.ids[0])
@@ -305,7 +313,7 @@ class Sorter:
             if part.kind == "projections":
                 self._begin_scan(series, start, part, frame, follows)
             else:
-                self._begin_references(series, part, follows and self._may_close(series, frame))
+                self._begin_references(series, start, part, follows and self._may_close(series, frame))
         waiting = next((other for other in self.memory.waiting[::-1] if other.is_same(part)), None)
         if part.kind == "projections" and series.levels:
             self.memory.projection_level = max(series.levels)
@@ -324,7 +332,7 @@ class Sorter:
     def _owner(self, series: Series) -> Owner:
         return series.owner or self._assembly.owner
 
-    def _begin_references(self, series: Series, part: Part, follows: bool) -> None:
+    def _begin_references(self, series: Series, start: Start, part: Part, follows: bool) -> None:
         scan, to_follow = self._assembly.open, self.memory.to_follow
         for place, (kind, series_id, first_slot) in enumerate(to_follow if scan and follows else ()):
             # Where a kind comes both before and after, only the series id tells one from the other.
@@ -346,8 +354,9 @@ class Sorter:
         if part.kind is None and not self._given.order:
             series.fault = "their series has neither a marker nor a moving axis. See --order and --rotation-step"
             return
-        group, levels = self._owner(series).group, series.levels_of_part
-        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids, group=group, levels=levels))
+        waiting = Part(part.kind, part.series_id, part.label, part.ids, exposure_s=start.count_time)
+        waiting.group, waiting.levels = self._owner(series).group, series.levels_of_part
+        self.memory.waiting.append(waiting)
         self._forget_superseded(_MOST_UNMARKED)
 
     def _forget_superseded(self, undecided: int = 0) -> None:
@@ -405,7 +414,7 @@ class Sorter:
             kind = waiting.kind or (None if by_order in known else by_order)
             if kind and not brightness.allows(kind, waiting.level):
                 self._unused(waiting, f"they are too {'bright' if kind == 'darks' else 'dark'} to be the {kind}")
-            elif kind == "flats" and self._may_be_a_still(waiting, guessed, brightness):
+            elif kind == "flats" and self._may_be_a_still(waiting, guessed, brightness, start):
                 self._unused(waiting, "they are dimmer than another series, and may show the sample")
                 is_still = True
             elif kind:
@@ -440,12 +449,12 @@ class Sorter:
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
             self._assembly.scans[-1].uncounted += [] if count else [kind]
 
-    def _may_be_a_still(self, last: Part, unmarked: list[Part], brightness: Brightness) -> bool:
+    def _may_be_a_still(self, last: Part, unmarked: list[Part], brightness: Brightness, start: Start) -> bool:
         """The brighter series before it need not be the flats either: it may be a test with a longer exposure."""
         brighter = (each for each in unmarked if brightness.outshines_the_sample(each.level))
         is_dim = last.level is not None and not brightness.outshines_the_sample(last.level)
         return any(
-            is_dim or (dwarfs(each.level, last.level) and not len(each.ids) == 1 < len(last.ids))
+            is_dim or (each.dwarfs(last, start) and not len(each.ids) == 1 < len(last.ids))
             for each in brighter
             if self._could_replace(last, each, brightness)
         )
@@ -468,7 +477,7 @@ class Sorter:
             if not fitting and kind in self._given.before and kind not in marked:
                 fitting = [part for part in alike if not count or self._kind_by_order(part, start) == kind]
             if kind == "flats" and not count:
-                fitting = _without_lone_stills(fitting, brightness)
+                fitting = _without_lone_stills(fitting, brightness, start)
             for part in fitting[-1:]:
                 part.kind = kind
                 chosen.append(part)
@@ -517,10 +526,10 @@ class Sorter:
         self._assembly.set_aside(series.label, [frame], None)
 
 
-def _without_lone_stills(parts: list[Part], brightness: Brightness) -> list[Part]:
+def _without_lone_stills(parts: list[Part], brightness: Brightness, start: Start) -> list[Part]:
     """Single images that are as dark as the sample, if they follow a series of several with ten times the counts."""
     rest = [part for part in parts if len(part.ids) > 1 or not brightness.is_darkest(part.level)]
-    return rest if rest and len(rest[-1].ids) > 1 and dwarfs(rest[-1].level, parts[-1].level) else parts
+    return rest if rest and len(rest[-1].ids) > 1 and rest[-1].dwarfs(parts[-1], start) else parts
 
 
 def _part_of(series: Series, image_id: int) -> tuple[Part, int]:

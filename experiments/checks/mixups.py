@@ -123,12 +123,31 @@ def _settled_beam(scan: Made) -> Case:
     return case
 
 
+def _dropped_beam(scan: Made) -> Case:
+    """It drops at once, after the opening of a scan whose sample is faint."""
+    rng = _rng(scan.seed)
+    after = np.arange(len(scan.angles))[:, None] >= rng.integers(34, 0.8 * len(scan.angles))
+    share = np.where(after, rng.uniform(0.2, 0.8), 1)
+    light = scan.but(attenuation=10 ** rng.uniform(-3, -1))
+    light = light.but(
+        counts=10 ** rng.uniform(1.5, 4), size=light.size * rng.choice([1, 3]), drift=rng.choice([0, 0.1])
+    )
+    return Case.of(light.but(spoil=lambda transmission: transmission * share))
+
+
+def _plain(seed: int) -> Made:
+    rng = _rng(seed)
+    scan = random_scan(seed).but(size=rng.uniform(1.6, 2.6), off_axis=0.05, grains=0, flatness=1)
+    return scan.but(attenuation=rng.uniform(0.7, 3), counts=rng.choice([1000, 3000]))
+
+
 MIXED_UP: dict[str, Callable[[int], Case]] = {
     "flats with a faint, wide sample": lambda seed: shaded_flats(_faint(seed)),
     "leading flats": lambda seed: leading_flats(random_scan(seed)),
     "leading flats, wide": lambda seed: leading_flats(GOOD["wide"](random_scan(seed))),
     "leading flats, empty rows, drift": lambda seed: leading_flats(random_scan(seed).but(height=0.6, drift=0.02)),
     "leading flats, noisy": lambda seed: leading_flats(random_scan(seed).but(counts=300)),
+    "leading flats, wide and plain": lambda seed: leading_flats(_plain(seed)),
 }
 SOUND: dict[str, Callable[[int], Case]] = {
     "faint and wide": lambda seed: Case.of(_faint(seed)),
@@ -137,6 +156,8 @@ SOUND: dict[str, Callable[[int], Case]] = {
     "faint and wide, flickering": lambda seed: Case.of(_faint(seed).but(flicker=0.02, drift=0.05)),
     "a beam that changed": lambda seed: _changed_beam(random_scan(seed)),
     "a beam that settled": lambda seed: _settled_beam(random_scan(seed)),
+    "a beam that dropped": lambda seed: _dropped_beam(random_scan(seed)),
+    "wide and plain": lambda seed: Case.of(_plain(seed)),
     "a post": lambda seed: post(random_scan(seed)),
     "swinging into view": lambda seed: Case.of(_far_out(seed)),
     "swinging into view, golden steps": lambda seed: Case.of(GOOD["golden steps"](_far_out(seed))),

@@ -88,17 +88,31 @@ def test_a_loss_of_the_beam_in_a_noisy_scan_is_no_sample_that_suddenly_appears()
     assert Case(settings, frames).refusal() == ""
 
 
-def refusal_of_a_noisy_scan_that_loses_its_beam(back_at):
+def noisy_scan_that_loses_its_beam(back_at):
     settings, frames = scan(radius=1.2, attenuation=0.5, rows=8)
     frames["projections"][40:back_at], noise = 100, 0.2 * frames["flats"].mean()
     rng = np.random.default_rng(0)
     for kind in "flats", "projections":
         frames[kind] = rng.normal(frames[kind], noise).clip(0).astype("uint16")
-    return Case(settings, frames).refusal()
+    return Case(settings, frames)
 
 
 def test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats():
-    assert not refusal_of_a_noisy_scan_that_loses_its_beam(back_at=100)
+    assert not noisy_scan_that_loses_its_beam(back_at=100).refusal()
+
+
+@pytest.mark.parametrize("back_at", [240, 200])
+def test_a_noisy_scan_that_loses_its_beam_for_long_is_told_both_readings_and_the_skips_of_each(back_at):
+    case = noisy_scan_that_loses_its_beam(back_at)
+    assert "If they are flats, add --skip-projections 0-39" in (refusal := case.refusal())
+    assert f"have lost the beam, add --skip-projections 40-{back_at - 1} instead" in refusal
+    assert changed(case, skip_projections=tuple(range(40, back_at))).refusal() == ""
+    findings = listing_frames(report(case), Flaws(), 1, None).findings
+    assert ["lost the beam" in one.detail for one in findings if one.code == "blocked_views"] == [True]
+
+
+def test_a_sample_that_leaves_some_air_is_not_taken_for_a_loss_of_beam():
+    assert "lost the beam" not in leading(40).refusal()
 
 
 def refusal_of_flats_that_lead_a_wide_ellipse(step_deg, half_axes, attenuation, counts):
@@ -116,3 +130,14 @@ def refusal_of_flats_that_lead_a_wide_ellipse(step_deg, half_axes, attenuation, 
 
 def test_flats_that_lead_a_wide_dense_sample_at_golden_angles_are_refused():
     assert "--skip-projections 0-39" in refusal_of_flats_that_lead_a_wide_ellipse(111.246, (1.01, 2), 1.2, counts=1000)
+
+
+@pytest.mark.parametrize("attenuation", [0.1, 0.33, 0.6])
+def test_a_file_whose_flats_lead_a_wide_plain_sample_is_refused(attenuation):
+    refusal = refusal_of_flats_that_lead_a_wide_ellipse(0.5, (2.27, 2.27), attenuation, counts=1000)
+    assert "If they are flats, add --skip-projections 0-39." in refusal
+
+
+@pytest.mark.parametrize("seed", [10, 29, 239, 383])
+def test_a_beam_that_drops_and_drifts_behind_a_faint_sample_is_no_plain_sample(seed):
+    assert SOUND["a beam that dropped"](seed).refusal() == ""

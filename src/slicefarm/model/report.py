@@ -107,6 +107,8 @@ class Mixups(msgspec.Struct, frozen=True, array_like=True):
     """The engine uses some of those."""
     empty: Runs | None
     """The projections that show nothing, before others suddenly do. None if most of the first ones show something."""
+    dark: Runs = ()
+    """Those others, if a loss of beam would look the same."""
 
 
 class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

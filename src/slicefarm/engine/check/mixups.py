@@ -6,6 +6,7 @@ several rows. But it changes no slice, so it names the frames, and the user says
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Collection
 
 import numpy as np
@@ -22,6 +23,8 @@ _LEAST_SHADOW, _SIGMAS, _GROWTH, _FURTHER = 0.005, 4, 3, 1.5
 _PLAINER, _NO_BEAM = 16, 2
 """A view with the sample has so many times the variance of one without. Beyond this p, a part has no beam."""
 _LEAST_SHOWING, _FEW_RUNS, _MOST_RUNS = 0.1, 3, 100
+_COVERED, _AROUND, _PLAINLY = 0.2, 16, 8
+"""A plain sample takes so much p, and changes the mean of so many views by so many times the variance of its noise."""
 
 
 def mixups_of(sinogram: Sinogram, usual: np.ndarray) -> Mixups:
@@ -33,14 +36,17 @@ def mixups_of(sinogram: Sinogram, usual: np.ndarray) -> Mixups:
     noise = float(np.median(np.diff(np.diff(lines[:_END_VIEWS], axis=0), 3) ** 2)) / 0.455 / 40 / size
     kept = sinogram.flat_verdicts[judged] == GOOD
     shaded = _showing_the_sample(flats, views[usual], noise)
-    empty = _opening_like_flats(views, flats[kept], noise, opening_of(sinogram.settings.angles))
+    marked = _opening_like_flats(views, flats[kept], noise, opening_of(sinogram.settings.angles))
+
+    def numbered(marks: np.ndarray) -> Runs:
+        return runs_of(sinogram.numbers[k] for k in np.flatnonzero(marks).tolist())[:_MOST_RUNS]
+
     return Mixups(
         contrast=float(np.quantile(levelled(views).std(axis=1), 0.9)),
         shaded_flats=runs_of(sinogram.flat_numbers[k] for k in judged[shaded].tolist())[:_MOST_RUNS],
         keeps_them=bool((shaded & kept).any()),
-        empty=None
-        if empty is None
-        else runs_of(sinogram.numbers[k] for k in np.flatnonzero(empty).tolist())[:_MOST_RUNS],
+        empty=numbered(marked[0]) if marked else None,
+        dark=numbered(marked[1]) if marked else (),
     )
 
 
@@ -65,6 +71,15 @@ def flats_in_the_opening(checks: Collection[RowCheck]) -> Runs:
     if not named or len(named) < sum(not row.empty and 2 * row.contrast > most for row in rows):
         return ()
     return runs_of(set.intersection(*named))
+
+
+def perhaps_without_beam(checks: Collection[RowCheck]) -> Runs:
+    """The other reading of flats in the opening: those show a faint sample, and these have lost the beam.
+
+    A loss of beam darkens every row."""
+    rows = [check.mixups for check in checks if check.mixups and check.mixups.empty]
+    votes = Counter(index for row in rows for index in numbers_of(row.dark))
+    return runs_of(index for index, count in votes.items() if 2 * count >= len(rows))
 
 
 def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> np.ndarray:
@@ -117,12 +132,16 @@ def _has_pattern(flats: np.ndarray, dim: np.ndarray, bright: np.ndarray, seen: n
     return bool(held > _SIGMAS * error and held > 0.6 * power and is_whole)
 
 
-def _opening_like_flats(views: np.ndarray, flats: np.ndarray, noise: float, opening: int) -> np.ndarray | None:
-    """Marks the views that show nothing, if others suddenly show much. None unless most of the opening is empty."""
+def _opening_like_flats(
+    views: np.ndarray, flats: np.ndarray, noise: float, opening: int
+) -> tuple[np.ndarray, np.ndarray] | None:
+    """Marks the views that show nothing, if others suddenly show much, and those others if they may just lack beam.
+
+    None unless most of the opening is empty."""
     lit, patterns = views.min(axis=1) < _NO_BEAM, levelled(views)
     contrast = patterns.var(axis=1)
     dim = (views.mean(axis=1) > _NO_BEAM) & (views.min(axis=1) > _NO_BEAM / 4)
-    if 2 * dim.sum() < len(views):  # The noise of a lost beam is no sample. A dense one would be there for longer.
+    if is_brief := 2 * dim.sum() < len(views):  # A lost beam's noise is no sample. A dense one stays for longer.
         lit &= ~dim
     if len(views) < opening or not lit[:opening].any():
         return None
@@ -132,13 +151,36 @@ def _opening_like_flats(views: np.ndarray, flats: np.ndarray, noise: float, open
     allowed = 3 * noise * (1 / empty[:opening].sum() + 1 / max(1, len(flats))) + 2 * stripes
     if patterns[:opening][empty[:opening]].mean(axis=0).var() > allowed:
         return None
+    levels, none = views.mean(axis=1), np.zeros(len(views), bool)
+    clear = float(np.median(levels[:opening][empty[:opening]]))
     showing = lit & (contrast > _PLAINER * plain / 4)
-    if showing.sum() < _LEAST_SHOWING * len(views):
-        return np.zeros(len(views), bool)
-    levels = views.mean(axis=1)
-    clear, shaded = np.median(levels[:opening][empty[:opening]]), np.quantile(levels[showing], 0.1)
+    if is_plain := showing.sum() < _LEAST_SHOWING * len(views):
+        showing = _behind_a_plain_sample(views, lit if is_brief else lit | dim, clear)
+        if showing.sum() < _LEAST_SHOWING * len(views):
+            return none, none
+    shaded = np.quantile(levels[showing], 0.1)
+    dark = levels > (clear + shaded) / 2 if is_plain or 2 * dim[showing].sum() > showing.sum() else none
     empty &= levels < (clear + shaded) / 2  # From some sides, a sample may be as even as the beam.
     # One that swings into view does so by degrees, from an edge, and with golden steps again and again.
     inner = np.abs(views - clear)[:, views.shape[1] // 6 : -(views.shape[1] // 6)].mean(axis=1)
     is_sudden = (empty[:-2] & (inner[2:] > np.median(inner[showing]) / 2) & ~empty[2:]).any()
-    return np.asarray(empty & is_sudden & (len(runs_of(np.flatnonzero(empty[:opening]).tolist())) <= _FEW_RUNS))
+    return (empty, dark) if is_sudden and _has_few_runs(empty[:opening]) else (none, none)
+
+
+def _behind_a_plain_sample(views: np.ndarray, lit: np.ndarray, clear: float) -> np.ndarray:
+    """Marks the views that are dim all over, if a pattern came with them and the others are as bright as the flats.
+
+    A beam that falls takes its time, and one that drops brings no pattern. One view is too noisy to show it."""
+    levels, none = views.mean(axis=1) - clear, np.zeros(len(views), bool)
+    covered = lit & (levels > _COVERED) & (views.min(axis=1) - clear > _COVERED / 2)
+    bright = np.abs(levels) < _COVERED / 4
+    after = np.flatnonzero(covered & (bright.cumsum() >= _AROUND))[:_AROUND]
+    if len(after) < _AROUND or abs(clear) > _COVERED / 2 or (lit & ~covered & ~bright).sum() > _FEW_RUNS:
+        return none
+    sides = levelled(views[np.flatnonzero(bright[: after[0]])[-_AROUND:]]), levelled(views[after])
+    change, scatter = sides[1].mean(axis=0) - sides[0].mean(axis=0), sum(side.var(axis=0).mean() for side in sides)
+    return np.asarray(covered) if change.var() > _PLAINLY * scatter / _AROUND else none
+
+
+def _has_few_runs(marks: np.ndarray) -> bool:
+    return len(runs_of(np.flatnonzero(marks).tolist())) <= _FEW_RUNS

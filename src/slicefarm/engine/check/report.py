@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from slicefarm.engine.check.agreement import full_turns
-from slicefarm.engine.check.mixups import flats_in_the_opening, flats_with_the_sample
+from slicefarm.engine.check.mixups import flats_in_the_opening, flats_with_the_sample, perhaps_without_beam
 from slicefarm.engine.check.placing import by_height, is_aslant, lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
@@ -18,6 +18,9 @@ from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Ru
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.selection import numbers_of, runs, runs_of
 
+_OR_NO_BEAM = (
+    " But look first: if they show the sample, the darker ones have lost the beam, so leave out those instead."
+)
 _KNOWN_WITHIN = 1.0
 """In columns. A centre that is less sure is not reported."""
 _HARMLESS = 1.0
@@ -139,7 +142,7 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
         of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))
     votes = Counter(index for check in checks for index in numbers_of(check.blocked))
     if empty := flats_in_the_opening(lit):
-        findings.append(_blocked(empty))
+        findings.append(_blocked(empty, is_in_doubt=bool(perhaps_without_beam(lit))))
     elif blocked := runs_of(index for index, count in votes.items() if 3 * count >= len(checks)):
         if all(check.is_among_flats for check in checks if check.blocked or check.has_sample):
             blocked = runs_of(set(settings.used("projections")[:projections]).difference(numbers_of(blocked)))
@@ -178,7 +181,7 @@ def listing_frames(report: Report, flaws: Flaws, slices: int, origin: Origin | N
     for finding in (finding for finding in report.findings if finding.code == "blocked_views"):
         gone = {index for some in flaws.left_out if some.kind == "projections" for index in some.frames}
         if kept := [index for index in numbers_of(finding.projections) if index not in gone]:
-            findings.append(_blocked(numbered(kept)))
+            findings.append(_blocked(numbered(kept), is_in_doubt=finding.detail.endswith(_OR_NO_BEAM)))
     for some in flaws.left_out:
         projections = numbered(some.frames) if some.kind == "projections" else ()
         findings.append(Finding("left_out", some.sentence(slices, origin), projections))
@@ -199,6 +202,12 @@ def refuse_mixed_up_frames(checks: Collection[RowCheck], settings: ScanSettings)
     if not settings.keep_bad_frames and (empty := flats_in_the_opening(_lit(checks))):
         told = f"Counting from 0, projections {runs(numbers_of(empty))} show nothing, and the others suddenly do."
         advice = f"If they are flats, add --skip-projections {_flag(empty, settings.skip_projections)}."
+        if dark := perhaps_without_beam(_lit(checks)):
+            told = f"Counting from 0, projections {runs(numbers_of(empty))} look empty, and others are far darker."
+            advice = (
+                f"Look at them. {advice} If they show the sample, and the darker ones have lost the beam, "
+                f"add --skip-projections {_flag(dark, settings.skip_projections)} instead."
+            )
         raise Problem(422, "mixed_up_frames", f"{told} {advice} To use them all the same, add --keep-bad-frames.")
 
 
@@ -230,12 +239,12 @@ def _notes(checks: Collection[RowCheck], sound: bool) -> Iterator[str]:
         yield "Something in view does not turn and is not in the flats, such as a stripe or a tube. It draws rings."
 
 
-def _blocked(some: Runs) -> Finding:
+def _blocked(some: Runs, is_in_doubt: bool = False) -> Finding:
     detail = (
         f"The view is blocked, the beam is weak or the sample is missing in projections {runs(numbers_of(some))}, "
         "counting from 0. Expect streaks, unless you leave them out with --skip-projections."
     )
-    return Finding("blocked_views", detail, some)
+    return Finding("blocked_views", detail + _OR_NO_BEAM * is_in_doubt, some)
 
 
 def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:

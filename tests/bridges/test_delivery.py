@@ -24,6 +24,8 @@ from tests.bridges.test_dectris_bridge import messages, projections, send, serie
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
+TIMES = itertools.count()
+
 
 class Taker:
     """A detector that has taken these scans already."""
@@ -44,7 +46,7 @@ class Taker:
             }
             lead = {kind: References(len(held[kind]), dict(enumerate(held[kind]))) for kind in ("darks", "flats")}
             geometry = Geometry(angles_deg=tuple(scan.settings["angles_deg"]))
-            assembly.begin(uuid.uuid4().hex, "a test", shape, geometry, lead)
+            assembly.begin(f"20270105-{next(TIMES):06}-{uuid.uuid4().hex}", "a test", shape, geometry, lead)
             scan.name = assembly.open.name
             for index, frame in enumerate(held["projections"]):
                 assembly.place("projections", index, frame)

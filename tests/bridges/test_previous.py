@@ -1,6 +1,7 @@
 """`previous` is the scan that was taken before, whatever the order of delivery and whatever became of it."""
 
 import asyncio
+import errno
 
 import pytest
 
@@ -75,6 +76,41 @@ async def test_flats_that_a_full_disk_kept_off_the_record_do_not_give_way_to_old
     scans = [bare_scan(), new := new_scan(), last := bare_scan()]
     assert await run(farm, bridges, scans, **PREVIOUS) == 4
     await asyncio.to_thread(check, farm, last, new)
+
+
+def make_read_only(patch):
+    def write_state(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    patch.setattr(spool.Spool, "_write_state", write_state)
+
+
+async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones(farm, bridges, caplog):
+    assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+    with pytest.MonkeyPatch.context() as patch:
+        make_read_only(patch)
+        assert await run(farm, bridges, [right := new_scan()], **PREVIOUS) == 0
+    scans = [*(held := [bare_scan(), bare_scan()]), new := new_scan(), last := bare_scan()]
+    assert await run(farm, bridges, scans, **PREVIOUS) == 4
+    assert f"{right.name} was taken after" in caplog.text
+    await asyncio.to_thread(check, farm, last, new)
+    assert await run(farm, bridges) == 4
+    assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
+    for scan in held:
+        await asyncio.to_thread(check, farm, scan, right)
+
+
+def test_only_a_scan_with_the_same_prefix_and_an_unknown_time_in_between_puts_previous_in_doubt():
+    assembly, lenders, shape = Assembly("g01/scan"), Lenders(), Shape(2, 4, "uint16")
+    for time in "100000", "110000", "120000", "140000":
+        assembly.begin(f"20270105-{time}-1", "", shape, Geometry(angles_deg=(0,)), {})
+    lender, cancelled, *spooled = assembly.scans
+    cancelled.settings = ScanSettings(rows=2, columns=4, angles_deg=(0,), flats=0, darks=0, flat_value=1.0)
+    lenders.add(cancelled, True, spooled)
+    others = "scan-20270105-090000-1", "scan-20270105-150000-1", "scan-b-20270105-130000-1", "scan-of-bone"
+    names = [f"{scan.name}{rerun}" for scan in assembly.scans for rerun in ("", "-sharp")]
+    names += [*(f"g01/{name}" for name in others), unknown := "g01/scan-20270105-130000-1"]
+    assert lenders.unknown(lender.name, spooled[-1], spooled, names) == [unknown]
 
 
 async def test_darks_of_another_size_are_passed_over_and_flats_are_not(farm, bridges):

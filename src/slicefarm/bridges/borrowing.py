@@ -4,7 +4,7 @@ import logging
 from dataclasses import dataclass, field
 
 from slicefarm.bridges.assembly import LiveScan
-from slicefarm.bridges.lenders import Lender
+from slicefarm.bridges.lenders import Lender, stem_of
 from slicefarm.bridges.pixels import Shape
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem
@@ -34,6 +34,8 @@ async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds
         for lender in lenders.before(scan, kind, spooled):
             if kind == "darks" and lender.shape not in (None, scan.shape):
                 continue
+            if kind == "flats":
+                await _require_no_scan_between(client, spool, lender, scan)
             try:
                 if isinstance(lender, LiveScan):
                     has_lent = await _copy_in_spool(spool, lender, scan, kind)
@@ -65,6 +67,21 @@ async def lacking_frames(client: AsyncClient, lender: str, kind: FrameKind) -> d
                 raise
             lacking[index] = problem
     return lacking
+
+
+async def _require_no_scan_between(
+    client: AsyncClient, spool: Spool, lender: Lender | LiveScan, scan: LiveScan
+) -> None:
+    """A start whose disk was read-only leaves no trace in the spool, but its scans are on the cluster."""
+    if lender.number > spool.taken_before or lender.shape is None:  # Up to 0.7.0, a spool did not know all its scans.
+        return
+    listed = await client.scans(scan.group, match=stem_of(scan.name).partition("/")[2])
+    names, state = [status.name for status in listed.scans], spool.state
+    if unknown := state.lenders.unknown(lender.name, scan, state.assembly.scans, names):
+        raise invalid(
+            f"{unknown[0]} was taken after {lender.name}, but this spool does not know it: its disk was read-only, "
+            "or another bridge has the same --prefix. So the previous scan is in doubt. Give --flats-from."
+        )
 
 
 async def _borrow(client: AsyncClient, lender: Lender, scan: LiveScan, kind: FrameKind, previous: Previous) -> bool:

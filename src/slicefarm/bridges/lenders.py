@@ -25,7 +25,9 @@ class Lender(msgspec.Struct):
 
 class Lenders(msgspec.Struct):
     delivered: dict[str, list[Lender]] = {}
-    """By keys such as `GROUP/flats`, in the order of taking: those that can lend their `center`, `flats` or `darks`."""
+    """By keys such as `GROUP/flats`, in the order of taking: those that can lend their `center`, `flats` or `darks`.
+
+    `GROUP/any` has all."""
     gaps: list[int] = []
     """After each of these numbers, scans may have been taken of which nothing is known. No scan borrows across that."""
 
@@ -38,13 +40,19 @@ class Lenders(msgspec.Struct):
 
     def add(self, scan: LiveScan, is_abandoned: bool, spooled: list[LiveScan]) -> None:
         """Each scan in the spool keeps its own spare lenders, however many later scans go ahead of it."""
-        for what in _lends(scan, is_abandoned):
+        for what in (*_lends(scan, is_abandoned), "any"):
             key, new = f"{scan.group}/{what}", _as_lender(scan)
             every = sorted([*self.delivered.get(key, ()), new], key=lambda each: each.number)
             wanted = set[int]()
             for limit in (math.inf, *(other.number for other in spooled)):
                 wanted.update([each.number for each in every if each.number < limit][-_SPARE_LENDERS:])
             self.delivered[key] = [each for each in every if each.number in wanted]
+
+    def unknown(self, lender: str, scan: LiveScan, spooled: list[LiveScan], names: list[str]) -> list[str]:
+        """Those of `names` that have the scan's prefix and a time between the two, at which no known scan was taken."""
+        known = [_time_in(each.name) for each in (*self.delivered.get(f"{scan.group}/any", ()), *spooled)]
+        between = (name for name in names if _time_in(lender) < _time_in(name) < _time_in(scan.name))
+        return [name for name in between if stem_of(name) == stem_of(scan.name) and _time_in(name) not in known]
 
     def forget(self, name: str, key: str) -> None:
         self.delivered[key] = [each for each in self.delivered.get(key, ()) if each.name != name]
@@ -89,6 +97,11 @@ def _took(scan: LiveScan, kind: FrameKind) -> bool:
         return True
     never_came = scan.lost.get(NEVER_CAME, ())
     return any((kind, index) not in never_came for index in scan.placed[kind])
+
+
+def stem_of(name: str) -> str:
+    """`GROUP/PREFIX-`."""
+    return name.rpartition(time[0])[0] if (time := _time_in(name)) else name
 
 
 def _time_in(name: str) -> list[str]:

@@ -51,6 +51,8 @@ class Spool:
             log.warning("The last start could not write to %s, so `previous` lends nothing from before now.", folder)
             state.lenders.gaps = sorted({*state.lenders.gaps, state.assembly.taken})
         state.has_seal = True
+        self.taken_before = state.assembly.taken
+        """By earlier starts, as far as they could write it down."""
         self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None

@@ -11,10 +11,8 @@ several images after a single bright one, and single images within 2% of the fir
 
 **Rejected.** Brightness alone cannot decide. Flats, a still and a dense sample have the same levels as a test exposure, flats and a faint sample. So going back to the brighter series would have brought the earlier bug back.
 
-**Cost.** Flats that are taken again at under a tenth of the exposure are set aside, as are flats after a long test exposure of several images, unless `--flats` tells them apart.
-A model testing the fix showed that with `test_series_strands_scan`: the scan stays in the spool. It is kept so, since using the longer series would give wrong slices after a long run of stills.
-The two exceptions can still be wrong where the true flats are a single image: before several stills of a dense sample, or after a long test of several images if the sample takes under 2%.
+**Cost.** Flats that are taken again in a tenth of the beam are set aside, unless `--flats` tells them apart. It also caught
+[flats after a series of long test exposures](bug-long-test-series-strands-a-scan.md), which has its own fix.
+The two exceptions can still be wrong where the true flats are a single image: before several stills of a dense sample, or after several images in ten times the beam if the sample takes under 2%.
 
 **Tests.** `test_a_lone_still_of_a_dense_sample_leaves_the_scan_its_flats` and `test_no_flats_are_used_if_the_last_series_may_be_stills_of_a_dense_sample` in `tests/bridges/test_series.py`.
-
-`test_an_unmarked_series_of_long_test_exposures_leaves_the_scan_its_flats` is expected to fail, for that case and for a single flat before a faint sample.

@@ -6,10 +6,7 @@ so the next start knew nothing of the scans since. A scan without flats then got
 A full disk still lets a file be deleted. So the bridge removes the file `seal` when it cannot write its state, and puts it back when it can. A start that misses it lends nothing from before, and says so.
 
 The cost is that scans without flats then stay in the spool until new flats are taken, and those without darks get a dark level of zero. A disk that has gone read-only keeps its seal, so this does not help there.
-**That stays open**, with `test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones`.
-Lending nothing from before an unclean end was tried, and the test still fails: a run that never wrote leaves the clean state of the run before it, byte for byte.
-It would also stop lending after every crash. Lending nothing across any restart would break what `previous` promises, and stopping at a failed write would lose frames that the cluster could take.
-So the start would have to ask the cluster for scans that this bridge took and the spool does not know. That is more than a few lines, and was not tried.
+[That has its own fix](bug-read-only-spool-lends-old-flats.md).
 A scan that was finished meanwhile may be listed as unfinished by the next start. The test is `test_flats_that_a_full_disk_kept_off_the_record_do_not_give_way_to_older_ones`.
 
 A restart while closing flats wait for the beam was suspected too, and is sound: `test_closing_flats_that_await_the_beam_survive_a_restart`.

@@ -13,4 +13,4 @@ Of the same kind: a frame that a virtual dataset maps less of than of the others
 
 **Cost.** Each source is opened twice more. A first version opened and closed it for each mapping, and 3,000 single angles took 147 s (`virtual_angles_open_slowly`).
 
-**Tests.** The first two, and `test_a_frame_that_a_virtual_dataset_maps_only_in_part_is_lost`, in `tests/sources/test_unwritten.py`.
+**Tests.** The first two, `test_the_source_of_virtual_angles_is_not_opened_for_each_of_them`, and `test_a_frame_that_a_virtual_dataset_maps_only_in_part_is_lost`, in `tests/sources/test_unwritten.py`.

@@ -11,8 +11,14 @@ A regression from [the refusal of leading flats](bug-many-flats-among-projection
 
 **Cost.** Leading flats before a dense, wide sample are no longer refused if they outnumber its projections.
 
-**Still open.** A beam that is lost for over half of a noisy scan can pass for a sample. Asking also that the pattern lasts from one frame to the next mended that, and was undone.
+**Failed attempt.** A beam that is lost for over half of a noisy scan still passed for a sample. Asking also that the pattern lasts from one frame to the next mended that, and was undone.
 A model testing it from outside (`leading_flats_pass_before_a_dense_sample`) got errors of 15 to 55%: at golden or interlaced angles a sample's pattern does not last either, so its leading flats passed.
-It also found that they pass before a wide sample with little detail, in every version. No fix was tried for that.
+It also found that they [pass before a wide sample with little detail](bug-flats-before-a-plain-sample.md).
 
-**Tests.** The last three in `tests/engine/test_mixups.py`. The two open cases are the last in `tests/known_issues/test_science.py`.
+**Second fix.** The check no longer chooses. If most of the views that seem to show the sample are dim all over, the refusal gives both readings, each with its skips, and the report's finding gives both too.
+
+**Its cost.** Such a file is still refused, and its user must look at the frames, also where they are flats before a dense sample. The finding's `projections` are those of the first reading.
+A row's check has one more list, which is empty in sound scans.
+
+**Tests.** `test_a_loss_of_beam_in_a_noisy_scan_does_not_make_its_good_projections_pass_for_flats` and the three after it, in `tests/engine/test_mixups.py`.
+The expected failure had asked for no refusal at all. Its successor asks for the skips of just the frames without beam, and that the file passes with them.

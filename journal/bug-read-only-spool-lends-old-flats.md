@@ -16,6 +16,6 @@ the scan stays in the spool, and the message names the unknown one. That one doe
 so after a restart their scans without flats wait until new flats are taken or `--flats-from` is given.
 
 **Still open.** The unknown scans may not be among those listed: they never reached the cluster, were deleted or had another prefix. In the first case nothing anywhere records them, so no fix is possible.
-`test_flats_that_reached_neither_a_read_only_spool_nor_the_cluster_do_not_give_way_to_older_ones` in `tests/known_issues/test_bridge.py` is expected to fail. Older darks and centres are still lent, and the warnings name their scan.
+`test_flats_that_neither_a_read_only_spool_nor_the_cluster_took_do_not_give_way_to_older_ones` in `tests/known_issues/test_bridge.py` is expected to fail. Older darks and centres are still lent, and the warnings name their scan.
 
 **Tests.** `test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones` and the one after it, in `tests/bridges/test_previous.py`.

@@ -19,16 +19,18 @@ OPEN_BUGS = {
         Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
         Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),
         Plain("test_bridge.py::test_very_slow_live_view_does_not_complete_a_step_scan"),
-        Plain("test_bridge.py::test_an_unmarked_series_of_long_test_exposures_leaves_the_scan_its_flats"),
+        Plain("test_bridge.py::test_an_unmarked_series_in_a_far_stronger_beam_leaves_the_scan_its_flats"),
     ],
     "A bridge can lend old flats after its disk was read-only": [
-        Plain("test_bridge.py::test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones"),
+        Plain(
+            "test_bridge.py::test_flats_that_neither_a_read_only_spool_nor_the_cluster_took_do_not_give_way_to_older_ones"
+        ),
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Plain("test_files.py::test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flats"),
-        Plain("test_science.py::test_a_file_whose_flats_lead_a_wide_plain_sample_is_refused"),
+        Plain("test_science.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [
@@ -42,9 +44,7 @@ OPEN_BUGS = {
         Plain("test_science.py::test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
-        Plain(
-            "test_science.py::test_a_noisy_scan_that_loses_its_beam_for_good_is_not_told_to_skip_its_good_projections"
-        ),
+        Plain("test_science.py::test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly"),
     ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),

@@ -1,13 +1,10 @@
 """Frames that a detector does not label pass for others."""
 
-import errno
-
 import pytest
 
-from slicefarm.bridges import spool
 from tests.bridges.rig import Bridges, new_scan
-from tests.bridges.test_delivery import run
-from tests.bridges.test_previous import PREVIOUS, bare_scan
+from tests.bridges.test_delivery import refuse, run
+from tests.bridges.test_previous import PREVIOUS, bare_scan, make_read_only
 from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
 from tests.bridges.test_series import LEVELS, Detector, taken_as, unmarked
 from tests.known_issues.expecting import open_bug, the_bug
@@ -84,15 +81,13 @@ def test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart():
 
 
 @open_bug
-async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones(farm, tmp_path):
-    def refuse(*_):
-        raise OSError(errno.EROFS, "Read-only file system")
-
+async def test_flats_that_neither_a_read_only_spool_nor_the_cluster_took_do_not_give_way_to_older_ones(farm, tmp_path):
     with Bridges(tmp_path) as bridges:
         assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(spool.Spool, "_write_state", refuse)
-            assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+            make_read_only(patch)
+            refuse(patch)
+            assert await run(farm, bridges, [new_scan()], **PREVIOUS) != 0
         status = await run(farm, bridges, [bare_scan()], **PREVIOUS)
     with the_bug():
         assert status == 4, "The scan was sent with the flats of the scan before last."
@@ -100,7 +95,7 @@ async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_
 
 @open_bug
 @pytest.mark.parametrize(("flats", "sample"), [("fffff", 2200), ("f", 2470)])
-def test_an_unmarked_series_of_long_test_exposures_leaves_the_scan_its_flats(flats, sample):
+def test_an_unmarked_series_in_a_far_stronger_beam_leaves_the_scan_its_flats(flats, sample):
     detector = unmarked("fp", f"ttt {flats} pppp", {"t": 50_000, "f": 2500, "p": sample})
     used = taken_as(detector, "flats")
     with the_bug():

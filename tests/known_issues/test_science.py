@@ -1,19 +1,17 @@
 """The engine, the report and the file readers get some scans wrong, and do not say so."""
 
+import numpy as np
 import pytest
 
 from experiments.centers import periodic
 from experiments.checks.awkward import AWKWARD, dense_in_a_swaying_beam, porous
-from experiments.checks.mixups import SOUND
+from experiments.checks.mixups import SOUND, Case
 from experiments.checks.scans import FAULTY, GOOD, random_scan
 from slicefarm import engine
 from tests.engine.test_bad_frames import listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
-from tests.engine.test_mixups import (
-    refusal_of_a_noisy_scan_that_loses_its_beam,
-    refusal_of_flats_that_lead_a_wide_ellipse,
-)
+from tests.engine.test_mixups import refusal_of_flats_that_lead_a_wide_ellipse
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -98,14 +96,16 @@ def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored():
 
 
 @open_bug
-def test_a_noisy_scan_that_loses_its_beam_for_good_is_not_told_to_skip_its_good_projections():
-    refusal = refusal_of_a_noisy_scan_that_loses_its_beam(back_at=None)
+def test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly():
+    tiny = random_scan(28).but(size=0.02, off_axis=2.2)
+    beam = np.where(np.arange(len(tiny.angles)) < 40, 1, 0.5)[:, None]
+    refusal = Case.of(tiny.but(spoil=lambda transmission: transmission * beam)).refusal()
     with the_bug():
         assert not refusal
 
 
 @open_bug
-def test_a_file_whose_flats_lead_a_wide_plain_sample_is_refused():
-    refusal = refusal_of_flats_that_lead_a_wide_ellipse(0.5, (2.27, 2.27), 0.33, counts=1000)
+def test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused():
+    refusal = refusal_of_flats_that_lead_a_wide_ellipse(0.5, (5, 5), 0.15, counts=1000)
     with the_bug():
         assert refusal

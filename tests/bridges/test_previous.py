@@ -86,10 +86,11 @@ def make_read_only(patch):
 
 
 async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones(farm, bridges, caplog):
+    right = new_scan()
     assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
     with pytest.MonkeyPatch.context() as patch:
         make_read_only(patch)
-        assert await run(farm, bridges, [right := new_scan()], **PREVIOUS) == 0
+        assert await run(farm, bridges, [right], **PREVIOUS) == 0
     scans = [*(held := [bare_scan(), bare_scan()]), new := new_scan(), last := bare_scan()]
     assert await run(farm, bridges, scans, **PREVIOUS) == 4
     assert f"{right.name} was taken after" in caplog.text

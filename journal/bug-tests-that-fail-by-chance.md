@@ -23,9 +23,12 @@ The test now compares the metrics with the statuses that the sender heard, and w
 | `test_overload_is_refused_with_its_cause_...` * | The stores' cores read so low that they, and not compute, were the cause | A tenth of the frames on workers a tenth as fast |
 | `test_a_store_and_a_worker_that_were_drained_...`, `test_each_argv_starts_its_node_again_...` | A new leader lists no worker until it reports, or after 2.5 s lists it as down and without figures | Wait for healthy workers |
 | `test_health_warns_...`, `test_a_standby_that_a_worker_cannot_reach_is_no_spare` | The first `out_of_reach` after a restart may name other nodes | Wait until all three checks hold at once |
+| `test_nodes_that_are_started_by_hand_on_a_copy_...` * | It declared a scan before the worker had started. Its ports were also free for other clusters meanwhile | Waits for the worker, and holds the ports |
+| `test_the_heads_of_a_packed_read_...` * | Its 10,100 frames at 100 a second were refused, since the stores' cores read low | One a second, and a long deadline |
+| `test_released_scans_keep_their_answers_...` *, through `reopened` | The scan that must still be acquiring stalled after 15 s | It stalls after an hour |
 | `test_a_store_ends_as_a_whole_...` | A process that is reaped between two looks raises `NoSuchProcess` | One look |
 | `test_a_node_refuses_a_folder_from_a_later_version_...` | Its port was picked and released | It is held |
-| `test_a_group_runs_a_scan_with_its_own_file_and_curl_reads_it` * | curl failed. It asked once, and a slow ledger gives 503 | It asks again after a 503 |
+| `test_a_group_runs_a_scan_with_its_own_file_and_curl_reads_it` * | curl failed with an HTTP error, presumably a slow ledger's 503. It asked once | It asks again after a 503 |
 | `test_a_stalled_scan_is_checked_too` | The sender's wait of 2.5 s stood for the stall after 2 s | Waits for the stall |
 | `test_a_scan_whose_rest_may_be_live_view_is_not_finished` | One read of a status, which trails the acknowledgements | Waits for the count |
 | `test_bits_that_flip_under_a_running_member_...`, `test_a_disk_on_which_a_flipped_bit_hides_something_...` | A sleep of 0.5 s stood for etcd's write of its database | Wait for the record in that file |
@@ -33,5 +36,8 @@ The test now compares the metrics with the statuses that the sender heard, and w
 | `test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_...` * | If a worker of pytest ran the next test first, that one's scan lent its flats and centre | A group of its own |
 | `test_after_a_crash_under_load_the_report_names_...` * | The bridge asks for each lost frame in turn. The crash took 650, and that outlasted the wait of 60 s | Waits for 200 s |
 | `test_each_line_of_a_cut_shows_the_row_...` *, `test_the_demo_runs_from_an_installed_package_...` * | 256 requests took over 30 s, and an install over 300 s | Longer waits. Neither time is a promise |
+
+**One was a bug in the product.** `test_a_drain_ends_although_a_manifest_is_lost_...` waited in vain, since such a scan is audited again and again, and the drain waited for a moment without an audit.
+It no longer waits for those audits. The test is unchanged.
 
 **Cost.** None to the product.

@@ -8,6 +8,8 @@ import stat
 
 import pytest
 
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import load_config
 from tests.system.commands import refusal, succeeds, up
 from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
@@ -154,12 +156,15 @@ def test_nodes_that_are_started_by_hand_on_a_copy_leave_the_archive_of_the_origi
         file.write_text(file.read_text().replace(str(folder), str(copy)))
     files = sorted(archive.rglob("*"))
 
-    with contextlib.closing(Farm(copy / "cluster.json")) as farm:
+    with Ports() as ports, contextlib.closing(Farm(copy / "cluster.json")) as farm:
+        for node in load_config(copy / "config.toml").nodes:  # Or another test's cluster could take one first.
+            ports.claim(node.port)
         for name in farm.nodes:
             farm.restart(name)
         assert f"is a copy of {folder}" in eventually(lambda: farm.status(scan)["unreachable"])["note"]
         farm.ask("DELETE", scan_path(scan.name))
         eventually(lambda: farm.cluster()["audits_pending"])
+        eventually(lambda: farm.total("healthy"))  # The worker may be the last to start.
         farm.run(random_scan())  # Its audits come after the deletion's.
     assert sorted(archive.rglob("*")) == files
     with up(folder, *SMALL) as (farm, _):

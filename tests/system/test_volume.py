@@ -104,7 +104,7 @@ def test_the_environment_names_the_cluster_unless_the_caller_does(farm, monkeypa
 
 def test_the_heads_of_a_packed_read_fit_the_4_kb_that_nginx_has_for_them(start_farm):
     farm = start_farm(stores=2)
-    farm.open(scan := random_scan(rows=1, angles=10_100))
+    farm.open(scan := random_scan(rows=1, angles=10_100, fps=1, deadline_s=3600))  # Even slow stores accept that.
     farm.send(scan, [("projections", index) for index in range(10_000, 10_064)])
     path = f"{scan_path(scan.name)}/packed/projections/{','.join(map(str, range(10_000, 10_064)))}"
     eventually(lambda: farm.status(scan)["saved_frames"] == 64)

@@ -26,7 +26,8 @@ def folder(request, tmp_path):
 
 @contextlib.contextmanager
 def reopened(folder):
-    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=folder / "archive")
+    """A scan that the release left acquiring stays so, however long a test takes."""
+    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=folder / "archive", stall_after_s=3600)
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
         yield farm
 

@@ -8,7 +8,7 @@ but the frame was saved. A `DELETE` that waited up to 1.5 s at a busy coordinato
 **Cause.** The token was checked again only after a body had been waited for.
 
 **Fix.** A store checks after each frame's turn has come, and a coordinator after that of every request that can change something. Reads are checked
-before their answer leaves, as before. They are left out here, since the polls of a group's several tokens share one answer.
+before their answer leaves, as before.
 
 **Cost.** One more look-up in memory for each small frame. It was not timed.
 

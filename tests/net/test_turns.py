@@ -103,3 +103,19 @@ async def test_polls_that_wait_together_share_an_answer_that_was_begun_after_the
     going_on.set()
     assert {answer.text for answer in await asyncio.gather(*early)} == {"1"}
     assert sorted(answer.text for answer in await asyncio.gather(*others)) == list("2345678")
+
+
+async def test_a_poll_does_not_get_the_refusal_of_another_token_of_its_group():
+    shared, asked = Turns(), []
+
+    async def passing_on(request):
+        asked.append(token := request.headers["Authorization"])
+        return web.Response(status=401 if token == "Bearer revoked" else 200)
+
+    def ask(token):
+        (request := make_mocked_request("GET", "/v1/scans/g/a", {"Authorization": f"Bearer {token}"}))[GROUP] = "g"
+        return shared(request, passing_on)
+
+    answers = await asyncio.gather(*map(ask, 2 * ["revoked", "main"]))
+    assert [answer.status for answer in answers] == [401, 200, 401, 200]
+    assert len(asked) == 2

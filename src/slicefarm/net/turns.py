@@ -5,7 +5,7 @@ group has had its part of this turn of the loop, its steps wait for a later turn
 step that took far longer than that is followed by a rest of the same length, up to 0.25 s.
 
 Polls of one scan's status that wait together share one answer. Its making begins after the last of them came, so it is
-as fresh as their own would be.
+as fresh as their own would be. They must have one token, since the leader may refuse that of a standby's client.
 """
 
 import asyncio
@@ -17,13 +17,13 @@ import types
 from collections.abc import Awaitable, Callable, Generator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.server import GROUP, ROLE, problem_response
+from slicefarm.net.server import GROUP, ROLE, bearer_token, problem_response
 
 T = TypeVar("T")
 
@@ -39,6 +39,12 @@ _LONGEST_WAIT_S = 1.5
 """A refusal costs nearly as much as a poll and brings the next one sooner, so it comes late."""
 
 
+class _Poll(NamedTuple):
+    group: str | None
+    token: str
+    path: str
+
+
 @dataclass
 class _Share:
     spent_s: float = 0.0
@@ -50,7 +56,7 @@ class Turns:
         self._shares: dict[str | None, _Share] = {}
         """Of the groups that ran in the last turn, or are waiting."""
         self._arrivals = itertools.count()
-        self._polls: dict[tuple[str | None, str], asyncio.Future[web.Response | None]] = {}
+        self._polls: dict[_Poll, asyncio.Future[web.Response | None]] = {}
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Goes inside the guard."""
@@ -58,12 +64,13 @@ class Turns:
             return await handler(request)
         if request.method != "GET" or request.body_exists or not _POLL.fullmatch(request.raw_path):
             return await self.run(request[GROUP], lambda: handler(request))
-        while first := self._polls.get(key := (request[GROUP], request.raw_path)):
+        key = _Poll(request[GROUP], bearer_token(request), request.raw_path)
+        while first := self._polls.get(key):
             if (answer := await asyncio.shield(first)) is not None:
                 return _copy(answer)
         return await self._poll_for_all(key, lambda: handler(request))
 
-    async def _poll_for_all(self, key: tuple[str | None, str], ask: Callable[[], Awaitable[Any]]) -> web.Response:
+    async def _poll_for_all(self, key: _Poll, ask: Callable[[], Awaitable[Any]]) -> web.Response:
         """The others get None if this caller leaves, and then ask again."""
         shared = self._polls[key] = asyncio.get_running_loop().create_future()
 
@@ -78,7 +85,7 @@ class Turns:
         answer = None
         try:
             await asyncio.sleep(0)  # The other requests of this turn join first.
-            answer = await self.run(key[0], begin)
+            answer = await self.run(key.group, begin)
         except Problem as problem:
             answer = problem_response(problem)
         finally:

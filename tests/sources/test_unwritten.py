@@ -200,3 +200,57 @@ def test_the_source_of_virtual_angles_is_not_opened_for_each_of_them(tmp_path, m
         assert Read(path).is_the_scan()
         counts.append(opened.count(tmp_path / "a.h5"))
     assert counts[0] == counts[1] > 0
+
+
+def test_unwritten_frames_show_although_their_chunks_were_allocated_early(h5):
+    (early := h5py.h5p.create(h5py.h5p.DATASET_CREATE)).set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+    data = {"shape": PROJECTIONS.shape, "dtype": "u2", "chunks": (1, 5, 7), "fillvalue": 65535, "dcpl": early}
+    with h5py.File(dxchange(h5, data=data), "a") as file:
+        file["exchange/data"][:10] = PROJECTIONS[:10]
+    assert Read(h5).is_the_scan(slice(10))
+
+
+def test_unwritten_darks_at_the_start_of_a_stack_are_no_constant_that_was_meant(h5):
+    with h5py.File(nxtomo(h5, data={"shape": STACK.shape, "dtype": "u2", "fillvalue": 65535}), "a") as file:
+        file["entry0000/instrument/detector/data"][len(DARKS) :] = STACK[len(DARKS) :]
+    assert len(Read(h5).darks) == 0
+
+
+def test_frames_that_are_mapped_over_others_are_the_ones_that_count(h5, tmp_path):
+    first_try = PROJECTIONS[[0, 1, 2, 2, 2, *range(5, 12)]]
+    write_hdf5(tmp_path / "a.h5", {"first": first_try, "again": PROJECTIONS[3:5]})
+    layout = h5py.VirtualLayout(PROJECTIONS.shape, "u2")
+    layout[:] = h5py.VirtualSource("a.h5", "first", PROJECTIONS.shape)
+    layout[3:5] = h5py.VirtualSource("a.h5", "again", PROJECTIONS[3:5].shape)
+    assert Read(dxchange(h5, data=layout)).is_the_scan()
+
+
+def in_numbered_files(path, block):
+    for number, first in enumerate(range(0, len(PROJECTIONS), block)):
+        write_hdf5(path.with_name(f"part_{number}.h5"), {"x": PROJECTIONS[first : first + block]})
+    unlimited, layout = h5py.h5s.UNLIMITED, h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    space = h5py.h5s.create_simple((0, 5, 7), (unlimited, 5, 7))
+    space.select_hyperslab((0, 0, 0), (unlimited, 1, 1), (block, 1, 1), (block, 5, 7))
+    layout.set_virtual(space, b"part_%b.h5", b"x", h5py.h5s.create_simple((block, 5, 7)))
+    with h5py.File(dxchange(path, data=None), "a") as file:
+        h5py.h5d.create(file["exchange"].id, b"data", h5py.h5t.NATIVE_UINT16, space, dcpl=layout)
+    return path
+
+
+@pytest.mark.parametrize("gone", [0, 2])
+def test_a_gap_in_a_numbered_series_of_sources_is_refused_by_name(h5, gone):
+    assert Read(in_numbered_files(h5, 3)).is_the_scan()
+    h5.with_name(f"part_{gone}.h5").unlink()
+    with pytest.raises(Problem, match=rf"part_{gone}\.h5, which is missing"):
+        Read(h5)
+
+
+def test_a_missing_source_that_may_grow_is_refused_by_name(h5, tmp_path):
+    growing, unlimited = (None, 5, 7), h5py.h5s.UNLIMITED
+    write_hdf5(tmp_path / "a.h5", {"x": {"data": DARKS, "maxshape": growing}})
+    layout = h5py.VirtualLayout(DARKS.shape, "u2", maxshape=growing)
+    layout[:unlimited] = h5py.VirtualSource("a.h5", "x", DARKS.shape, maxshape=growing)[:unlimited]
+    assert Read(dxchange(h5, data_dark=layout)).is_the_scan()
+    (tmp_path / "a.h5").unlink()
+    with pytest.raises(Problem, match=r"a\.h5, which is missing"):
+        Read(h5)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import threading
 from collections.abc import Callable, Iterator, Mapping
@@ -22,6 +23,8 @@ FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
 SLAB_BYTES = 1 << 28
 MAX_NESTING = 8
+_WIDEST_GAP = 1000
+"""So many missing files of a numbered series are looked past."""
 _MAX_LIST = 1 << 22
 _MAX_LINKS = 16
 _LEAST_SPREAD = 0.02
@@ -149,6 +152,27 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
             f"{dataset.name} needs {found}, but HDF5 would take the working directory's. Give {here.resolve()}."
         )
     return found
+
+
+def require_growing_sources(dataset: h5py.Dataset) -> None:
+    """A virtual dataset that may grow just ends where a source is missing, and a numbered series at its first gap."""
+    if not dataset.is_virtual or None not in dataset.maxshape:
+        return
+    for space, file_name, _, _ in dataset.virtual_sources():
+        if "%b" in file_name:
+            names = (file_name.replace("%b", str(number)) for number in itertools.count())
+            missing = next(name for name in names if not source_file(name, dataset))
+            is_lost = any(source_file(name, dataset) for name in itertools.islice(names, _WIDEST_GAP))
+        else:
+            missing = file_name.replace("%%", "%")
+            is_lost = _is_unlimited(space) and not source_file(missing, dataset)
+        if is_lost:
+            raise invalid(f"{dataset.name} takes frames from {missing}, which is missing. Put that file back.")
+
+
+def _is_unlimited(space: h5py.h5s.SpaceID) -> bool:
+    is_regular = space.get_select_type() == h5py.h5s.SEL_HYPERSLABS and space.is_regular_hyperslab()
+    return is_regular and any(h5py.h5s.UNLIMITED in part for part in space.get_regular_hyperslab())
 
 
 def selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:

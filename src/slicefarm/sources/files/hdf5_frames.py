@@ -22,6 +22,7 @@ from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.source import Pixels
 
 MAX_STORED_FRAMES = 200_000
+_SPREAD_FRAMES = 16
 _AXIS_LABELS = [
     re.compile(r"theta\w*|\w*angles?|rot(ation)?|omega|phi|(frame|projection)s?"),
     re.compile(r"y|(detector|pixel)_?y|y_\w+|vertical|rows?|slices?"),
@@ -63,11 +64,14 @@ class DatasetStack:
 
     def without_fills(self, frames: Frames) -> Frames:
         """Storage that is shared with written frames shows nothing, but a fill value other than 0 does."""
-        has_own = self._dataset.id.get_create_plist().fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED
-        if not (has_own and self._dataset.fillvalue) or (self._dataset.chunks and self._chunk[0] == 1):
+        layout = self._dataset.id.get_create_plist()
+        has_own = layout.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED
+        is_early = layout.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY  # Then every chunk has storage from the start.
+        if not (has_own and self._dataset.fillvalue) or (self._dataset.chunks and self._chunk[0] == 1 and not is_early):
             return frames
         written = [None if frame and self._is_fill(frame) else frame for frame in frames]
-        return written if any(written) or not self._is_fill(Frame(self, 0)) else frames  # A constant may be meant so.
+        spread = (Frame(self, index) for index in range(0, self.count, math.ceil(self.count / _SPREAD_FRAMES)))
+        return written if any(written) or not all(map(self._is_fill, spread)) else frames  # A constant may be meant so.
 
     def _is_fill(self, frame: Frame) -> bool:
         parts, fill = (frame.read(rows) for rows in (range(1), None)), self._dataset.fillvalue
@@ -128,6 +132,7 @@ def frames_of(
     dataset: h5py.Dataset, files: hdf5.Hdf5Files, wanted: Sequence[int] | None = None, nesting: int = 0
 ) -> Frames:
     """The `wanted` frames, or all. One beyond the dataset's end counts as never written."""
+    hdf5.require_growing_sources(dataset)
     if not dataset.size:
         return [None] * len(wanted or ())
     stack = DatasetStack(dataset, files)
@@ -165,7 +170,8 @@ def _virtual_frames(
             pairs = [(place, frame) for (place, _), frame in zip(used, found, strict=True) if frame]
             whole = source.shape[-2:] == stack.frame_shape and _has_whole_frames(space, stack.frame_shape)
         for place, frame in pairs:
-            frames.setdefault(place, frame if whole else Frame(stack, place))
+            if frames.get(place, frame):  # Where mappings overlap, HDF5 knows which one counts.
+                frames[place] = frame if whole and place not in frames else Frame(stack, place)
     pixels = min(max(mapped.values(), default=0), math.prod(stack.frame_shape))  # Gaps between modules stay unmapped.
     return [frames.get(index) if mapped[index] >= pixels else None for index in wanted]
 

@@ -10,4 +10,7 @@ Found by a model testing the file readers from outside, with `fill_values_pass_f
 
 **Cost.** Opening a stack that was allocated early, and has a fill value, reads one row of each frame.
 
+**Still open.** Unwritten angles that share their storage with written ones are read as the fill value, such as -9999. The slices were off by 3%, with a warning that the picture jumps.
+No fix was tried. It must spare a true angle that equals the fill value. `test_angles_that_hold_only_the_fill_value_are_not_used` in `tests/known_issues/test_files.py` is expected to fail.
+
 **Tests.** `test_unwritten_frames_show_although_their_chunks_were_allocated_early` and the two after it, in `tests/sources/test_unwritten.py`.

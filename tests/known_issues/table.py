@@ -33,6 +33,10 @@ OPEN_BUGS = {
         Plain("test_science.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
+    "An HDF5 file can get wrong angles": [
+        Plain("test_files.py::test_a_short_last_source_of_a_numbered_series_does_not_stretch_the_angles"),
+        Plain("test_files.py::test_angles_that_hold_only_the_fill_value_are_not_used"),
+    ],
     "The report can mislead": [
         Plain(
             "test_science.py::test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"

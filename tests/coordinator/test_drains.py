@@ -7,10 +7,11 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.reconciler import Reconciler
-from slicefarm.model.records import FORGOTTEN_KEY
+from slicefarm.model.records import DRAINING_KEY, FORGOTTEN_KEY
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, Stage, settings
 from tests.coordinator.test_upkeep import Term, Upkeep, ended
@@ -52,6 +53,21 @@ async def test_an_audit_does_not_move_records_to_a_store_that_was_sealed_since_i
     stage.farm.audits.add(stage.scan.id)
     await stage.turn()
     assert set(stage.scan.records["flats/0"].holders) == {"s0", "s1"} and "s0" in stage.holders("flats")
+
+
+async def test_audits_end_after_a_rescue_that_kept_the_seals_and_lost_the_drains():
+    stage = Upkeep()
+    stage.save(stage.scan, ["flats/0"])
+    stage.write()
+    seal(stage, "s0")
+    stage.settle()
+    del stage.ledger[DRAINING_KEY]
+    stage.fail_over()
+    stage.stores_report()
+    stage.term.__init__(stage.farm, stage.disks)
+    stage.auditor, stage.farm.audits.reconciliation_due = Auditor(stage.term, stage.disks), False
+    await stage.audit()
+    assert stage.holders("flats") == ["s1", "s2"]
 
 
 async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_the_ledger(monkeypatch):

@@ -83,6 +83,7 @@ class Catalog:
         self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.sealed = _decoded(values.get(SEALED_KEY), set[str]) or set()
         """The draining stores that no new record of a frame or a slice may name."""
+        self.draining |= self.sealed  # A rescued ledger may have kept only that record.
         self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = _decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
         self.forgotten = _decoded(values.get(FORGOTTEN_KEY), dict[str, list[str]]) or {}

@@ -161,7 +161,9 @@ class ArchiveCheck(msgspec.Struct, frozen=True):
     """How many sound copies each blob has now. It covers as many of the first blobs as there was time for."""
     mended: int = 0
     trouble: str = ""
-    """Why a copy could not be made."""
+    """Why a copy could not be made or read."""
+    forbidden: dict[str, str] = {}
+    """The blobs with no sound copy, but one that the store may not read, and why. They are not known to be lost."""
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):

@@ -54,6 +54,8 @@ _SCANS_AT_ONCE, _TINY_SCANS_AT_ONCE = 4, 64
 _REREAD_S, _REREAD_FACTOR = 3.0, 20
 """Damaged copies of lost data are read again with rests, since a bad sector can keep a drive busy for long."""
 _FORGIVE_S = 15.0
+_ERASURE_OVERDUE_S = 30.0
+"""Health tells of one that has failed for so long. A restart or a takeover fails some in passing."""
 _WAITING_REST_S, _WAITING_REST_S_A_SCAN = 5.0, 0.2
 """Between the audits of a scan that waits for the archive. Thousands may wait."""
 _USUAL_BLOB_BYTES = 20_000_000
@@ -84,6 +86,7 @@ class Auditor:
         self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
         self._reread_at: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}
+        self._erasing_since: dict[str, float] = {}
 
     async def keep_auditing(self) -> None:
         while not self._farm.admitting:  # Stores are still reporting in.
@@ -246,14 +249,18 @@ class Auditor:
     async def _erase_from_archive(self, header: Header) -> None:
         """If it must stay, the next search of the archive brings it up again."""
         erasure, kept = ArchiveErasure(header.id, header.skips_keep_width), self._farm.audits.kept_in_archive
+        since_s = self._erasing_since.setdefault(header.id, self._farm.fleet.now_s)
         try:
             await self._stores.erase_from_archive(self._term.running_tier()[0], erasure)
             kept.pop(header.id, None)
         except Problem as problem:
             if problem.code != NOT_SOLE_OWNER:
+                if self._farm.fleet.now_s - since_s >= _ERASURE_OVERDUE_S:
+                    kept[header.id] = f"The stores cannot erase the folders named {header.id}. {problem.detail}"
                 raise
             self._complaints.add("A deleted scan stays in the archive", problem)
             kept[header.id] = problem.detail
+        self._erasing_since.pop(header.id, None)
 
     def _archive_is_taken(self) -> bool:
         """Archiving takes round after round, so it gives way to a deletion that was turned back."""

@@ -14,7 +14,7 @@ from slicefarm.coordinator.core.catalog import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import batch_size, described
 from slicefarm.coordinator.term import Term
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, blob_name, blob_slot
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
@@ -158,7 +158,7 @@ class Scrubber:
         return True
 
     async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool) -> None:
-        farm, lost, trouble = self._farm, list[str](), ""
+        farm, lost, trouble, forbidden = self._farm, list[str](), "", dict[str, str]()
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
         left, description = sorted(needed.intersection(only or needed)), None if only else described(scan)
         if only:
@@ -166,14 +166,19 @@ class Scrubber:
         else:
             await self._term.settle()  # A deposed leader would write the description of a scan that is deleted.
         while (left or description) and scan.header.phase != "deleted":
-            check = await self._ask(entry, left[: batch_size(scan.blob_bytes)], description)
+            check = await self._ask(entry, left[: batch_size(scan.blob_bytes)], description, may_skip=True)
             left, description = left[len(check.copies) :], None
+            forbidden |= check.forbidden
             lost += [blob for blob, copies in check.copies.items() if not copies]
             trouble = check.trouble or trouble
             if paced:
                 pace_s = 2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S
                 self._paced_s += pace_s
                 await asyncio.sleep(pace_s)
+        if forbidden and scan.header.phase != "deleted":  # All else has been mended by now.
+            blob, why = min(forbidden.items())
+            self._note_unreachable(entry, blob_slot(blob), why)
+            raise unavailable(why)
         if only:  # Another check may have found more meanwhile.
             lost += set(self._troubled.get(scan.name) or ()).difference(only)
         source, lender = await self._term.sources_of(scan) if lost else (scan, None)
@@ -200,16 +205,19 @@ class Scrubber:
             with self._complaints.noting(f"Store {store} did not mend the archive"):
                 await self._stores.write_to_archive(store, ArchiveRequest(scan.id, lost))
 
-    async def _ask(self, entry: Entry, blobs: list[str], description: bytes | None = None) -> ArchiveCheck:
-        """Raises a 503, and lists the scan as unreachable, if the archive cannot be read."""
+    async def _ask(
+        self, entry: Entry, blobs: list[str], description: bytes | None = None, may_skip: bool = False
+    ) -> ArchiveCheck:
+        """Raises a 503, and lists the scan as unreachable, if the archive cannot be read.
+
+        With `may_skip`, blobs that the stores may not read are left to the caller.
+        """
         try:
             check = await self._ask_two(ArchiveRequest(entry.header.id, blobs, description))
+            if check.forbidden and not may_skip:
+                raise unavailable(min(check.forbidden.values()))
         except Problem as problem:
-            self._farm.losses.unreadable(
-                entry.name, False, blob_slot(blobs[0]) if blobs else MANIFEST_SLOT, problem.detail
-            )
-            self._farm.restoring.stop(entry.header.id)
-            self._troubled[entry.name] = None
+            self._note_unreachable(entry, blob_slot(blobs[0]) if blobs else MANIFEST_SLOT, problem.detail)
             raise
         finally:
             if entry.header.phase == "deleted":
@@ -217,6 +225,11 @@ class Scrubber:
         if check.mended:
             self._farm.counters["archive_copies"] += check.mended
         return check
+
+    def _note_unreachable(self, entry: Entry, slot: str, why: str) -> None:
+        self._farm.losses.unreadable(entry.name, False, slot, why)
+        self._farm.restoring.stop(entry.header.id)
+        self._troubled[entry.name] = None
 
     async def _ask_two(self, request: ArchiveRequest) -> ArchiveCheck:
         """One store's bad mount raises no alarm: a second has to agree."""

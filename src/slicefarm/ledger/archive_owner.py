@@ -25,6 +25,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
 
 _LONGEST_BACK_OFF_S = 1.0
+_REFUSALS = {errno.EPERM, errno.EACCES, errno.EROFS}
 _IDENTITIES = "identity-*"
 _SOLE_OWNER_FILE = "sole-owner"
 """An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
@@ -62,6 +63,8 @@ class Owner(msgspec.Struct):
     is_inherited: bool = True
     """The archive was there before it had seals, so it may hold another cluster's scans."""
     mark: Mark | None = None
+    spent_words: set[int] = set()
+    """The times of the operator's files that have been noted, and could not be removed."""
 
 
 def owner_of(identity: Path) -> Owner | None:
@@ -74,17 +77,22 @@ def owner_of(identity: Path) -> Owner | None:
         return Owner(set(), {"a cluster that its damaged identity file no longer names"})
 
 
-def claim_archive(identity: Path, archive: Path, places: Places, is_in_own_folder: bool = False) -> None:
+def claim_archive(identity: Path, archive: Path, places: Places, is_in_own_folder: bool = False) -> OSError | None:
     """Raises a 503 if it is another ledger's. One place in common is enough, so members can be moved one at a time.
 
     An archive inside a cluster's own folder came with it, even if the original is out of sight.
+    Returns what kept the claim from being noted. The archive can be read all the same.
     """
     if rival := _rival(identity, places, is_in_own_folder):
         raise belongs_to(rival, archive / identity.name)
     word = _operators_word(identity) if places.seals else None
-    if _note(identity, archive, places, is_proven=is_in_own_folder or bool(word)) and word:
-        with contextlib.suppress(OSError):  # Another store has removed it, or the archive is read-only.
-            word.unlink()  # It must not speak for a later clone.
+    if (failure := _note(identity, archive, places, is_proven=is_in_own_folder or bool(word))) or not word:
+        return failure
+    try:
+        word.unlink(missing_ok=True)  # It must not speak for a later clone.
+    except OSError:  # It is another account's, in a folder with the sticky bit.
+        return _note(identity, archive, places, spent_word=_time_of(word))
+    return None
 
 
 def create_identity(identity: Path, archive: Path, places: Places) -> None:
@@ -96,24 +104,44 @@ def create_identity(identity: Path, archive: Path, places: Places) -> None:
         _note(identity, archive, places, is_proven=True)
 
 
-def why_not_to_erase(identity: Path, archive: Path, places: Places, is_of_earlier_release: bool) -> str | None:
-    """For the cluster that has just claimed the archive."""
+def why_not_to_add(identity: Path, archive: Path, failure: OSError | None) -> str | None:
+    """After a claim with that `failure`. In an archive with no owner, a copy of the cluster could become the first."""
+    return _cannot_note(archive / identity.name, failure) if failure and not owner_of(identity) else None
+
+
+def why_not_to_erase(
+    identity: Path, archive: Path, places: Places, is_of_earlier_release: bool, failure: OSError | None = None
+) -> str | None:
+    """For the cluster that has just claimed the archive, with that `failure`."""
+    if failure and failure.errno in _REFUSALS:  # The file is out of date, and the operator's word would count for ever.
+        return _cannot_note(archive / identity.name, failure)
     if _operators_word(identity):  # A full archive cannot note it.
         return None
     owner = owner_of(identity)
     if is_of_earlier_release and (not owner or owner.is_inherited):
         doubt = "They are from an earlier release, and this cluster may be a copy of the one that archived them."
-    elif owner and ((owner.seals and not places.seals) or (owner.mark and not places.mark)):
+    elif not owner:
+        doubt = "The identity file names no cluster, and cannot be written."
+    elif (owner.seals and not places.seals) or (owner.mark and not places.mark):
         raise unavailable("The ledger has not said where it is yet.")
-    elif owner and _has_other_seals(owner, places):
+    elif _has_other_seals(owner, places):
         doubt = "The ledger and the stores are on other disks or machines than the archive has noted, as in a clone."
-    elif owner and _has_forked(owner, places):
+    elif _has_forked(owner, places):
         doubt = "The archive has been used by a clone of this cluster, or by the original of which this is one."
     else:
         return None
     return (
         f"{doubt} If no other cluster needs these scans, create the empty file {archive / _SOLE_OWNER_FILE}, or "
         f"{own_word(identity).name} if that folder has several identity files."
+        + " If it is there from an earlier time, touch it."
+        * bool(owner and owner.spent_words)
+    )
+
+
+def _cannot_note(identity: Path, failure: OSError) -> str:
+    return (
+        f"The stores cannot replace {identity}: {failure.strerror}. It keeps copies of a cluster out of its archive. "
+        "Unless this cluster is such a copy, give the file to the stores' account, and let them write in its folder."
     )
 
 
@@ -125,9 +153,21 @@ def own_word(identity: Path) -> Path:
 def _operators_word(identity: Path) -> Path | None:
     """Where unrelated clusters share the folder, the plain name would not say which of them is meant."""
     plain = identity.with_name(_SOLE_OWNER_FILE)
-    if exists(plain) and len(list(identity.parent.glob(_IDENTITIES))) == 1:
+    if _is_unspent(plain, identity) and len(list(identity.parent.glob(_IDENTITIES))) == 1:
         return plain
-    return word if exists(word := own_word(identity)) else None
+    return word if _is_unspent(word := own_word(identity), identity) else None
+
+
+def _is_unspent(word: Path, identity: Path) -> bool:
+    if (time_ns := _time_of(word)) is None:
+        return False
+    return not (owner := owner_of(identity)) or time_ns not in owner.spent_words
+
+
+def _time_of(word: Path) -> int | None:
+    with contextlib.suppress(FileNotFoundError):
+        return word.stat().st_mtime_ns
+    return None
 
 
 def refuse_second_identity(identity: Path, archive: Path, places: Places, is_in_own_folder: bool = False) -> None:
@@ -192,9 +232,10 @@ def _has_forked(owner: Owner, places: Places) -> bool:
     return noted.stamp > places.generations.get(noted.token, 0) and noted.loss_at >= places.mark.loss_at
 
 
-def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) -> Owner:
+def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool, spent_word: int | None) -> Owner:
     """Places that it has already stay, since a store may not have heard from every member."""
     new = Owner({str(archive.absolute())}, places.paths, places.seals, not (owner or is_proven), places.mark)
+    new.spent_words = {each for each in (spent_word, *(owner.spent_words if owner else ())) if each is not None}
     if not owner or owner.ledgers.isdisjoint(places.paths):  # The second is a copy of the archive.
         return new
     if owner.ledgers >= new.ledgers:
@@ -211,9 +252,11 @@ def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) 
     return new
 
 
-def _note(identity: Path, archive: Path, places: Places, is_proven: bool = False) -> bool:
-    """Returns whether the file is up to date."""
-    while (noted := _noted(owner := owner_of(identity), archive, places, is_proven)) != owner:
+def _note(
+    identity: Path, archive: Path, places: Places, is_proven: bool = False, spent_word: int | None = None
+) -> OSError | None:
+    """Returns why the file is not up to date."""
+    while (noted := _noted(owner := owner_of(identity), archive, places, is_proven, spent_word)) != owner:
         began = time.monotonic()
         try:
             if _swap(identity, owner, noted):
@@ -222,9 +265,9 @@ def _note(identity: Path, archive: Path, places: Places, is_proven: bool = False
             # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.
             if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places.paths):
                 raise
-            return False
+            return error
         time.sleep(random.uniform(0, min(time.monotonic() - began, _LONGEST_BACK_OFF_S)))  # Both may have lost.
-    return True
+    return None
 
 
 def _swap(identity: Path, old: Owner | None, new: Owner) -> bool:

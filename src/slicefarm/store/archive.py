@@ -35,7 +35,13 @@ from slicefarm.blobs.protocol import (
     ScanRequest,
     SummaryRequest,
 )
-from slicefarm.ledger.archive_owner import claim_archive, create_identity, refuse_second_identity, why_not_to_erase
+from slicefarm.ledger.archive_owner import (
+    claim_archive,
+    create_identity,
+    refuse_second_identity,
+    why_not_to_add,
+    why_not_to_erase,
+)
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.ledger.mounts import why_unmounted
 from slicefarm.ledger.places import LedgerPlaces
@@ -78,9 +84,11 @@ class ArchiveService:
             descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
             try:
                 root = Path(f"/proc/self/fd/{descriptor}")
-                self._require_own(root / identity, asked.scan_ids if action == "claims" else None)
+                failure = self._require_own(root / identity, asked.scan_ids if action == "claims" else None)
+                if action == "writes" and (doubt := why_not_to_add(root / identity, self._folder, failure)):
+                    raise unavailable(doubt)
                 if action == "erasures":
-                    self._require_sole_owner(root / identity, asked)
+                    self._require_sole_owner(root / identity, asked, failure)
                 return work(root, asked)
             finally:
                 os.close(descriptor)
@@ -94,8 +102,8 @@ class ArchiveService:
 
         return web.post(f"/archive/{{identity:identity-[0-9a-f]+}}/{action}", answer)
 
-    def _require_own(self, identity: Path, archived_ids: list[str] | None) -> None:
-        """Only a first claim has `archived_ids`."""
+    def _require_own(self, identity: Path, archived_ids: list[str] | None) -> OSError | None:
+        """Only a first claim has `archived_ids`. Returns what kept the claim from being noted."""
         places = self._ledgers.current()
         if not exists(identity):
             doubt = why_unmounted(self._folder, self._disk.folder)
@@ -107,11 +115,12 @@ class ArchiveService:
                 )
             refuse_second_identity(identity, self._folder, places)
             create_identity(identity, self._folder, places)
-        claim_archive(identity, self._folder, places)
+        return claim_archive(identity, self._folder, places)
 
-    def _require_sole_owner(self, identity: Path, asked: ArchiveErasure) -> None:
+    def _require_sole_owner(self, identity: Path, asked: ArchiveErasure, failure: OSError | None) -> None:
+        places = self._ledgers.current()
         if any(map(exists, _folders(identity.parent, asked.scan_id))) and (
-            doubt := why_not_to_erase(identity, self._folder, self._ledgers.current(), asked.is_of_earlier_release)
+            doubt := why_not_to_erase(identity, self._folder, places, asked.is_of_earlier_release, failure)
         ):
             raise Problem(409, NOT_SOLE_OWNER, doubt)
 
@@ -126,6 +135,16 @@ class ArchiveService:
 
     def _check(self, root: Path, asked: ArchiveRequest) -> ArchiveCheck:
         folders, copies, mended, trouble = _folders(root, asked.scan_id), dict[str, int](), 0, ""
+        unread, forbidden = dict[Path, str](), dict[str, str]()
+
+        def read(file: Path, description: bytes | None = None) -> bytes | None:
+            """Another account's file may be sound, so it stays. It holds up no other."""
+            nonlocal trouble
+            try:
+                return _read_sound(file, description)
+            except PermissionError as error:
+                trouble = unread[file] = f"Cannot read {self._folder / file.relative_to(root)}: {error.strerror}."
+                return None
 
         def rewrite(file: Path, content: bytes) -> bool:
             nonlocal trouble
@@ -140,10 +159,12 @@ class ArchiveService:
             return True
 
         for name in for_a_while(asked.blobs):
-            contents = {folder / name: _read_sound(folder / name) for folder in folders}
+            contents = {folder / name: read(folder / name) for folder in folders}
             sound = [content for content in contents.values() if content is not None]
             copies[name] = len(sound)
-            for file in (file for file, content in contents.items() if sound and content is None):
+            if not sound and (refused := unread.keys() & contents):
+                forbidden[name] = unread[min(refused)]
+            for file in (file for file in contents if sound and contents[file] is None and file not in unread):
                 if file.parent == folders[0] or exists(file):
                     shown = self._folder / file.relative_to(root)
                     log.warning("Mending %s from its other copy.", shown, extra={"event": "archive_damaged"})
@@ -154,10 +175,11 @@ class ArchiveService:
             for name in filter(_DRAFT.fullmatch, _names_in(folder) if is_all_written else ()):
                 with contextlib.suppress(OSError):  # It is of a store that died while writing.
                     (folder / name).unlink()
-            if asked.description and not _read_sound(folder / ARCHIVE_DESCRIPTION, asked.description):
-                rewrite(folder / ARCHIVE_DESCRIPTION, asked.description)
+            file = folder / ARCHIVE_DESCRIPTION
+            if asked.description and not read(file, asked.description) and file not in unread:
+                rewrite(file, asked.description)
         _sync(root, asked.scan_id)  # Also for what was there already: its writer may have died before its own sync.
-        return ArchiveCheck(copies, mended, trouble)
+        return ArchiveCheck(copies, mended, trouble, forbidden)
 
 
 def _holds_most(root: Path, scan_ids: list[str]) -> bool:

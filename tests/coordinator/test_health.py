@@ -182,6 +182,20 @@ def test_the_ledgers_margin_follows_its_voters(up, voters, can_lose):
     assert (called.roles(cluster)[1].can_lose, called.obstacle(cluster)) == (can_lose, None)
 
 
+@pytest.mark.parametrize(
+    ("answering", "advice"),
+    [
+        ([], "Start l0, l1, l2 again, or ask another coordinator."),
+        (["l1"], "Start l0, l2 again, or ask another coordinator. Running, but not serving: l1. Each logs why."),
+        (["l0", "l1", "l2"], "Running, but not serving: l0, l1, l2. Each logs why."),
+    ],
+)
+def test_nobody_is_told_to_start_a_ledger_member_that_runs(answering, advice):
+    members = [LedgerNode(name=f"l{n}", port=20 + n, peer_port=30 + n, data_dir="") for n in range(3)]
+    obstacle = RollCall("c", voters=3, answering=answering).obstacle(replace(config(), ledgers=members))
+    assert obstacle.endswith(f"cut off from them. {advice}")
+
+
 def test_missed_deadlines_wrong_results_and_scheduling_errors_outlast_a_takeover_but_not_an_hour():
     stage = Watched()
     stage.save(scan := stage.accept("g/late", settings(deadline_s=5)))

@@ -77,7 +77,8 @@ class RollCaller:
             coordinators += [name for name, it in standbys.items() if it.could_lead and it.nodes >= needed]
             able_since = {name: able_since.get(name, time.monotonic()) for name in coordinators if name != self._name}
             greeted = [name for name, since in able_since.items() if time.monotonic() - since > _GREETED_AFTER_S]
-            self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers), leads, greeted)
+            voters = voters or len(config.ledgers)
+            self.latest = RollCall(self._name, coordinators, serving, voters, leads, greeted, list(members))
             if farm:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)

@@ -41,6 +41,8 @@ class RollCall:
     """Only a leader does."""
     greeted: Collection[str] = ()
     """The standbys that have been up for so long that every node has tried them."""
+    answering: Collection[str] = ()
+    """The ledger's members that answered, whether or not they serve."""
 
     @property
     def has_a_better_leader(self) -> bool:
@@ -61,10 +63,14 @@ class RollCall:
     def obstacle(self, config: ClusterConfig) -> str | None:
         """Why no coordinator can lead, if this one can tell."""
         if self.caller and len(self.ledgers) <= self.voters // 2:
-            down = Names(self.roles(config)[1].down)
+            down = Names(lacking := self.roles(config)[1].down)
+            silent = Names([name for name in lacking if name not in self.answering])
+            waiting = Names([name for name in lacking if name in self.answering])
             return (
                 f"The cluster has stopped, because the ledger lacks {down['member']}, unless only {self.caller} is "
-                f"cut off from {down['them']}. Start {down['them']} again, or ask another coordinator."
+                f"cut off from {down['them']}."
+                + (f" Start {silent['names']} again, or ask another coordinator." if silent["names"] else "")
+                + (f" Running, but not serving: {waiting['names']}. Each logs why." if waiting["names"] else "")
             )
         return None
 

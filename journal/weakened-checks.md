@@ -101,9 +101,25 @@ The list of promises named 22 such places. Two had been settled by fixes, for th
 | Kind | Cases | Now |
 |---|---|---|
 | The promise holds, and its misses are open bugs | Deadlines; growth over a day | It stands, and points to them. The page on the shift names the runs that it covers |
-| One page left out an exception that another had | SQLite's one disk; `failed`; work that fits; a group that holds nothing; the 200 scans; a stall under overload; nodes that exit; an index of 0.5.0; a group's commands; helical scans; a search with no overlap | Both have it. The stronger reading could not be kept: it is impossible, or it contradicts another promise |
+| One page left out an exception that another had | SQLite's one disk; `failed`; work that fits; a group that holds nothing; the 200 scans; a stall under overload; an index of 0.5.0; a group's commands; helical scans; a search with no overlap | Both have it. The stronger reading could not be kept: it is impossible, or it contradicts another promise |
 | Both were true, of different things | The start of a tail; how long to wait; a batch job's memory | Each says which |
 | One was wrong | The status's `rows`; what a link opens; slow readers; Neuroglancer | It is corrected |
+
+A model that did not write them checked the exceptions that this added to `docs/promises.md`. The manual and the code of 0.7.0 had each of them.
+
+| Exception | Could the stronger reading be kept? |
+|---|---|
+| SQLite has one disk | No. Nothing survives the loss of its only copy, and the promises of 0.7.0 said so further down |
+| A scan can end as `failed` | No. A scan with no usable centre has no right slices |
+| The share of the 200 scans holds only beside another group | No. O11 gives an only group the whole cluster, and the rule `fair_shares` of 0.7.0 had the same condition |
+| A group that holds nothing can be refused a long scan | No. With no time to spare, that scan would either miss its deadline (O2) or keep another group out (O8) |
+| Work that fits must also fit its deadline, the space and its share | No. Accepting it would break O2, F1 or O10 |
+| A worker that cannot compute stops | **Yes**, since it could wait instead. The exception is gone, and the exit is [an open bug](bug-worker-exits-by-itself.md) |
+| The checker allows for noise over a day | It is no exception. The promise stands, and its miss is an open bug |
+
+Of the page's other changes since 0.7.0, only the confirmation before erasing in an archive is weaker. Without it a copy of a cluster could erase its original's scans, which D18 forbids.
+The known misses are open bugs, and narrow no promise. Elsewhere, `tail_s` now [runs until the takeover](bug-deadline-reported-kept.md) if the leader dies at a scan's last write.
+That can be longer than N12 says, where it used to be shorter.
 
 ## Expected failures that were removed or swapped
 

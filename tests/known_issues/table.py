@@ -67,6 +67,9 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory"),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
+    "A worker can exit by itself": [
+        Plain("test_answers.py::test_a_worker_that_cannot_compute_stays_up"),
+    ],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],

@@ -1,6 +1,7 @@
 """What a small cluster says is untrue, or stays true for too long."""
 
 import asyncio
+import subprocess
 import sys
 
 import numpy as np
@@ -22,6 +23,15 @@ def faulty(*arguments, **options):
     image = right(*arguments, **options)
     return 2 * image if len(image) == 24 else image  # The worker's test of its own engine passes.
 RunningSum._invert = faulty
+runpy.run_module("slicefarm", run_name="__main__")
+"""
+BREAKING_WORKER = """
+import runpy
+from slicefarm.worker.computing import Computer
+def works_once(_):
+    Computer._probe_samples_per_s = lambda _: 1 / 0
+    return 1e9
+Computer._probe_samples_per_s = works_once
 runpy.run_module("slicefarm", run_name="__main__")
 """
 
@@ -72,3 +82,18 @@ def test_a_faulty_workers_slice_is_not_published(start_farm):
     reply = farm.ask("GET", f"{scan_path(scan.name)}/slices/0")
     with the_bug():
         assert not reply.ok or np.array_equal(farm.slice(scan.name, 0), scan.reference[0])
+
+
+@open_bug
+def test_a_worker_that_cannot_compute_stays_up(start_farm):
+    farm = start_farm(workers=1)
+    farm.kill("worker-0")
+    argv = farm.nodes["worker-0"]["argv"]
+    command = [sys.executable, "-c", BREAKING_WORKER, *argv[argv.index("worker") :]]
+    try:
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=90)
+    except subprocess.TimeoutExpired:
+        return
+    assert "ZeroDivisionError" in ended.stderr
+    with the_bug():
+        raise AssertionError(f"It exited with status {ended.returncode}.")

@@ -22,7 +22,7 @@ The test now compares the metrics with the statuses that the sender heard, and w
 | `test_a_backup_from_before_a_rerun_restores_the_scan` | It copies a running store's folder, where the draft of its mark comes and goes | Drafts are left out |
 | `test_overload_is_refused_with_its_cause_...` * | The stores' cores read so low that they, and not compute, were the cause | A tenth of the frames on workers a tenth as fast |
 | `test_a_store_and_a_worker_that_were_drained_...`, `test_each_argv_starts_its_node_again_...` | A new leader lists no worker until it reports, or after 2.5 s lists it as down and without figures | Wait for healthy workers |
-| `test_health_warns_...`, `test_a_standby_that_a_worker_cannot_reach_is_no_spare` | The first `out_of_reach` after a restart may name other nodes | Wait until all three checks hold at once |
+| `test_health_warns_...`, `test_a_standby_that_a_worker_cannot_reach_is_no_spare` | The first `out_of_reach` after a restart may name other nodes | Wait for the alarm that names the right ones. Its `can_lose` must hold at once |
 | `test_nodes_that_are_started_by_hand_on_a_copy_...` * | It declared a scan before the worker had started. Its ports were also free for other clusters meanwhile | Waits for the worker, and holds the ports |
 | `test_the_heads_of_a_packed_read_...` * | Its 10,100 frames at 100 a second were refused, since the stores' cores read low | One a second, and a long deadline |
 | `test_released_scans_keep_their_answers_...` *, through `reopened` | The scan that must still be acquiring stalled after 15 s | It stalls after an hour |
@@ -34,10 +34,14 @@ The test now compares the metrics with the statuses that the sender heard, and w
 | `test_bits_that_flip_under_a_running_member_...`, `test_a_disk_on_which_a_flipped_bit_hides_something_...` | A sleep of 0.5 s stood for etcd's write of its database | Wait for the record in that file |
 | Two deletions in `test_etcd_disks` | Not repeated after a 503 | Repeated, like the writes |
 | `test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_...` * | If a worker of pytest ran the next test first, that one's scan lent its flats and centre | A group of its own |
-| `test_after_a_crash_under_load_the_report_names_...` * | The bridge asks for each lost frame in turn. The crash took 650, and that outlasted the wait of 60 s | Waits for 200 s |
+| `test_any_process_takes_frames_and_reads_on_the_same_connections` | It counted 201 for every frame, but a resend after a 503 may get 200 | Counts what the sender heard |
 | `test_each_line_of_a_cut_shows_the_row_...` *, `test_the_demo_runs_from_an_installed_package_...` * | 256 requests took over 30 s, and an install over 300 s | Longer waits. Neither time is a promise |
 
 **One was a bug in the product.** `test_a_drain_ends_although_a_manifest_is_lost_...` waited in vain, since such a scan is audited again and again, and the drain waited for a moment without an audit.
 It no longer waits for those audits. The test is unchanged.
+
+**Left as they are.** On a machine loaded about tenfold, `test_after_a_crash_under_load_the_report_names_...` outlasted its 60 s: the crash took 650 frames, and the bridge asks for each in turn.
+A longer wait was undone, since it is a fault test. Asking for several at once would mend it.
+At that load `test_the_guide_gives_a_cluster_...` and `test_a_coordinator_killed_mid_scan_...` outlasted their 300 s, while they were still making progress.
 
 **Cost.** None to the product.

@@ -52,8 +52,8 @@ class Bridge:
         for scan, name in zip(scans, self.says(r"(\S+): Began", len(scans))[-len(scans) :], strict=True):
             scan.name = name
 
-    def exits(self, status, patience_s=60):
-        assert self.process.wait(patience_s) == status, self.log
+    def exits(self, status):
+        assert self.process.wait(60) == status, self.log
         assert "Traceback" not in self.log
 
     def stops(self, status, number=signal.SIGTERM):

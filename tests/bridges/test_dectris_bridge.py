@@ -325,7 +325,7 @@ def test_after_a_crash_under_load_the_report_names_exactly_what_the_cluster_lack
 
     bridge = bridges.connect(farm, "dectris", dectris.address, "--scans", 1)
     send(dectris, stream[1000:1200] + stream[1201:])
-    bridge.exits(3, patience_s=200)  # It asks for each frame that the crash took, one by one, and those may be 700.
+    bridge.exits(3)
     farm.wait(scan, "stalled")
     spans = (span.split("-") for listed in bridge.says(r"projections ([-\d, ]+)\.") for span in listed.split(", "))
     reported = sorted(index for span in spans for index in range(int(span[0]), int(span[-1]) + 1))

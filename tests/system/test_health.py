@@ -13,12 +13,13 @@ def check_that_health_warns(farm, node, role, peer="store-2"):
     """Once what the restart raises has passed."""
     farm.run(random_scan())
 
-    @passes_eventually
-    def _():
+    def warning_health():
         health = farm.cluster()["health"]
         assert [alarm["code"] for alarm in health["alarms"]] == ["out_of_reach"]
         assert f"{peer} by {node}." in health["summary"]
-        assert [each["can_lose"] for each in health["roles"] if each["role"] == role] == [0]
+        return health
+
+    assert [each["can_lose"] for each in passes_eventually(warning_health)["roles"] if each["role"] == role] == [0]
 
 
 def test_health_warns_of_a_store_that_cannot_reach_another(start_farm):

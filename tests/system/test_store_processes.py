@@ -24,6 +24,7 @@ from slicefarm.net.front import Front, route
 from slicefarm.store.processes import Loads, Owner, _loads, _pass, _passed, load_of
 from slicefarm.store.tally import Tally
 from tests.access.test_groups import member
+from tests.access.test_operations import statuses_heard
 from tests.ledger.rig import is_alive
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
@@ -59,14 +60,18 @@ def frames_counted(farm):
 def test_any_process_takes_frames_and_reads_on_the_same_connections(start):
     farm = start()
     with member(farm) as group:
-        group.run(scan := random_scan(f"{group.group}/scan", angles=200))
+        group.open(scan := random_scan(f"{group.group}/scan", angles=200))
+        with statuses_heard(group) as answers:  # A frame that is sent again after a 503 may get 200.
+            group.send(scan, scan.slots)
+        assert answers.count(201) >= len(scan.slots) - answers.count(503)
+        group.check(scan)
         assert group.put(scan, "projections", 7).status_code == 200
         assert group.put(scan, "projections", 7, scan.frames["projections"][8].tobytes()).status_code == 409
         group.open(other := random_scan(f"{group.group}/other"))
         assert farm.ask("PUT", scan_path("nobody/none") + "/flats/0", group.ingest).status_code == 404
         assert group.ask("PUT", scan_path("nobody/none") + "/flats/0", group.ingest).status_code == 403
         farm.ingest = group.ingest
-        eventually(lambda: frames_counted(farm) == len(scan.slots))
+        eventually(lambda: frames_counted(farm) == answers.count(201))
         group.send(other, other.slots)
         group.check(other)
 

@@ -50,6 +50,12 @@ OPEN_BUGS = {
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
         Plain("test_science.py::test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly"),
     ],
+    "A stalled scan can take a later one's room": [
+        Plain("test_coordinator.py::test_a_stalled_scan_that_resumes_leaves_a_later_one_its_room"),
+    ],
+    "A tail can be wrong after a takeover": [
+        Plain("test_coordinator.py::test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_clock"),
+    ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
+from slicefarm.coordinator.core.admitting.reservations import Reservations
 from slicefarm.coordinator.core.catalog import Catalog, Entry, link_rerun
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
@@ -77,6 +78,7 @@ class Farm:
         """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
         self.admission = Admission(config, self.fleet, self.probes, self.notes)
+        self._reservations = Reservations()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self.counters.update(completed_scans=0, missed_deadlines=0)
         self.tails_s = 0.0
@@ -223,6 +225,7 @@ class Farm:
         """An entry stands for a scan that is not in memory."""
         if isinstance(scan, Entry):
             self.catalog.delete(scan)
+            self._reservations.release(scan.header.id)
             self.losses.forget(scan.name)
             self.audits.scan_left(scan.header.id, scan.header.size_bytes)
             self.notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
@@ -523,7 +526,8 @@ class Farm:
             raise unavailable("This coordinator has just taken over.")
         stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
         stalled = self.catalog.indexes.count("stalled", scan.group)
-        return self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s, stalled, dry_run)
+        reserved = self._reservations.beside(self.catalog.open, self.fleet.now_s)
+        return self.admission.admit(scan, self._moving_scans(), reserved, stored_bytes, unix_s, stalled, dry_run)
 
     def _accept(self, scan: Scan) -> None:
         try:
@@ -561,6 +565,7 @@ class Farm:
         if scan.unsaved and now_s - scan.last_frame_s > silence_s:
             self.catalog.change_phase(scan, "stalled")
             self._release(scan)
+            self._reservations.scan_stalled(scan, now_s)
         elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
             self._fail(scan, scan.failures.verdict)
         elif scan.blocked and (loss := self.losses.loss_to(scan)):
@@ -695,6 +700,7 @@ class Farm:
     def _release(self, scan: Scan) -> None:
         """The scan is no longer active."""
         self._leasing.revoke(scan)
+        self._reservations.release(scan.id)
         self.fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
         for source in scan.sources:
             self.audits.add(source.id)  # Its values may leave the ledger again.

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage, room_bytes, unwritten_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
+from slicefarm.coordinator.core.admitting.reservations import Reserved
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.probes import Probes
@@ -48,6 +49,7 @@ class Admission:
         self,
         scan: Scan,
         earlier: list[Scan],
+        reserved: Reserved,
         stored_bytes: Mapping[str, float],
         unix_s: float,
         stalled: int,
@@ -66,7 +68,7 @@ class Admission:
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
                 )
                 raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
-            return self._check(scan, earlier, stored_bytes, unix_s)
+            return self._check(scan, earlier, reserved, stored_bytes, unix_s)
         except Problem as problem:
             if problem.extra.get("waiting_may_help") and problem.extra["resource"] != "share":
                 refused[scan.name] = self._fleet.now_s + _WAITING_S
@@ -125,7 +127,9 @@ class Admission:
     def _all_outlooks(self, scan: Scan, queue: list[Scan]) -> list[Outlook]:
         return [outlook for luck in LUCKS if (outlook := self._outlook(scan, queue, luck))]
 
-    def _check(self, scan: Scan, queue: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> Place:
+    def _check(
+        self, scan: Scan, queue: list[Scan], reserved: Reserved, stored_bytes: Mapping[str, float], unix_s: float
+    ) -> Place:
         if not (workers := self._workers(scan)):
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
         if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
@@ -133,7 +137,7 @@ class Admission:
         if (row_mb := task_bytes(scan, 1) / 1e6) > (most_mb := max(w.memory_bytes for w in workers) / 1e6):
             detail = f"No worker has the {row_mb:.0f} MB that one row needs."
             raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
-        spare_bytes = self._check_space([*queue, scan])
+        spare_bytes = self._check_space(scan, reserved)
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
             place = self._quick_place(scan, queue, outlooks, unix_s)
@@ -205,16 +209,19 @@ class Admission:
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
             raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
 
-    def _check_space(self, scans: list[Scan]) -> float:
+    def _check_space(self, scan: Scan, reserved: Reserved) -> float:
         """Returns the bytes that would be left."""
         if (free_bytes := room_bytes(self._fleet)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.", (2, 1, "machines"))
-        if (needed_bytes := sum(map(unwritten_bytes, scans))) > free_bytes:
+        if (needed_bytes := unwritten_bytes(scan) + reserved.running_bytes + reserved.stalled_bytes) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             short = needed_bytes / 1e9, free_bytes / 1e9, "GB"
             sizes = [store.report.total_bytes if store.report else 0 for store in self._fleet.stores.values()]
-            if all(sizes) and 2 * unwritten_bytes(scans[-1]) > sum(sizes):
+            if all(sizes) and 2 * unwritten_bytes(scan) > sum(sizes):
                 raise _refusal("disk", f"{detail} Even empty, they are too small. Add stores.", short, idle=False)
+            if reserved.stalled_bytes:
+                detail += f" Of that, {_size(reserved.stalled_bytes)} are kept for stalled scans for some minutes."
+                detail += " Cancel those that were abandoned."
             raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", short, wait_s=30)
         return free_bytes - needed_bytes
 

@@ -1,0 +1,86 @@
+"""The stores' room is promised to one scan at a time, also while that scan gets nowhere."""
+
+import pytest
+
+from slicefarm.coordinator.core.admitting.outlook import unwritten_bytes
+from slicefarm.model.errors import Problem
+from tests.coordinator.stage import Stage, settings
+
+
+def with_room_for_one():
+    stage = Stage(stores=2, stall_after_s=1)
+    scan = stage.accept("g/a", settings())
+    stage.free_gb = 1.2 * unwritten_bytes(scan) / 1e9
+    stage.stores_report()
+    return stage, scan
+
+
+def stalled():
+    stage, scan = with_room_for_one()
+    stage.wait(2)
+    assert scan.state == "stalled"
+    return stage, scan
+
+
+def wait_long(stage, seconds):
+    stage.tick(seconds)
+    stage.wait(1)
+
+
+def refusal(stage, name="g/b"):
+    with pytest.raises(Problem) as refused:
+        stage.accept(name, settings())
+    assert (refused.value.status, refused.value.extra["resource"], refused.value.extra["unit"]) == (429, "disk", "GB")
+    return refused.value
+
+
+@pytest.mark.parametrize("name", ["g/b", "h/b"])
+def test_a_stalled_scan_keeps_its_room_and_can_finish(name):
+    stage, scan = stalled()
+    wait_long(stage, 590)
+    problem = refusal(stage, name)
+    assert "stalled scans" in problem.detail
+    assert "g/a" not in problem.detail
+    assert problem.extra["waiting_may_help"]
+    stage.finish(scan)
+    assert scan.state == "complete"
+    stage.accept(name, settings())
+
+
+@pytest.mark.parametrize("end", ["cancelled", "deleted", "deleted while not in memory", "abandoned"])
+def test_a_stalled_scan_does_not_keep_its_room_for_good(end):
+    stage, scan = stalled()
+    refusal(stage)
+    if end == "cancelled":
+        stage.farm.scan_cancelled(scan)
+    elif end == "abandoned":
+        wait_long(stage, 600)
+    else:
+        stage.farm.scan_deleted(scan if end == "deleted" else stage.farm.catalog.entry("g/a"))
+    stage.accept("g/b", settings())
+
+
+def test_only_what_a_scan_has_still_to_write_is_kept_and_only_once():
+    stage, scan = stalled()
+    whole_bytes = unwritten_bytes(scan)
+    stage.save(scan, list(scan.unsaved)[:50])
+    for state in "acquiring", "stalled":
+        assert (scan.state == "stalled") == (state == "stalled")
+        needed_gb = (whole_bytes + unwritten_bytes(scan)) / 1e9
+        assert refusal(stage).extra["needed"] == pytest.approx(needed_gb, rel=1e-3)
+        stage.wait(2)
+
+
+def test_a_running_scan_that_no_worker_can_take_keeps_its_room():
+    stage, scan = with_room_for_one()
+    stage.save(scan)
+    for worker in stage.farm.fleet.workers.values():
+        worker.leases.clear()
+    stage.workers = {name: {"memory_gb": 0.001} for name in stage.workers}
+    for name in stage.workers:
+        stage.report(name, [])
+    stage.free_gb = unwritten_bytes(scan) / 1e9
+    stage.stores_report()
+    assert stage.farm.too_large([scan])
+    with pytest.raises(Problem, match="The stores have room for"):
+        stage.accept("g/b", settings(2, 16, 10))

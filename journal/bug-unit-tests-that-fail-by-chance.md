@@ -24,6 +24,9 @@ The product and the tests' assertions are unchanged.
 | `client/test_requests.py`: `test_a_refusal_is_raised_…`, `test_a_cluster_that_answers_503_…`, `test_waiting_for_a_slice_…` | After 1 s the request was sent again, and its scripted answer was lost | `steady_clock`, for the whole file |
 | `client/test_frames.py`: `test_a_conflict_is_raised_…` | After 1 s the other store was asked | `steady_clock` |
 
+The first `steady_clock` stopped exactly at a timer. A model that reviewed it showed that it then hung on a machine that had been up for 194 days,
+where asyncio's nanosecond of slack is lost in rounding. It now goes a microsecond further.
+
 **What it cost.** Nothing in the product. `steady_clock` reaches into asyncio's selector, which is private.
 
 **Left as they are.** Two tests in `net/test_rpc.py` fail if the process stalls for 2 s while it opens a connection:

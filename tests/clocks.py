@@ -11,7 +11,7 @@ from slicefarm.net.hedging import Hedger
 
 @pytest.fixture
 async def steady_clock(monkeypatch):
-    """`time.monotonic` in the test's thread moves only when the loop has waited for a timer, and only up to that timer.
+    """`time.monotonic` in the test's thread moves only when the loop has waited for a timer, and only just past it.
 
     So a stall of the process takes no time. Waiting for another thread or process still does.
     """
@@ -21,7 +21,7 @@ async def steady_clock(monkeypatch):
     def wait(timeout_s):
         nonlocal now_s
         if not (events := select(timeout_s)):
-            now_s += timeout_s or 0
+            now_s += (timeout_s or 0) + 1e-6  # After 194 days of uptime, a timer at exactly `now_s` is not yet due.
         return events
 
     monkeypatch.setattr(selector, "select", wait)

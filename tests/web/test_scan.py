@@ -243,6 +243,19 @@ def test_a_rerun_is_asked_for_again_while_a_new_leader_admits_nothing(farm, visi
     expect(page.get_by_role("heading", level=1)).to_have_text(f"{scan.name}-rerun")
 
 
+def test_a_rerun_is_asked_for_again_after_a_round_that_outlasts_the_takeover(farm, visitor):
+    farm.run(scan := random_scan())
+    page = visitor.open(farm, scan.name)
+
+    def refuse_late(route):
+        page.evaluate("const now = performance.now.bind(performance); performance.now = () => now() + 6000; null")
+        route.fulfill(status=503, json=TAKING_OVER)
+
+    page.route("**/reruns/*", refuse_late, times=len(farm.endpoints))
+    page.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_role("heading", level=1)).to_have_text(f"{scan.name}-rerun")
+
+
 def test_turning_to_a_row_does_not_undo_leaving_the_scan(farm, visitor):
     farm.run(scan := random_scan())
     page = visitor.open(farm, scan.name)

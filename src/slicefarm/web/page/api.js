@@ -67,10 +67,11 @@ export class Api extends EventTarget {
   /** For what a user asked for, which no loop repeats. It outlasts a takeover. */
   async change(method, path, signal, body) {
     for (const untilMs = performance.now() + TAKEOVER_MS; ; await sleep(RETRY_MS)) {
+      const isLast = performance.now() > untilMs; // A silent leader can make one round outlast the takeover.
       try {
         return await this.ask(path, signal, { method, body });
       } catch (problem) {
-        if (problem.status !== 503 || performance.now() > untilMs) throw problem;
+        if (problem.status !== 503 || isLast) throw problem;
       }
     }
   }

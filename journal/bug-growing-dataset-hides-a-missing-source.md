@@ -6,8 +6,11 @@ Found by a model testing the file readers from outside, with `growing_virtual_da
 
 **Cause.** HDF5 takes such a dataset's extent from the sources that it finds, up to the first gap. Only mappings within that extent were looked at.
 
-**Fix.** The file is refused by name if the source of an unlimited mapping is missing, or if a numbered file follows a missing one.
+**Fix.** The file is refused by name if the source of an unlimited mapping is missing, or if a numbered source follows a missing one.
+A first fix tried the next 1,000 file names. It missed lists of angles, series of datasets in one file and a missing first source with none after it, and took any stray of such a name for a source.
 
-**Cost.** Each series takes a search for 1,000 more names. A wider gap, or missing files at the end, still look like a shorter scan. A stale file with a higher number gets a sound series refused.
+**Cost.** The sources' folder is listed. Opening a series of 600 files took 1.96 s of CPU, and 1.88 s before, in one run each.
+Missing files at the end still look like a shorter scan, and nothing in the file tells them apart. A sound series is refused if a stale source has a higher number, or the next file cannot be opened.
+So are darks that were mapped and never taken.
 
-**Tests.** `test_a_gap_in_a_numbered_series_of_sources_is_refused_by_name` and the one after it, in `tests/sources/test_unwritten.py`.
+**Tests.** The first four in `tests/sources/test_growing.py`, and `test_a_gap_in_a_numbered_series_of_sources_is_refused_by_name` and the one after it, in `tests/sources/test_unwritten.py`.

@@ -34,8 +34,7 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "An HDF5 file can get wrong angles": [
-        Plain("test_files.py::test_a_short_last_source_of_a_numbered_series_does_not_stretch_the_angles"),
-        Plain("test_files.py::test_angles_that_hold_only_the_fill_value_are_not_used"),
+        Plain("test_files.py::test_unwritten_angles_that_read_as_zero_are_not_used"),
     ],
     "The report can mislead": [
         Plain(

@@ -1,13 +1,11 @@
 """The file readers take some frames for a scan's flats that are not, and get some angles wrong."""
 
 import h5py
-import numpy as np
 
 from experiments.checks.scans import Made
 from slicefarm.model.errors import Problem
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.sources.scan_files import ANGLES, Read, dxchange, tiffs
-from tests.sources.test_unwritten import in_numbered_files
 
 
 def flats_of(path, **choices):
@@ -30,17 +28,8 @@ def test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flat
 
 
 @open_bug
-def test_a_short_last_source_of_a_numbered_series_does_not_stretch_the_angles(tmp_path):
-    with h5py.File(in_numbered_files(tmp_path / "scan.h5", 5), "a") as file:
-        del file["exchange/theta"]
-    angles = Read(tmp_path / "scan.h5", angle_range=(0, 165)).settings.angles_deg
-    with the_bug():
-        np.testing.assert_allclose(angles, np.arange(12) * 15)
-
-
-@open_bug
-def test_angles_that_hold_only_the_fill_value_are_not_used(tmp_path):
-    path = dxchange(tmp_path / "scan.h5", theta={"shape": ANGLES.shape, "dtype": float, "fillvalue": -9999})
+def test_unwritten_angles_that_read_as_zero_are_not_used(tmp_path):
+    path = dxchange(tmp_path / "scan.h5", theta={"shape": ANGLES.shape, "dtype": float})
     with h5py.File(path, "a") as file:
         file["exchange/theta"][:10], file["exchange/theta"].attrs["units"] = ANGLES[:10], "degrees"
     try:
@@ -48,4 +37,4 @@ def test_angles_that_hold_only_the_fill_value_are_not_used(tmp_path):
     except Problem:
         angles = ()
     with the_bug():
-        assert -9999 not in angles
+        assert 0 not in angles[1:]

@@ -9,6 +9,7 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from slicefarm.sources.files import Choices, open_scan
+from slicefarm.sources.files.hdf5 import Hdf5Files
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 from tests.sources.scan_files import (
     ANGLES,
@@ -210,6 +211,17 @@ def test_unwritten_frames_show_although_their_chunks_were_allocated_early(h5):
     assert Read(h5).is_the_scan(slice(10))
 
 
+def test_only_small_compressed_frames_are_searched_for_a_fill_value(h5, monkeypatch):
+    (early := h5py.h5p.create(h5py.h5p.DATASET_CREATE)).set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+    data = {"shape": (12, 40, 64), "dtype": "u2", "chunks": (1, 40, 64), "fillvalue": 65535, "compression": "gzip"}
+    asked, read = set(), DatasetStack.read
+    monkeypatch.setattr(DatasetStack, "read", lambda stack, index, rows: asked.add(index) or read(stack, index, rows))
+    with h5py.File(dxchange(h5, data=data | {"dcpl": early}), "a") as file, Hdf5Files() as files:
+        file["exchange/data"][CAME] = np.random.default_rng(2).poisson(900, (len(CAME), 40, 64))
+        assert [frame.number for frame in frames_of(file["exchange/data"], files) if frame] == CAME
+    assert asked == {3, 4}
+
+
 def test_unwritten_darks_at_the_start_of_a_stack_are_no_constant_that_was_meant(h5):
     with h5py.File(nxtomo(h5, data={"shape": STACK.shape, "dtype": "u2", "fillvalue": 65535}), "a") as file:
         file["entry0000/instrument/detector/data"][len(DARKS) :] = STACK[len(DARKS) :]
@@ -253,4 +265,14 @@ def test_a_missing_source_that_may_grow_is_refused_by_name(h5, tmp_path):
     assert Read(dxchange(h5, data_dark=layout)).is_the_scan()
     (tmp_path / "a.h5").unlink()
     with pytest.raises(Problem, match=r"a\.h5, which is missing"):
+        Read(h5)
+
+
+@pytest.mark.parametrize("chunks", [None, (8,)])
+def test_a_fill_value_far_from_the_angles_is_none_of_them(h5, chunks):
+    for fill in 15, 165:
+        theta = {"data": ANGLES, "chunks": chunks, "fillvalue": fill}
+        assert Read(dxchange(h5, theta=theta), angle_units="degrees").is_the_scan()
+    dxchange(h5, theta={"data": [*ANGLES[:11], -9999], "chunks": chunks, "fillvalue": -9999})
+    with pytest.raises(Problem, match="gives projection 11 the angle nan"):
         Read(h5)

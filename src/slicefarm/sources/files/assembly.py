@@ -97,6 +97,8 @@ def assemble(
     is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
     stored = list(itertools.compress(stored, is_projection))
     present = _present(contents.name, stored)
+    if spare := _unplanned(contents, stored, choices, angles):
+        stored, is_projection = stored[:-spare], is_projection[: np.flatnonzero(is_projection)[-spare]]
     filled = _without_blanks(stored)
     written = present if recorded else filled
     pairing = Angles(contents, angles, np.array(written), is_projection, choices)
@@ -182,6 +184,26 @@ def _present(name: str, stored: Frames) -> list[int]:
     if max((first := next(filter(None, stored)).stack).frame_shape) > MAX_SIDE:
         raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
     return present
+
+
+def _unplanned(contents: Contents, stored: Frames, choices: Choices, angles: AngleList | None) -> int:
+    """How many empty places at the end were never planned. Only the number of angles shows that."""
+    if stored[-1] or choices.sinograms or not (spare := contents.spare_places()) or any(stored[-spare:]):
+        return 0
+    planned = None
+    with contextlib.suppress(Problem):  # A range may replace a broken list.
+        if own := angles or contents.angles():
+            planned = len(own.values)
+        elif rotation := contents.rotation():
+            planned = rotation.count
+    if planned == len(stored) - spare:
+        return spare
+    if choices.angle_range and planned != len(stored):
+        raise invalid(
+            f"The last source of {contents.name} is {spare} frames short, so the range may be meant for "
+            f"{len(stored) - spare} projections or for {len(stored)}. Give all planned angles with --angles."
+        )
+    return 0
 
 
 def _pixel_size_um(contents: Contents, recorded: float | None, chosen: float | None) -> float | None:

@@ -131,6 +131,10 @@ class Contents:
     def frames(self, kind: FrameKind) -> Frames:
         raise NotImplementedError
 
+    def spare_places(self) -> int:
+        """How many of the last projections may only round up the stack's length, and never have been planned."""
+        return 0
+
     def angles(self) -> AngleList | None:
         return None
 

@@ -50,6 +50,11 @@ class Dxchange(Contents):
                 return came
         return frames
 
+    def spare_places(self) -> int:
+        if (ids := self._ids) and _have_gaps(ids):  # They say where the stack ends.
+            return 0
+        return hdf5.spare_places(hdf5.require(self._file, FRAMES["projections"]))
+
     def angles(self) -> AngleList | None:
         theta = hdf5.find(self._file, THETA)
         return None if theta is None else hdf5.angle_list(theta)

@@ -2,19 +2,21 @@
 
 import contextlib
 import functools
-import itertools
+import math
 import os
+import posixpath
+import re
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
-from typing import TypeGuard
+from typing import NamedTuple, TypeGuard
 
 import h5py
 import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
 import numpy as np
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import is_file
 from slicefarm.model.processing import SETTINGS
 from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres, reading
@@ -23,8 +25,6 @@ FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
 SLAB_BYTES = 1 << 28
 MAX_NESTING = 8
-_WIDEST_GAP = 1000
-"""So many missing files of a numbered series are looked past."""
 _MAX_LIST = 1 << 22
 _MAX_LINKS = 16
 _LEAST_SPREAD = 0.02
@@ -138,12 +138,8 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
     here, path = Path(dataset.file.filename), Path(name)
     if name == ".":
         return here
-    prefixes = os.environ.get("HDF5_VDS_PREFIX", "").replace("${ORIGIN}", str(here.parent)).split(os.pathsep)
-    folders: list[str | Path] = [*filter(None, prefixes), here.parent, here.resolve().parent]
-    places = [path] if path.is_absolute() else []
     relative = Path(path.name) if path.is_absolute() else path
-    places += [Path(folder, relative) for folder in folders] + [relative] * (not _is_astray(relative, here))
-    found = next(filter(is_file, places), None)
+    found = next(filter(is_file, _places(path, here)), None)
     is_tried_after = (
         here.is_symlink() and found == here.resolve().parent / relative != (here.parent / relative).resolve()
     )
@@ -154,25 +150,93 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
     return found
 
 
-def require_growing_sources(dataset: h5py.Dataset) -> None:
-    """A virtual dataset that may grow just ends where a source is missing, and a numbered series at its first gap."""
-    if not dataset.is_virtual or None not in dataset.maxshape:
+def _places(path: Path, here: Path) -> list[Path]:
+    prefixes = os.environ.get("HDF5_VDS_PREFIX", "").replace("${ORIGIN}", str(here.parent)).split(os.pathsep)
+    folders: list[str | Path] = [*filter(None, prefixes), here.parent, here.resolve().parent]
+    places = [path] if path.is_absolute() else []
+    relative = Path(path.name) if path.is_absolute() else path
+    return places + [Path(folder, relative) for folder in folders] + [relative] * (not _is_astray(relative, here))
+
+
+class _Growth(NamedTuple):
+    """A mapping without an end. HDF5 gives its virtual dataset the length of the sources that it finds."""
+
+    dataset: h5py.Dataset
+    file_name: str
+    name: str
+    places: list[int]
+    block: int
+    """How many places each source fills, if they are a series that is numbered by `%b`. Otherwise 0."""
+
+    def names(self, number: int) -> list[str]:
+        return [part.replace("%b", str(number)).replace("%%", "%") for part in (self.file_name, self.name)]
+
+    def source(self, number: int) -> h5py.Dataset | None:
+        file_name, name = self.names(number)
+        if (path := source_file(file_name, self.dataset)) is None:
+            return None
+        with reading(path):
+            return find(h5py.File(path, "r"), name)
+
+    def missing(self, number: int) -> Problem:
+        file_name, name = self.names(number)
+        return invalid(f"{self.dataset.name} is made of {name} in {file_name}, which is missing. Put that file back.")
+
+    def has_source_after(self, number: int) -> bool:
+        entries, is_of_files = list[str](), "%b" in self.file_name
+        if is_of_files:
+            for place in _places(Path(self.file_name), Path(self.dataset.file.filename)):
+                folder = Path(posixpath.dirname(str(place).partition("%b")[0]))
+                with contextlib.suppress(OSError):
+                    entries += [entry.name for entry in folder.iterdir()]
+        elif path := source_file(self.names(0)[0], self.dataset):
+            group = get(h5py.File(path, "r"), posixpath.dirname(self.name.partition("%b")[0]) or "/")
+            entries += group if isinstance(group, h5py.Group) else ()
+        part = next(part for part in (self.file_name if is_of_files else self.name).split("/") if "%b" in part)
+        pattern = re.compile(re.escape(part.replace("%%", "%")).replace("%b", "([0-9]+)"))
+        for later in {int(match[1]) for match in map(pattern.fullmatch, entries) if match}:
+            with contextlib.suppress(Problem):  # A stray of such a name may be anything.
+                if number < later < _MAX_LIST and self.source(later) is not None:
+                    return True
+        return False
+
+
+def _growths(dataset: h5py.Dataset) -> Iterator[tuple[_Growth, int]]:
+    """Each with the axis along which it grows."""
+    if not dataset.is_virtual or dataset.maxshape == dataset.shape:
         return
-    for space, file_name, _, _ in dataset.virtual_sources():
-        if "%b" in file_name:
-            names = (file_name.replace("%b", str(number)) for number in itertools.count())
-            missing = next(name for name in names if not source_file(name, dataset))
-            is_lost = any(source_file(name, dataset) for name in itertools.islice(names, _WIDEST_GAP))
-        else:
-            missing = file_name.replace("%%", "%")
-            is_lost = _is_unlimited(space) and not source_file(missing, dataset)
-        if is_lost:
-            raise invalid(f"{dataset.name} takes frames from {missing}, which is missing. Put that file back.")
+    for space, file_name, name, _ in dataset.virtual_sources():
+        if space.get_select_type() == h5py.h5s.SEL_HYPERSLABS and space.is_regular_hyperslab():
+            for axis, (count, block) in enumerate(zip(*space.get_regular_hyperslab()[2:], strict=True)):
+                if h5py.h5s.UNLIMITED in (count, block) and dataset.shape[axis] <= _MAX_LIST:
+                    places, is_series = selected(space, dataset.shape[axis], axis), "%b" in file_name + name
+                    yield _Growth(dataset, file_name, name, places, block * is_series), axis
 
 
-def _is_unlimited(space: h5py.h5s.SpaceID) -> bool:
-    is_regular = space.get_select_type() == h5py.h5s.SEL_HYPERSLABS and space.is_regular_hyperslab()
-    return is_regular and any(h5py.h5s.UNLIMITED in part for part in space.get_regular_hyperslab())
+def require_end(dataset: h5py.Dataset, nesting: int = 0) -> None:
+    """A virtual dataset that can grow simply ends where a source is missing, with no error."""
+    for growth, _ in _growths(dataset):
+        if growth.block:
+            following = math.ceil(len(growth.places) / growth.block)
+            if growth.source(following) is None and (not following or growth.has_source_after(following)):
+                raise growth.missing(following)
+        elif not growth.places:
+            if (source := growth.source(0)) is None:
+                raise growth.missing(0)
+            if nesting < MAX_NESTING:
+                require_end(source, nesting + 1)
+
+
+def spare_places(dataset: h5py.Dataset) -> int:
+    """HDF5 rounds the length of a series up to whole blocks, although its last source may be shorter."""
+    spare = []
+    for growth, axis in _growths(dataset):
+        if growth.places:
+            last, filled = (len(growth.places) - 1) // (growth.block or 1), len(growth.places)
+            if growth.block and (source := growth.source(last)) is not None and source.ndim == dataset.ndim:
+                filled = last * growth.block + source.shape[axis]
+            spare.append(dataset.shape[axis] - 1 - max(growth.places[:filled], default=-1))
+    return min(spare) if spare and len(spare) == len(dataset.virtual_sources()) else 0  # Another may fill the end.
 
 
 def selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:
@@ -213,22 +277,25 @@ def values(dataset: h5py.Dataset) -> np.ndarray:
         raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
     require_whole(dataset)
     _written(dataset)  # Refuses one whose source is missing.
+    if dataset.ndim == 1 and (spare := spare_places(dataset)):
+        return np.ravel(dataset[: len(dataset) - spare])
     return np.ravel(dataset[()])
 
 
 def floats(dataset: h5py.Dataset) -> np.ndarray:
     """Such a list, with NaN where nothing was written. HDF5 would answer with its fill value."""
     found = values(dataset).astype(np.float64)
-    return np.where(_written(dataset), found, np.nan)
+    return np.where(_written(dataset)[: len(found)], found, np.nan)
 
 
 def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
     """For each value of a list. A source of another form counts as written."""
     if not dataset.shape or not (dataset.chunks or dataset.is_virtual):
-        return np.ones(dataset.size, bool)
+        return ~_stray_fills(dataset)
     axis, written = int(np.argmax(dataset.shape)), np.zeros(dataset.size, bool)
     if dataset.chunks:
         dataset.id.chunk_iter(lambda chunk: written[chunk.chunk_offset[axis] :][: dataset.chunks[axis]].fill(True))
+        written[_stray_fills(dataset)] = False
         return written
 
     @functools.cache
@@ -246,7 +313,25 @@ def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
         if (theirs := of_source(file_name.replace("%%", "%"), name.replace("%%", "%"))) is not None:
             theirs = theirs[selected(source_space, len(theirs))][: len(places)]
             written[places] = np.pad(theirs, (0, len(places) - len(theirs)))
+    require_end(dataset)
     return written
+
+
+def _stray_fills(dataset: h5py.Dataset) -> np.ndarray:
+    """Where a list holds its fill value, if that lies well outside its other values. Otherwise it may be meant."""
+    if is_numbers(dataset) and has_own_fill(dataset):
+        found, fill = np.ravel(dataset[()]).astype(np.float64), float(dataset.fillvalue)
+        if len(others := np.unique(found[np.isfinite(found) & (found != fill)])) > 1:
+            margin = 2 * np.diff(others).max()
+            if not others[0] - margin <= fill <= others[-1] + margin:
+                return np.asarray(found == fill)
+    return np.zeros(dataset.size, bool)
+
+
+def has_own_fill(dataset: h5py.Dataset) -> bool:
+    """Whether the writer chose a fill value other than 0."""
+    is_defined = dataset.id.get_create_plist().fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED
+    return bool(is_defined and dataset.fillvalue)
 
 
 def angle_list(dataset: h5py.Dataset) -> AngleList:

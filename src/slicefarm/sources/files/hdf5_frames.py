@@ -65,11 +65,12 @@ class DatasetStack:
     def without_fills(self, frames: Frames) -> Frames:
         """Storage that is shared with written frames shows nothing, but a fill value other than 0 does."""
         layout = self._dataset.id.get_create_plist()
-        has_own = layout.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED
         is_early = layout.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY  # Then every chunk has storage from the start.
-        if not (has_own and self._dataset.fillvalue) or (self._dataset.chunks and self._chunk[0] == 1 and not is_early):
+        if not hdf5.has_own_fill(self._dataset) or (self._dataset.chunks and self._chunk[0] == 1 and not is_early):
             return frames
-        written = [None if frame and self._is_fill(frame) else frame for frame in frames]
+        sizes = [frame.packed_bytes for frame in frames if frame] or [0]
+        small = max(1024, max(sizes) // 4, min(sizes))  # A constant shrinks to almost nothing.
+        written = [None if one and one.packed_bytes <= small and self._is_fill(one) else one for one in frames]
         spread = (Frame(self, index) for index in range(0, self.count, math.ceil(self.count / _SPREAD_FRAMES)))
         return written if any(written) or not all(map(self._is_fill, spread)) else frames  # A constant may be meant so.
 
@@ -132,7 +133,7 @@ def frames_of(
     dataset: h5py.Dataset, files: hdf5.Hdf5Files, wanted: Sequence[int] | None = None, nesting: int = 0
 ) -> Frames:
     """The `wanted` frames, or all. One beyond the dataset's end counts as never written."""
-    hdf5.require_growing_sources(dataset)
+    hdf5.require_end(dataset)
     if not dataset.size:
         return [None] * len(wanted or ())
     stack = DatasetStack(dataset, files)

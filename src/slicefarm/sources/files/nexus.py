@@ -54,6 +54,9 @@ class KeyedFrames(Contents):
             self.notes.append(f"The {kind} were taken in {series} series, and all are averaged: {runs(indexes)}.")
         return frames_of(self._data, self._files, indexes.tolist())
 
+    def spare_places(self) -> int:
+        return hdf5.spare_places(self._data) if self._key is None else 0
+
     def angles(self) -> AngleList | None:
         dataset = self._dataset(None, "sample/rotation_angle", "data/rotation_angle")
         return None if dataset is None else hdf5.angle_list(dataset)
@@ -119,11 +122,14 @@ class KeyedFrames(Contents):
     def _stored(self) -> int:
         return DatasetStack(self._data, self._files).count
 
+    @property
+    def _key(self) -> h5py.Dataset | None:
+        return self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key")
+
     @functools.cached_property
     def _keys(self) -> NDArray[np.float64]:
         """One for each frame that was planned."""
-        key = self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key")
-        if key is None:
+        if (key := self._key) is None:
             self.notes.append("There is no image key, so every frame is taken as a projection.")
             return np.zeros(self._stored)
         keys = hdf5.values(key).astype(np.float64)

@@ -25,8 +25,7 @@ None of 150 mixes is now late.
 The forecast counted only the sums, and the scheduler also flats, darks and margins, which were half as much again. Both now go by `task_bytes`, in whole rows on each worker.
 The test is `test_a_slow_scans_flats_and_darks_count_towards_the_memory_that_it_holds`.
 
-**Left.** That model also had 13 s of work refused beside a slow scan that filled the memory, which breaks `fitting_work_accepted`. It used to be accepted and late. The scheduler's margin is the borrower's time on one worker,
-however many lend. Going by each worker's share would cure it, and was not tried. `test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory` is expected to fail.
+These fixes had [a short job refused](bug-short-job-refused-beside-a-slow-scan.md), which is mended too.
 
 **Cost.** In the first 60 mixes, the first fix left 315 scans accepted, for 384. A scan that tries to borrow and cannot is forecast twice. Nothing changes while memory is free.
 

@@ -229,6 +229,15 @@ def test_scans_that_count_on_borrowing_slower_ones_memory_meet_their_deadlines(s
     assert len(scans) > 2 and all(stage.tails_s[scan.name] <= scan.settings.deadline_s for scan in scans)
 
 
+def test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory():
+    stage = BusyStage(6, gups=0.02, memory_gb=0.03)
+    stage.stream("g/slow", settings(400, 256, 40, fps=1 / 3, flats_last=False))
+    stage.run(1)
+    stage.stream("h/quick", settings(32, 256, 600, fps=50, flats_last=False))  # 13 s of work with a worker lost
+    stage.run(40)
+    assert stage.tails_s["h/quick"] < 20
+
+
 def test_a_scan_that_borrows_memory_waits_for_an_earlier_one_that_was_not_counted_on_to():
     stage = BusyStage(2, gups=0.05, memory_gb=0.004)
     stage.stream("g/slow", settings(24, 256, 100, fps=2.5, flats_last=False))

@@ -56,6 +56,7 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_clock"),
     ],
     "Accepted scans can be late": [
+        Plain("test_coordinator.py::test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it"),
         Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
@@ -69,7 +70,9 @@ OPEN_BUGS = {
         Plain("test_moments.py::test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself"),
     ],
     "Scans that would fit can be refused": [
-        Plain("test_coordinator.py::test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory"),
+        Plain(
+            "test_coordinator.py::test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a_minute"
+        ),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
     "A worker can exit by itself": [

@@ -14,18 +14,31 @@ from tests.known_issues.expecting import open_bug, the_bug
 
 
 @open_bug
-def test_a_short_job_is_accepted_beside_a_slow_scan_that_fills_the_memory():
+def test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a_minute():
     stage = BusyStage(6, gups=0.02, memory_gb=0.03)
-    stage.stream("g/slow", settings(400, 256, 40, fps=1 / 3, flats_last=False))
+    stage.stream("g/slow", settings(400, 256, 10, fps=1 / 6, flats_last=False))
     stage.run(1)
     try:
-        stage.accept("h/quick", settings(32, 256, 600, fps=50, flats_last=False))  # 13 s of work with a worker lost
+        stage.accept("h/quick", settings(60, 256, 600, fps=100, flats_last=False))
         refused_for = None
     except Problem as problem:
         refused_for = problem.extra["resource"]
     assert refused_for in (None, "memory")
     with the_bug():
         assert not refused_for
+
+
+@open_bug
+def test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it():
+    stage = BusyStage(6, gups=0.025, memory_gb=0.004)
+    stage.stream("g/slow", settings(24, 256, 300, fps=10, flats_last=False))  # It fills four workers.
+    stage.run(13)
+    with contextlib.suppress(Problem):
+        stage.stream("h/quick", settings(48, 256, 300, fps=150, deadline_s=10, flats_last=False))
+    stage.run(60)
+    assert not stage.farm.catalog.active()
+    with the_bug():
+        assert stage.tails_s.get("h/quick", 0) <= 10
 
 
 @open_bug

@@ -121,7 +121,8 @@ class Forecast:
         if not lent.any():
             return self._then(demand, lent)
         borrowing = self._then(demand, lent)
-        until_s = borrowing.finish_s + 2 * (demand.computing_s * demand.workers + LOOKAHEAD_S)
+        busiest_s = demand.computing_s * max(demand.unevenness, demand.crowding)
+        until_s = borrowing.finish_s + 2 * (busiest_s + LOOKAHEAD_S)
         if (lent | (self.free_memory > 0))[lent.argmax() : _step_at(until_s) + 2].all():
             return borrowing
         waiting = self._then(demand, np.zeros_like(lent))  # It may borrow all the same, and go before later scans.

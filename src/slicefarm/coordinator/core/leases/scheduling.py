@@ -126,7 +126,7 @@ class _Deal:
         self._own_s, self._ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
         self._own_rows = defaultdict[Load, int](int)
         """These three are each worker's part of this scan."""
-        self._yielding = set[Scan]()
+        self._yielding, self._sharers = set[Scan](), 1
         for load, lease in leases:
             self._count(load, len(scan.unpublished.intersection(lease.rows)), lease.projections)
 
@@ -141,6 +141,7 @@ class _Deal:
         """`later_s` is each worker's part of the later scans' backlog. Tasks shrink as the whole queue runs out."""
         scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._scan, 1)
         self._yielding = self._must_yield(later, takers, len(rows))
+        self._sharers = min(len(takers), settings.slices)
         takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
         if not takers:
             return
@@ -294,7 +295,7 @@ class _Deal:
         elif any(holder is load for holder, _ in self._leases):
             lenders = []
         else:
-            wait_s = load.worker.report.speed.whole_scan_s(self._settings)
+            wait_s = load.worker.report.speed.whole_scan_s(self._settings) / self._sharers
             lenders = load.of_scans(self._yielding) + load.can_wait(wait_s, self._share)
         return list({lease.task: lease for lease in load.blocked + lenders}.values())
 

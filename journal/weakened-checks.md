@@ -133,6 +133,19 @@ Thirteen were run again as they had been, on the fixed code. Six pass. These do 
 | A late write-back | It gave one frame, and the fix needs later ones. Its replacements add them |
 | A first scan after a reset of the ids; a single closing flat | **The behaviour is unchanged.** Each has [a twin](bug-pva-streams-with-two-readings.md) with the same input, for which what the test demanded is a wrong slice. Setting such frames aside is what the manual promises, so they stay removed |
 
+## Tests that were changed because they failed by chance
+
+A model that did not write them read every change to the tests from e22635a to 1fe210d. The checker did not change. Three changes were wrong, and have been mended.
+
+| Change | Verdict |
+|---|---|
+| A crash test waited 200 s for the bridge, and not 60 | The old test was right, so its limit is back |
+| A test of health waited for `can_lose` too | That must be 0 in the very answer that has the alarm, and the test demands so again |
+| `steady_clock` | It hung on a machine that has been up for 194 days. It now passes its timers |
+| The other waits, and the 200 for a repeat | As strict. They wait only for what no promise gives at once. curl's retries would also forgive a 500 that comes only once |
+| Six expected failures of the coordinator and the stores that became ordinary tests | Five pass as they were. That of a restarted store lacks the workers' new field. Its successor on a real cluster fails without the fix |
+| A noisy scan that loses its beam | It is still refused, now with both readings, as I2 allows. The old expected failure asked for no refusal |
+
 ## Found on the way
 
 - Since links end with their scan, a guest's link can get 410. The checker did not know that, and failed a run now and then. It now demands the 410 after a deletion, and allows none before.

@@ -23,6 +23,7 @@ The product and the tests' assertions are unchanged.
 | `ledger/test_client.py`: `test_a_member_on_another_secret_…`, `test_calls_for_a_group_s_requests_…` | Stalls used up the 2 s for retries | The same |
 | `client/test_requests.py`: `test_a_refusal_is_raised_…`, `test_a_cluster_that_answers_503_…`, `test_waiting_for_a_slice_…` | After 1 s the request was sent again, and its scripted answer was lost | `steady_clock`, for the whole file |
 | `client/test_frames.py`: `test_a_conflict_is_raised_…` | After 1 s the other store was asked | `steady_clock` |
+| `store/test_drains.py`: `…takes_every_frame_for_a_dead_one…`, `…keeps_a_copy_only_if…`, `…gets_no_copy_for…` | After a stall of 0.3 s the copy went to another store. The third was found by reading | `patient_hedgers` |
 
 The first `steady_clock` stopped exactly at a timer. A model that reviewed it showed that it then hung on a machine that had been up for 194 days,
 where asyncio's nanosecond of slack is lost in rounding. It now goes a microsecond further.

@@ -204,3 +204,28 @@ async def test_a_drain_waits_for_a_moved_scans_audit_only_if_it_has_a_manifest(m
         await asyncio.sleep(0)
     draining.cancel()
     assert stage.farm.audits.is_pending(stage.scan.id) and stage.farm.fleet.stores["s0"].scans_to_move == left
+
+
+async def after_a_takeover_with_many_forgotten_folders():
+    """All stores were listed before it, and s0 had none of them."""
+    stage, ids = Stage(), {f"{n:032x}" for n in range(60)}
+    stage.farm.forgotten.listed({"s0": set(), "s1": ids, "s2": ids | {"f" * 32}})
+    await take_over_again(stage)
+    return stage, ids
+
+
+async def take_over_again(stage):
+    stage.settle()
+    stage.farm = Farm(stage.config, await Loader(MemoryLedger(stage.ledger)).begin(), ENGINE, "second")
+
+
+async def test_takeovers_put_only_new_ones_of_many_forgotten_folders_down_to_a_silent_store():
+    stage, ids = await after_a_takeover_with_many_forgotten_folders()
+    stage.farm.forgotten.listed({"s1": ids})
+    stage.farm.forgotten.listed({"s1": set()})
+    await take_over_again(stage)
+    stage.farm.forgotten.listed({"s2": ids | {"f" * 32}})
+    assert stage.farm.forgotten.on("s0") == []
+    await take_over_again(stage)
+    stage.farm.forgotten.listed({"s2": ids | {"e" * 32}})
+    assert "e" * 32 in stage.farm.forgotten.on("s0")

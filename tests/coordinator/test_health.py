@@ -152,10 +152,40 @@ async def test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble
     for boot, is_troubled, listings in ("1", False, 1), ("as another user", True, 3), ("2", False, 1):
         stage.farm.store_reported(StoreReport(name="s0", boot=boot, free_bytes=10**12))
         listed.clear()
-        while len(listed) < 3 and not asking.done():
+        while max(listed.count("0"), listed.count(scan.id)) < 3 and not asking.done():
             await asyncio.sleep(0)
         assert ("store_trouble" in stage.codes(0), listed.count(scan.id)) == (is_troubled, listings)
     asking.cancel()
+
+
+@pytest.mark.parametrize("unmounted", [[], ["s2"]])
+async def test_a_folder_that_no_store_can_list_blames_no_sound_store_and_hides_no_other(monkeypatch, unmounted):
+    monkeypatch.setattr("slicefarm.coordinator.callbacks._EVERY_S", 0)
+    stage, bad_folders = Watched(archive_dir="/archive"), []
+    stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.archive_claimed("identity-1")
+    stage.farm.scan_archived(scan)
+
+    async def list_archived_blobs(store, scan_id):
+        if store in unmounted or scan_id in bad_folders:
+            raise unavailable("Input/output error.")
+
+    async def blamed():
+        for _ in range(3):
+            await asyncio.sleep(0)
+        told = "".join(it.detail for it in judge(stage.farm, "coordinator").alarms if it.code == "store_trouble")
+        return [name for name in stage.farm.fleet.stores if name in told]
+
+    stores = AsyncMock(list_archived_blobs=list_archived_blobs)
+    asking = [asyncio.create_task(keep_asking_for_archive(stage.farm, stores, it)) for it in stage.farm.fleet.stores]
+    assert await blamed() == unmounted
+    bad_folders.append(scan.id)
+    stage.farm.store_reported(StoreReport(name="s1", boot="restarted", free_bytes=10**12))
+    assert await blamed() == unmounted
+    bad_folders.clear()
+    assert await blamed() == unmounted
+    for task in asking:
+        task.cancel()
 
 
 def test_a_restarted_store_is_unproven_until_the_workers_have_reached_it():

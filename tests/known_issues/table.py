@@ -54,6 +54,14 @@ OPEN_BUGS = {
     ],
     "A tail can be wrong after a takeover": [
         Plain("test_coordinator.py::test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_clock"),
+        Plain(
+            "test_coordinator.py::test_a_deadline_stays_kept_if_the_leader_dies_just_after_the_last_slice_could_be_read"
+        ),
+    ],
+    "A dead store's drain can wait for folders that it never had": [
+        Plain(
+            "test_coordinator.py::test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_down_to_a_silent_store"
+        ),
     ],
     "Accepted scans can be late": [
         Plain("test_coordinator.py::test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it"),

@@ -1,6 +1,8 @@
 """Open bugs of the coordinator's pure core."""
 
 import contextlib
+import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -8,7 +10,9 @@ from slicefarm.coordinator.core.admitting.outlook import room_bytes, unwritten_b
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
+from tests.coordinator.terms import next_term
 from tests.coordinator.test_archive_reruns import read_slowly, rerunning
+from tests.coordinator.test_drains import after_a_takeover_with_many_forgotten_folders
 from tests.coordinator.test_reservations import stalled, wait_long
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -95,3 +99,27 @@ def test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_cloc
     assert scan.state == "complete"
     with the_bug():
         assert stage.farm.status(scan).tail_s == pytest.approx(12, abs=0.2)
+
+
+@open_bug
+async def test_a_deadline_stays_kept_if_the_leader_dies_just_after_the_last_slice_could_be_read(monkeypatch):
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=5)))
+    stage.wait(1)
+    stage.finish(scan)
+    stage.land_writes()  # At once, and readers of slices wait for no more.
+    clock = Mock(time=Mock(return_value=scan.header.saved_at + 13), monotonic=time.monotonic)
+    monkeypatch.setattr("slicefarm.coordinator.term.time", clock)
+    async with next_term(stage) as term:
+        status = await term.status("g/a")
+    assert status.state == "complete"
+    with the_bug():
+        assert not status.missed_deadline
+
+
+@open_bug
+async def test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_down_to_a_silent_store():
+    stage, ids = await after_a_takeover_with_many_forgotten_folders()
+    stage.farm.forgotten.listed({"s1": ids - {min(ids)}})
+    with the_bug():
+        assert stage.farm.forgotten.on("s0") == []

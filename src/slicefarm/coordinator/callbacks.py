@@ -33,18 +33,28 @@ async def keep_asking_for_archive(farm: Farm, stores: Stores, store: str) -> NoR
     """Readers of archived scans are sent to any store of the tier, and one may have started without the mount.
 
     Or under an account that may not open the scans' folders. Those are long, so it lists one only now and then.
+    It does so at once when another store fails to, since the folder may be at fault.
     """
-    blind, indexes, passed = farm.audits.without_archive, farm.catalog.indexes, None
-    while True:
-        report, scan_id = farm.fleet.stores[store].report, farm.audits.archived_id
-        trial = report and report.boot, scan_id, farm.fleet.now_s // _LIST_A_SCAN_EVERY_S
+    blind, shut_out, indexes, passed = farm.audits.without_archive, farm.audits.shut_out, farm.catalog.indexes, None
+
+    async def try_listing(scan_id: str, failures: dict[str, str]) -> bool:
         try:
-            if farm.catalog.archive_identity and indexes.pages("list", None) != indexes.pages("stored", None):
-                await stores.list_archived_blobs(store, "0" if trial == passed else scan_id)
-                passed = trial
-            blind.pop(store, None)
+            await stores.list_archived_blobs(store, scan_id)
         except Problem as problem:
             with contextlib.suppress(Problem):  # Then it is not the archive that fails.
                 await stores.summarise(store, [])
-                blind[store] = f"It cannot read the archive. {problem.detail}"
+                failures[store] = f"It cannot read the archive. {problem.detail}"
+            return False
+        failures.pop(store, None)
+        return True
+
+    while True:
+        report, scan_id = farm.fleet.stores[store].report, farm.audits.archived_id
+        trial = report and report.boot, scan_id, farm.fleet.now_s // _LIST_A_SCAN_EVERY_S, shut_out.keys() - {store}
+        if not farm.catalog.archive_identity or indexes.pages("list", None) == indexes.pages("stored", None):
+            blind.pop(store, None)
+            shut_out.pop(store, None)
+            passed = None
+        elif await try_listing("0", blind) and trial != passed:
+            passed = trial if await try_listing(scan_id, shut_out) else None
         await asyncio.sleep(_EVERY_S)

@@ -6,7 +6,7 @@ draining                      the names of the workers and stores that are being
 sealed                        those of these stores that no new record of a frame or a slice may name
 archive                       the name of the file by which the archive is known
 silences                      for how many seconds each store that is given up on has been silent
-forgotten                     by store, the ids of some scans that it may hold and the ledger lacks
+forgotten                     by store, the ids of some scans that it may hold and the ledger lacks, and a digest of all
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again

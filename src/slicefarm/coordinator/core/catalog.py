@@ -86,7 +86,7 @@ class Catalog:
         self.draining |= self.sealed  # A rescued ledger may have kept only that record.
         self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = _decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
-        self.forgotten = _decoded(values.get(FORGOTTEN_KEY), dict[str, list[str]]) or {}
+        self.forgotten = _decoded(values.get(FORGOTTEN_KEY), dict[str, tuple[list[str], str]]) or {}
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
         self.open: dict[str, Scan] = {}

@@ -95,7 +95,8 @@ def judge(farm: "Farm", leader: str) -> Health:
     tier = [name for name in up_tier if up[name].free_bytes > 0]
     machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
     blind = farm.audits.without_archive  # If all are, the archive is at fault, and its scans are called unreachable.
-    failing = (blind if up_tier - blind.keys() else {}) | farm.audits.uncallable
+    seeing, shut_out = up_tier - blind.keys(), farm.audits.shut_out  # So it is if all that see it fail on one folder.
+    failing = (shut_out if seeing - shut_out.keys() else {}) | (blind if seeing else {}) | farm.audits.uncallable
     troubled = {name: why for name in up if (why := up[name].trouble or failing.get(name))}
     cut_stores = _out_of_reach(needed, up.values())
     peers = up_tier.union(called.coordinators) - {leader}

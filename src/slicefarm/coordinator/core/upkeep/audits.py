@@ -55,7 +55,9 @@ class Audits:
         self.uncallable: dict[str, str] = {}
         """Why the leader's calls fail, by the store."""
         self.without_archive: dict[str, str] = {}
-        """Why a store that answers cannot read the archived scans."""
+        """Why a store that answers cannot read the archive at all."""
+        self.shut_out: dict[str, str] = {}
+        """Why one that can does not list the folder of `archived_id`."""
         self.archived_id = "0"
         """Of the scan that stores are tried on. The folder of the default never exists."""
         self._turns_taken = 0

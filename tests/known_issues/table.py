@@ -35,6 +35,12 @@ OPEN_BUGS = {
     ],
     "An HDF5 file can get wrong angles": [
         Plain("test_files.py::test_unwritten_angles_that_read_as_zero_are_not_used"),
+        Plain("test_files.py::test_the_fill_value_of_a_source_with_one_written_angle_is_not_used"),
+    ],
+    "A sound virtual dataset can be refused, or called incomplete": [
+        Plain("test_files.py::test_a_writer_whose_turn_never_came_needs_no_file"),
+        Plain("test_files.py::test_retakes_of_single_modules_count_although_the_frames_beneath_were_never_written"),
+        Plain("test_files.py::test_a_short_last_source_of_flats_has_lost_none"),
     ],
     "The report can mislead": [
         Plain(

@@ -6,7 +6,7 @@ import pytest
 from h5py.h5s import UNLIMITED
 
 from slicefarm.model.errors import Problem
-from tests.sources.scan_files import ANGLES, DARKS, PROJECTIONS, Read, dxchange, write_hdf5
+from tests.sources.scan_files import ANGLES, DARKS, PROJECTIONS, STACK, STACK_ANGLES, Read, dxchange, write_hdf5
 
 
 def add_series(path, name, values, block, file_name="part_%b.h5", inner=None):
@@ -90,3 +90,24 @@ def test_a_range_alone_does_not_say_whether_a_short_last_source_is_whole(h5, pro
     np.savetxt(angles := h5.with_name("list.txt"), ANGLES, header="degrees")
     read = Read(h5, angles=str(angles), **choices)
     assert read.settings.angles_deg == tuple(ANGLES) and not read.settings.lost_frames
+
+
+def test_a_range_is_refused_if_the_picked_frames_are_as_many_as_the_last_source_lacks(h5):
+    add_series(dxchange(h5, data=None, theta=(STACK_ANGLES, "degrees")), "data", STACK, 5)
+    with pytest.raises(Problem, match="for 12 projections or for 16"):
+        Read(h5, darks="0:2", flats="2:4", angle_range=(0, 165))
+
+
+def with_filled_angles(path, written):
+    """In a series of two sources. Only so many of the second's six were written."""
+    add_series(dxchange(path, theta=None), "theta", ANGLES, 6)
+    last = {"data": [*ANGLES[6:][:written], *[-9999] * (6 - written)], "fillvalue": -9999}
+    write_hdf5(path.with_name("part_1.h5"), {"theta": last})
+    return path
+
+
+def test_a_stray_fill_value_in_a_series_of_angles_is_none_of_them(h5):
+    assert Read(with_filled_angles(h5, 6), angle_units="degrees").is_the_scan()
+    (h5.parent / "cut").mkdir()
+    with pytest.raises(Problem, match="gives projection 10 the angle nan"):
+        Read(with_filled_angles(h5.parent / "cut" / h5.name, 4), angle_units="degrees")

@@ -276,3 +276,47 @@ def test_a_fill_value_far_from_the_angles_is_none_of_them(h5, chunks):
     dxchange(h5, theta={"data": [*ANGLES[:11], -9999], "chunks": chunks, "fillvalue": -9999})
     with pytest.raises(Problem, match="gives projection 11 the angle nan"):
         Read(h5)
+
+
+def with_spare_room(path, room, written, angles):
+    """Darks and flats lead the stack, unlabelled."""
+    data = {"shape": (room, 5, 7), "dtype": "u2", "chunks": (1, 5, 7)}
+    with h5py.File(dxchange(path, data=data, data_white=None, data_dark=None, theta=(angles, "degrees")), "a") as file:
+        file["exchange/data"][:written] = STACK[:written]
+    return path
+
+
+@pytest.mark.parametrize("room", [18, 20, 24])
+def test_a_list_that_may_cover_the_flats_of_a_stack_with_spare_room_is_refused(h5, room):
+    with_spare_room(h5, room, 16, STACK_ANGLES)
+    with pytest.raises(Problem, match="angles of the first 12 projections with --angles"):
+        Read(h5, darks="0:2", flats="2:4", stopped_early=True)
+    np.savetxt(angles := h5.with_name("list.txt"), ANGLES, header="degrees")
+    assert Read(h5, darks="0:2", flats="2:4", angles=str(angles)).is_the_scan()
+
+
+@pytest.mark.parametrize(("written", "angles"), [(10, ANGLES), (14, ANGLES), (12, STACK_ANGLES)])
+def test_a_list_that_fits_a_stack_with_picked_flats_serves_a_scan_that_stopped(h5, written, angles):
+    assert Read(with_spare_room(h5, 16, written, angles), darks="0:2", flats="2:4").is_the_scan(slice(written - 4))
+
+
+def with_retakes(path, modules, were_written):
+    """Frames 3 and 4 were taken again. `modules` are the rows of each mapping."""
+    first = {"shape": PROJECTIONS.shape, "dtype": "u2", "chunks": (1, 5, 7)}
+    with h5py.File(write_hdf5(path.with_name("a.h5"), {"first": first, "again": PROJECTIONS[3:5]}), "a") as file:
+        for index in range(12) if were_written else CAME:
+            file["first"][index] = PROJECTIONS[index if index in CAME else 0]
+    layout = h5py.VirtualLayout(PROJECTIONS.shape, "u2")
+    for rows in modules:
+        layout[:, rows] = h5py.VirtualSource("a.h5", "first", PROJECTIONS.shape)[:, rows]
+        layout[3:5, rows] = h5py.VirtualSource("a.h5", "again", (2, 5, 7))[:, rows]
+    return dxchange(path, data=layout)
+
+
+def test_retakes_count_although_the_frames_beneath_were_never_written(h5):
+    assert Read(with_retakes(h5, [np.s_[:]], were_written=False)).is_the_scan()
+
+
+def test_retakes_of_modules_with_a_gap_leave_the_other_frames_whole(h5):
+    read = Read(with_retakes(h5, [np.s_[:2], np.s_[3:]], were_written=True))
+    np.testing.assert_array_equal(np.delete(read.projections, 2, 1), np.delete(PROJECTIONS, 2, 1))

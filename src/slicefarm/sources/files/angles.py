@@ -101,6 +101,8 @@ class Angles:
         angles = self._contents.for_projections(column)
         if len(angles.values) == len(self._is_projection):
             angles = replace(angles, values=angles.values[self._is_projection])
+        else:
+            self._refuse_if_it_may_cover_all_frames(angles)
         certain: str | None = self._choices.angle_units or (
             "degrees" if self._contents.recorded() and not self._given else None
         )
@@ -124,6 +126,21 @@ class Angles:
         return [
             reading for one in found for reading in in_units(one.taken(angles.column, angles.doubt), angles, certain)
         ]
+
+    def _refuse_if_it_may_cover_all_frames(self, angles: AngleList) -> None:
+        """In a stack with spare room, a list for all frames is as long as one for more projections than were taken."""
+        count, picked = len(angles.values), np.flatnonzero(~self._is_projection)
+        last = np.flatnonzero(self._is_projection)[self._written[-1]]
+        if not picked.size or picked[0] > last:  # Either way each projection has the same angle.
+            return
+        end = max(last, picked[-1]) + 1
+        fits_the_stack = count == self._stored != end or count > self._stored == len(while_moving(angles.values))
+        if end <= count < len(self._is_projection) and not fits_the_stack:
+            raise invalid(
+                f"{angles.name} has {count} angles, and the stack ends after {end} of {len(self._is_projection)} "
+                "frames. So the list may cover the flats and darks too, or only planned projections. Give just the "
+                f"angles of the first {self._written[-1] + 1} projections with --angles."
+            )
 
     def _around_jump(self, read: Callable[[FrameIds | None], Reading]) -> list[Reading]:
         """A wide jump in the numbers is lost frames, or numbers that were skipped, or a counter that began again."""

@@ -97,7 +97,7 @@ def assemble(
     is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
     stored = list(itertools.compress(stored, is_projection))
     present = _present(contents.name, stored)
-    if spare := _unplanned(contents, stored, choices, angles):
+    if spare := _unplanned(contents, stored, len(is_projection) - len(stored), choices, angles):
         stored, is_projection = stored[:-spare], is_projection[: np.flatnonzero(is_projection)[-spare]]
     filled = _without_blanks(stored)
     written = present if recorded else filled
@@ -186,7 +186,7 @@ def _present(name: str, stored: Frames) -> list[int]:
     return present
 
 
-def _unplanned(contents: Contents, stored: Frames, choices: Choices, angles: AngleList | None) -> int:
+def _unplanned(contents: Contents, stored: Frames, picked: int, choices: Choices, angles: AngleList | None) -> int:
     """How many empty places at the end were never planned. Only the number of angles shows that."""
     if stored[-1] or choices.sinograms or not (spare := contents.spare_places()) or any(stored[-spare:]):
         return 0
@@ -198,7 +198,7 @@ def _unplanned(contents: Contents, stored: Frames, choices: Choices, angles: Ang
             planned = rotation.count
     if planned == len(stored) - spare:
         return spare
-    if choices.angle_range and planned != len(stored):
+    if choices.angle_range and (planned != len(stored) or spare == picked):  # The list may count the picked frames.
         raise invalid(
             f"The last source of {contents.name} is {spare} frames short, so the range may be meant for "
             f"{len(stored) - spare} projections or for {len(stored)}. Give all planned angles with --angles."

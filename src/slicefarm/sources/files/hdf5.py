@@ -251,6 +251,19 @@ def selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:
     return sorted({index for first, stop in blocks for index in range(first, min(stop, length))})
 
 
+def sources_of(
+    space: h5py.h5s.SpaceID, file_name: str, name: str, places: list[int], axis: int
+) -> Iterator[tuple[str, str, list[int]]]:
+    """The file, the dataset and the places of a mapping's source, or of each in a series that is numbered by `%b`."""
+    if "%b" not in file_name + name:
+        yield file_name.replace("%%", "%"), name.replace("%%", "%"), places
+        return
+    block = space.get_regular_hyperslab()[3][axis]
+    for number, start in enumerate(range(0, len(places), block)):
+        numbered = (part.replace("%b", str(number)).replace("%%", "%") for part in (file_name, name))
+        yield next(numbered), next(numbered), places[start : start + block]
+
+
 def require_whole(dataset: h5py.Dataset) -> None:
     """A dataset may be kept in raw files. HDF5 reads zeros, with no error, past the end of one."""
     left = dataset.nbytes
@@ -308,11 +321,12 @@ def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
     for space, file_name, name, source_space in dataset.virtual_sources():
         places = selected(space, len(written), axis)
         written[places] = True
-        if "%b" in file_name + name or nesting > MAX_NESTING:
+        if nesting > MAX_NESTING:
             continue
-        if (theirs := of_source(file_name.replace("%%", "%"), name.replace("%%", "%"))) is not None:
-            theirs = theirs[selected(source_space, len(theirs))][: len(places)]
-            written[places] = np.pad(theirs, (0, len(places) - len(theirs)))
+        for *source, some in sources_of(space, file_name, name, places, axis):
+            if (theirs := of_source(*source)) is not None:
+                theirs = theirs[selected(source_space, len(theirs))][: len(some)]
+                written[some] = np.pad(theirs, (0, len(some) - len(theirs)))
     require_end(dataset)
     return written
 

@@ -8,7 +8,7 @@ import contextlib
 import math
 import posixpath
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -150,7 +150,8 @@ def _virtual_frames(
     """A frame that is one whole frame of a source is read from there. One that is pieced together is left to HDF5."""
     if nesting > hdf5.MAX_NESTING:
         raise invalid(f"{dataset.name} is a virtual dataset whose sources lead round in a circle.")
-    needed, frames, mapped = set(wanted), dict[int, Frame | None](), Counter[int]()
+    needed, frames = set(wanted), dict[int, Frame | None]()
+    parts = defaultdict[tuple[tuple[int, ...], ...], set[int]](set)  # By rows and columns, so a retake counts once.
     for file_name, name, places, space, source_space in _mappings(dataset):
         if needed.isdisjoint(places):
             continue
@@ -158,8 +159,8 @@ def _virtual_frames(
             raise invalid(f"{dataset.name} takes frames from {file_name}, which is missing. Put that file back.")
         source = hdf5.require(files.open(path), name)
         hdf5.require_whole(source)
-        sides = (len(hdf5.selected(space, dataset.shape[axis], axis)) for axis in _axes(dataset)[-2:])
-        mapped.update(dict.fromkeys(needed.intersection(places), math.prod(sides)))
+        sides = (tuple(hdf5.selected(space, dataset.shape[axis], axis)) for axis in _axes(dataset)[-2:])
+        parts[tuple(sides)].update(needed.intersection(places))
         numbers = hdf5.selected(source_space, source.shape[0]) if source.ndim == 3 else [0]
         if _axes(dataset) != (0, 1, 2) or source.ndim not in (2, 3) or len(numbers) > len(places):
             pairs, whole = [(place, Frame(stack, place)) for place in places], False
@@ -171,8 +172,13 @@ def _virtual_frames(
             pairs = [(place, frame) for (place, _), frame in zip(used, found, strict=True) if frame]
             whole = source.shape[-2:] == stack.frame_shape and _has_whole_frames(space, stack.frame_shape)
         for place, frame in pairs:
-            if frames.get(place, frame):  # Where mappings overlap, HDF5 knows which one counts.
-                frames[place] = frame if whole and place not in frames else Frame(stack, place)
+            if whole and not frames.get(place):
+                frames[place] = frame
+            elif frames.get(place, frame):  # Where mappings overlap, HDF5 knows which one counts.
+                frames[place] = Frame(stack, place)
+    mapped = Counter[int]()
+    for part, filled in parts.items():
+        mapped.update(dict.fromkeys(filled, math.prod(map(len, part))))
     pixels = min(max(mapped.values(), default=0), math.prod(stack.frame_shape))  # Gaps between modules stay unmapped.
     return [frames.get(index) if mapped[index] >= pixels else None for index in wanted]
 
@@ -182,13 +188,8 @@ def _mappings(dataset: h5py.Dataset) -> Iterator[tuple[str, str, list[int], h5py
     frame_axis = _axes(dataset)[0]
     for space, file_name, name, source_space in dataset.virtual_sources():
         places = hdf5.selected(space, dataset.shape[frame_axis], frame_axis) if dataset.ndim == 3 else [0]
-        if "%b" not in file_name + name:
-            yield file_name.replace("%%", "%"), name.replace("%%", "%"), places, space, source_space
-            continue
-        block = space.get_regular_hyperslab()[3][frame_axis]  # A series of sources, each with one block of frames.
-        for number, start in enumerate(range(0, len(places), block)):
-            numbered = (part.replace("%b", str(number)) for part in (file_name, name))
-            yield next(numbered), next(numbered), places[start : start + block], space, source_space
+        for source in hdf5.sources_of(space, file_name, name, places, frame_axis):
+            yield *source, space, source_space
 
 
 def _has_whole_frames(space: h5py.h5s.SpaceID, shape: tuple[int, int]) -> bool:

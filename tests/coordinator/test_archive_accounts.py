@@ -53,3 +53,16 @@ async def test_a_blob_that_may_not_be_read_is_unreachable_and_not_lost_and_holds
     assert losses.unreachable["g/a"].note == "Cannot read it." and not losses.lost
     forbidden.clear()
     assert await stage.auditor._scrubber._try("g/a") and not losses.unreachable
+
+
+async def test_a_copy_of_the_manifest_that_may_not_be_read_gets_a_warning():
+    stage = await archived()
+    manifest = blob_name(MANIFEST_SLOT, stage.scan.header.manifest.digest)
+
+    async def check_archive(_, request):
+        copies = {blob: 1 if blob == manifest else 2 for blob in request.blobs}
+        return ArchiveCheck(copies, trouble="Cannot read it." if manifest in copies else "")
+
+    stage.disks.check_archive = check_archive
+    assert await stage.auditor._scrubber._try("g/a")
+    assert stage.farm.archive_troubles.get(stage.scan.id) == "Cannot read it."

@@ -70,6 +70,9 @@ OPEN_BUGS = {
         ),
     ],
     "Accepted scans can be late": [
+        Plain(
+            "test_coordinator.py::test_a_scan_that_borrows_memory_is_not_late_for_the_sums_that_its_lender_makes_again"
+        ),
         Plain("test_coordinator.py::test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it"),
         Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),
         Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
@@ -88,6 +91,11 @@ OPEN_BUGS = {
             "test_coordinator.py::test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a_minute"
         ),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
+    ],
+    "A readable scan can be called unreachable": [
+        Plain(
+            "test_archive_accounts.py::test_a_folder_of_second_copies_that_may_not_be_read_is_named_and_the_first_count"
+        ),
     ],
     "A worker can exit by itself": [
         Plain("test_answers.py::test_a_worker_that_cannot_compute_stays_up"),

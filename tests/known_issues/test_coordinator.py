@@ -123,3 +123,16 @@ async def test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_do
     stage.farm.forgotten.listed({"s1": ids - {min(ids)}})
     with the_bug():
         assert stage.farm.forgotten.on("s0") == []
+
+
+@open_bug
+def test_a_scan_that_borrows_memory_is_not_late_for_the_sums_that_its_lender_makes_again():
+    stage = BusyStage(3, gups=0.02, memory_gb=0.02)
+    stage.stream("g/slow", settings(96, 256, 150, fps=1.5, flats_last=False))  # It fills every worker.
+    stage.run(45)
+    with contextlib.suppress(Problem):
+        stage.stream("h/quick", settings(3, 256, 100, fps=100, deadline_s=3, flats_last=False))
+    stage.run(20)
+    assert [scan.name for scan in stage.farm.catalog.active()] == ["g/slow"]
+    with the_bug():
+        assert stage.tails_s.get("h/quick", 0) <= 3

@@ -128,8 +128,8 @@ class Scrubber:
         """Returns whether the check got to its end."""
         try:
             entry = await self._term.entry(name)
-            if entry and entry.header.in_archive and await self._has_manifest(entry):
-                await self._check(entry, await self._term.scan(name), only, paced)
+            if entry and entry.header.in_archive and (trouble := await self._check_manifest(entry)) is not None:
+                await self._check(entry, await self._term.scan(name), only, paced, trouble)
         except Exception as error:  # One scan's error must not end this leader.
             if not isinstance(error, Problem) or error.code != "deleted":
                 self._complaints.add("Cannot scrub an archived scan", error)
@@ -140,11 +140,12 @@ class Scrubber:
             self._troubled.pop(name, None)
         return True
 
-    async def _has_manifest(self, entry: Entry) -> bool:
+    async def _check_manifest(self, entry: Entry) -> str | None:
+        """None if it is lost. Otherwise what is wrong with one of its copies, if anything."""
         if not (manifest := entry.header.manifest):
-            return True
-        if all((await self._ask(entry, [blob_name(MANIFEST_SLOT, manifest.digest)])).copies.values()):
-            return True
+            return ""
+        if all((check := await self._ask(entry, [blob_name(MANIFEST_SLOT, manifest.digest)])).copies.values()):
+            return check.trouble
         try:
             self._farm.catalog.recall(await self._term.scan(entry.name))
         except Problem as problem:
@@ -153,12 +154,12 @@ class Scrubber:
             readable = await self._term.salvage.records(entry.header, self._term.running_tier()[0])
             self._farm.losses.manifest_missing(entry.name, True, readable)
             self._troubled[entry.name] = None
-            return False
+            return None
         self._farm.audits.add(entry.header.id)
-        return True
+        return ""
 
-    async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool) -> None:
-        farm, lost, trouble, forbidden = self._farm, list[str](), "", dict[str, str]()
+    async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool, trouble: str) -> None:
+        farm, lost, forbidden = self._farm, list[str](), dict[str, str]()
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
         left, description = sorted(needed.intersection(only or needed)), None if only else described(scan)
         if only:

@@ -5,7 +5,7 @@ import errno
 
 import pytest
 
-from slicefarm.bridges import spool
+from slicefarm.bridges import borrowing, spool
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
 from slicefarm.bridges.lenders import Lenders
 from slicefarm.bridges.pixels import Shape
@@ -99,6 +99,18 @@ async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_
     assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
     for scan in held:
         await asyncio.to_thread(check, farm, scan, right)
+
+
+async def test_a_scan_that_the_spool_does_not_know_is_found_behind_pages_of_later_ones(farm, bridges, monkeypatch):
+    monkeypatch.setattr(borrowing, "_PAGE", 1)
+    assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+    with pytest.MonkeyPatch.context() as patch:
+        make_read_only(patch)
+        assert await run(farm, bridges, [right := new_scan()], **PREVIOUS) == 0
+    assert await run(farm, bridges, [held := bare_scan(), new_scan(), new_scan()], **PREVIOUS) == 4
+    assert await run(farm, bridges) == 4
+    assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
+    await asyncio.to_thread(check, farm, held, right)
 
 
 def test_only_a_scan_with_the_same_prefix_and_an_unknown_time_in_between_puts_previous_in_doubt():

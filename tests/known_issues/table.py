@@ -20,8 +20,10 @@ OPEN_BUGS = {
         Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),
         Plain("test_bridge.py::test_very_slow_live_view_does_not_complete_a_step_scan"),
         Plain("test_bridge.py::test_an_unmarked_series_in_a_far_stronger_beam_leaves_the_scan_its_flats"),
+        Plain("test_bridge.py::test_a_long_unmarked_test_exposure_after_the_flats_does_not_replace_them"),
     ],
     "A bridge can lend old flats after its disk was read-only": [
+        Plain("test_bridge.py::test_no_centre_or_darks_are_lent_past_a_scan_that_a_read_only_spool_missed"),
         Plain(
             "test_bridge.py::test_flats_that_neither_a_read_only_spool_nor_the_cluster_took_do_not_give_way_to_older_ones"
         ),

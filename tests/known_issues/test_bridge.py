@@ -2,12 +2,13 @@
 
 import pytest
 
-from tests.bridges.rig import Bridges, new_scan
+from tests.bridges.rig import CENTER, Bridges, new_scan
 from tests.bridges.test_delivery import refuse, run
 from tests.bridges.test_previous import PREVIOUS, bare_scan, make_read_only
 from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
 from tests.bridges.test_series import LEVELS, Detector, taken_as, unmarked
 from tests.known_issues.expecting import open_bug, the_bug
+from tests.system.farm import scan_path
 
 
 def origins_of_projections(beamline):
@@ -100,3 +101,26 @@ def test_an_unmarked_series_in_a_far_stronger_beam_leaves_the_scan_its_flats(fla
     used = taken_as(detector, "flats")
     with the_bug():
         assert used == flats
+
+
+@open_bug
+def test_a_long_unmarked_test_exposure_after_the_flats_does_not_replace_them():
+    detector = unmarked("fp", "fff t pppp", {"f": 2500, "t": 50_000, "p": 2200}, exposures={"t": 20})
+    used = taken_as(detector, "flats")
+    with the_bug():
+        assert used == "fff"
+
+
+@open_bug
+@pytest.mark.parametrize("option", ["center_from", "darks_from"])
+async def test_no_centre_or_darks_are_lent_past_a_scan_that_a_read_only_spool_missed(farm, tmp_path, option):
+    with Bridges(tmp_path) as bridges:
+        assert await run(farm, bridges, [old := new_scan()]) == 0
+        with pytest.MonkeyPatch.context() as patch:
+            make_read_only(patch)
+            assert await run(farm, bridges, [new_scan()]) == 0
+        center = None if option == "center_from" else CENTER
+        assert await run(farm, bridges, [scan := new_scan(darks=0)], center=center, **{option: "previous"}) == 0
+    warnings = farm.get(scan_path(scan.name))["warnings"]
+    with the_bug():
+        assert not any(old.name in warning for warning in warnings), "The scan before last is the lender."

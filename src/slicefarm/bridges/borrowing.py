@@ -1,5 +1,6 @@
 """Getting the centre, flats and darks of a scan's `previous`, from the cluster or from the spool."""
 
+import itertools
 import logging
 from dataclasses import dataclass, field
 
@@ -12,6 +13,8 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
 
 log = logging.getLogger(__name__)
+
+_PAGE = 50
 
 
 @dataclass
@@ -75,8 +78,12 @@ async def _require_no_scan_between(
     """A start whose disk was read-only leaves no trace in the spool, but its scans are on the cluster."""
     if lender.number > spool.taken_before or lender.shape is None:  # Up to 0.7.0, a spool did not know all its scans.
         return
-    listed = await client.scans(scan.group, match=stem_of(scan.name).partition("/")[2])
-    names, state = [status.name for status in listed.scans], spool.state
+    match, names, state = stem_of(scan.name).partition("/")[2], list[str](), spool.state
+    for skip in itertools.count(0, _PAGE):
+        listed = await client.scans(scan.group, match, _PAGE, skip)
+        names += [status.name for status in listed.scans]
+        if not listed.more:
+            break
     if unknown := state.lenders.unknown(lender.name, scan, state.assembly.scans, names):
         raise invalid(
             f"{unknown[0]} was taken after {lender.name}, but this spool does not know it: its disk was read-only, "

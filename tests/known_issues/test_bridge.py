@@ -8,7 +8,6 @@ from tests.bridges.test_previous import PREVIOUS, bare_scan, make_read_only
 from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
 from tests.bridges.test_series import LEVELS, Detector, taken_as, unmarked
 from tests.known_issues.expecting import open_bug, the_bug
-from tests.system.farm import scan_path
 
 
 def origins_of_projections(beamline):
@@ -121,6 +120,6 @@ async def test_no_centre_or_darks_are_lent_past_a_scan_that_a_read_only_spool_mi
             assert await run(farm, bridges, [new_scan()]) == 0
         center = None if option == "center_from" else CENTER
         assert await run(farm, bridges, [scan := new_scan(darks=0)], center=center, **{option: "previous"}) == 0
-    warnings = farm.get(scan_path(scan.name))["warnings"]
+    warnings = farm.status(scan)["warnings"]
     with the_bug():
         assert not any(old.name in warning for warning in warnings), "The scan before last is the lender."

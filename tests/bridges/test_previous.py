@@ -104,10 +104,11 @@ async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_
 async def test_a_scan_that_the_spool_does_not_know_is_found_behind_pages_of_later_ones(farm, bridges, monkeypatch):
     monkeypatch.setattr(borrowing, "_PAGE", 1)
     assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
+    right, held = new_scan(), bare_scan()
     with pytest.MonkeyPatch.context() as patch:
         make_read_only(patch)
-        assert await run(farm, bridges, [right := new_scan()], **PREVIOUS) == 0
-    assert await run(farm, bridges, [held := bare_scan(), new_scan(), new_scan()], **PREVIOUS) == 4
+        assert await run(farm, bridges, [right], **PREVIOUS) == 0
+    assert await run(farm, bridges, [held, new_scan(), new_scan()], **PREVIOUS) == 4
     assert await run(farm, bridges) == 4
     assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
     await asyncio.to_thread(check, farm, held, right)

@@ -119,7 +119,8 @@ async def test_no_centre_or_darks_are_lent_past_a_scan_that_a_read_only_spool_mi
             make_read_only(patch)
             assert await run(farm, bridges, [new_scan()]) == 0
         center = None if option == "center_from" else CENTER
-        assert await run(farm, bridges, [scan := new_scan(darks=0)], center=center, **{option: "previous"}) == 0
+        scan = new_scan(darks=0)
+        assert await run(farm, bridges, [scan], center=center, **{option: "previous"}) == 0
     warnings = farm.status(scan)["warnings"]
     with the_bug():
         assert not any(old.name in warning for warning in warnings), "The scan before last is the lender."

@@ -36,10 +36,13 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "An HDF5 file can get wrong angles": [
+        Plain("test_unfinished_files.py::test_a_list_for_all_frames_that_ends_one_off_shifts_no_angle"),
+        Plain("test_unfinished_files.py::test_a_source_of_angles_with_no_storage_is_not_read_as_zeros"),
         Plain("test_files.py::test_unwritten_angles_that_read_as_zero_are_not_used"),
         Plain("test_files.py::test_the_fill_value_of_a_source_with_one_written_angle_is_not_used"),
     ],
     "A sound virtual dataset can be refused, or called incomplete": [
+        Plain("test_unfinished_files.py::test_whole_retakes_over_modules_with_a_gap_leave_the_other_frames"),
         Plain("test_files.py::test_a_writer_whose_turn_never_came_needs_no_file"),
         Plain("test_files.py::test_retakes_of_single_modules_count_although_the_frames_beneath_were_never_written"),
         Plain("test_files.py::test_a_short_last_source_of_flats_has_lost_none"),

@@ -1,4 +1,4 @@
-"""The open bugs, under the bold words that begin their line of "Known issues" in the README.
+"""The open bugs, under the bold words that begin their line in docs/known-issues.md.
 
 The names of plain tests say what should hold, and does not.
 """

@@ -1,4 +1,4 @@
-"""The table of open bugs, the README and this folder's files agree."""
+"""The table of open bugs, the manual and this folder's files agree."""
 
 import importlib
 import re
@@ -12,8 +12,8 @@ def names(kind):
     return sorted(row.name for rows in OPEN_BUGS.values() for row in rows if isinstance(row, kind))
 
 
-def test_each_row_has_its_line_in_the_readme_and_each_line_has_rows():
-    section = (HERE.parents[1] / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+def test_each_row_has_its_line_in_the_manual_and_each_line_has_rows():
+    section = (HERE.parents[1] / "docs/known-issues.md").read_text()
     titles = [line.partition(".**")[0].removeprefix("**") for line in re.findall(r"(?m)^- (.*)", section)]
     assert titles == list(OPEN_BUGS)
     assert [title for title, rows in OPEN_BUGS.items() if not rows] == []

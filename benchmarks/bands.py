@@ -22,7 +22,7 @@ from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
-from slicefarm.model.messages import Usage
+from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record, blob_name, digest_of
 from slicefarm.net.calls import node_session
 from slicefarm.net.keys import keys_of

@@ -19,7 +19,8 @@ from slicefarm import engine
 from slicefarm.client.retries import Retrier
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.model.config import Node
-from slicefarm.model.messages import Result, WorkerOrders, WorkerReport
+from slicefarm.model.messages.work import Result
+from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed

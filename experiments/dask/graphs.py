@@ -14,7 +14,7 @@ from distributed import Client, Future
 from experiments.dask import tasks
 from experiments.dask.layout import DaskLayout
 from experiments.dask.saved import SavedFrames, Span
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 from slicefarm.model.scan import BLOCK_ROWS
 
 log = logging.getLogger(__name__)

@@ -22,7 +22,7 @@ from slicefarm.blobs.protocol import BandRequest
 from slicefarm.blobs.slices import pack_slice
 from slicefarm.engine.rounding import Rounded
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FrameKind, ScanSettings, slot
 from slicefarm.net.calls import node_session

@@ -10,7 +10,7 @@ from weakref import WeakKeyDictionary
 
 from slicefarm.cli import main
 from slicefarm.engine.estimates import FIRST_LAYER, first_cut
-from slicefarm.model.messages import WINDOW_S
+from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.speed import CORE_BYTES_PER_S
 from slicefarm.worker.conveyor import Conveyor, Job
 

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from slicefarm.blobs.probing import timed
-from slicefarm.model.messages import Probe
+from slicefarm.model.messages.probes import Probe
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
-from slicefarm.model.messages import Usage
+from slicefarm.model.messages.workers import Usage
 from tests.coordinator.stage import Stage
 
 TICK_S = 0.1

@@ -4,7 +4,10 @@ from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.coordinator.core.catalog import Catalog, compacted_values, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
-from slicefarm.model.messages import Progress, Rates, Result, StoreReport, WorkerReport
+from slicefarm.model.messages.probes import Rates
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.work import Progress, Result
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys, headers_in
 from slicefarm.model.scan import ScanSettings

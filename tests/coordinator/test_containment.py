@@ -7,7 +7,8 @@ import pytest
 
 from slicefarm.coordinator.api.internal import hear_results
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.messages import Result, StoreReport
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, settings

@@ -1,6 +1,6 @@
 """What the leader tells workers and stores about the stores' loads, and about the scans that are about to end."""
 
-from slicefarm.model.messages import StoreReport
+from slicefarm.model.messages.stores import StoreReport
 from tests.coordinator.stage import Stage, kestrel
 
 

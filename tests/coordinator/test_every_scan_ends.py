@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Failure
+from slicefarm.model.messages.work import Failure
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, headers_in
 from tests.coordinator.stage import HOLDERS, Stage, settings, under
 from tests.coordinator.test_heights import PHASE

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from slicefarm.model.messages import Failure, Task
+from slicefarm.model.messages.work import Failure, Task
 from tests.coordinator.stage import Stage, settings, worker_report
 
 _ids = itertools.count()

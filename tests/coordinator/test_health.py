@@ -15,7 +15,7 @@ from slicefarm.coordinator.core.health.verdict import RollCall, judge
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import StoreReport
+from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
 from tests.coordinator.stage import Stage, config, settings, worker_report
 

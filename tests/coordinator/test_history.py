@@ -17,7 +17,7 @@ from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import StoreReport
+from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.records import FORMAT, FORMAT_KEY, HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.net.server import GROUP
 from tests.coordinator.memory_ledger import MemoryLedger

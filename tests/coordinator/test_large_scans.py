@@ -15,7 +15,7 @@ from slicefarm.coordinator.history import read_keys
 from slicefarm.ledger.protocol import Txn
 from slicefarm.model import selection
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import Result
+from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import Flaws, LeftOut, Sweep
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, digest_of
 from slicefarm.model.scan import MAX_ANGLES, MAX_NOTE_LENGTH, MAX_NOTES, MAX_REFERENCE_FRAMES, MAX_SIDE, ScanSettings

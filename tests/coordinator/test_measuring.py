@@ -4,7 +4,9 @@ import pytest
 
 from slicefarm.coordinator.core.measuring.probes import joint_rate
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Probed, StoreReport, Usage
+from slicefarm.model.messages.probes import Probed
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.workers import Usage
 from tests.coordinator.stage import Stage, kestrel, settings
 from tests.coordinator.test_admission import refusal
 

@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from slicefarm.coordinator.packing import Packer
-from slicefarm.model.messages import WorkerOrders
+from slicefarm.model.messages.workers import WorkerOrders
 from slicefarm.model.records import Record
 from tests.coordinator.stage import Stage, settings, worker_report
 

@@ -3,7 +3,7 @@
 import pytest
 
 from slicefarm.engine.footprint import Footprint
-from slicefarm.model.messages import Progress
+from slicefarm.model.messages.work import Progress
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_heights import PHASE
 

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 from slicefarm.model.speed import Speed
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report

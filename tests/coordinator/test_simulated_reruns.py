@@ -16,7 +16,8 @@ from slicefarm.coordinator.core.catalog import take_batch
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Result, StoreReport
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import CenterSearch, Origin, Rerun, Sweep
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings

@@ -13,7 +13,8 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, ru
 from slicefarm.coordinator.core.catalog import take_batch
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Result, StoreReport
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.work import Result
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, digest_of
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor

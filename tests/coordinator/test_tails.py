@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import StoreReport
+from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.records import Record
 from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings
 from tests.coordinator.terms import listed, next_term

@@ -1,6 +1,6 @@
 """Workers on the stores' side of the link, which nothing charges to it."""
 
-from slicefarm.model.messages import Windows
+from slicefarm.model.messages.workers import Windows
 from slicefarm.model.speed import Speed
 from tests.coordinator.stage import Stage, kestrel, settings
 

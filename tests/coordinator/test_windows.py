@@ -2,7 +2,7 @@
 
 import pytest
 
-from slicefarm.model.messages import WINDOW_S, Usage
+from slicefarm.model.messages.workers import WINDOW_S, Usage
 from tests.coordinator.stage import Stage, settings
 
 BUDGET_MB = WINDOW_S * 100

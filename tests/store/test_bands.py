@@ -17,7 +17,7 @@ from checker.lab.copies import StoredCopy
 from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
-from slicefarm.model.messages import Usage
+from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record, blob_name
 from slicefarm.net.calls import open_session
 from slicefarm.store.archive_source import ArchiveSource

@@ -12,7 +12,7 @@ import pytest
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import StoreOrders
+from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.store import copies
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.repair import plan_repairs
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import DRAINS_VALID_S
+from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys, blob_name
 from slicefarm.store.commits import Commit, Committer, Saved
 from slicefarm.store.copies import CopyWriter

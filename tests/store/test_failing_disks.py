@@ -23,7 +23,8 @@ from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Probe, StoreOrders
+from slicefarm.model.messages.probes import Probe
+from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.store import _native, housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk

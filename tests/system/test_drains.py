@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from slicefarm.model.config import load_config
-from slicefarm.model.messages import DRAINS_VALID_S
+from slicefarm.model.messages.stores import DRAINS_VALID_S
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_retention import blobs_on

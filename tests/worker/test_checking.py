@@ -10,7 +10,7 @@ from experiments.checks.scans import Made
 from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.engine.check import check_scan
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.conveyor import Job, KnownScan

@@ -8,7 +8,8 @@ import types
 import numpy as np
 
 from slicefarm.blobs.bands import pack_frame
-from slicefarm.model.messages import Task, Usage
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import Usage
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import ComputeChunk, Job, KnownScan
 from tests.bands import cut_band

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import ScanNews, Task, Windows, WorkerOrders
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import ScanNews, Windows, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor

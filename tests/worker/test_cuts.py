@@ -1,7 +1,8 @@
 """When a worker cuts early layers, and how those rows then return."""
 
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import WINDOW_S, ScanNews, Task, Windows, WorkerOrders
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import WINDOW_S, ScanNews, Windows, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import Stage, kestrel, settings

@@ -7,7 +7,7 @@ import pytest
 
 from slicefarm.blobs.bands import pack_frame
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import ScanNews, StandIns, WorkerOrders
+from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.net.loops import Bell
 from slicefarm.worker.conveyor import Conveyor

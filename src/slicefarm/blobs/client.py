@@ -27,7 +27,7 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import Probe, Probed
+from slicefarm.model.messages.probes import Probe, Probed
 from slicefarm.net.calls import pool_of
 from slicefarm.net.greeter import Greeter
 

@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 
-from slicefarm.model.messages import Probe, Probed
+from slicefarm.model.messages.probes import Probe, Probed
 
 MOST_PIECE_BYTES = 4 << 20
 _FIRST_PIECE_BYTES = 16 << 10

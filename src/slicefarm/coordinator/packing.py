@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import ScanNews, WorkerOrders
+from slicefarm.model.messages.workers import ScanNews, WorkerOrders
 
 _LIST = b"\xdd"
 """In MessagePack, four bytes of length follow this, and then the items."""

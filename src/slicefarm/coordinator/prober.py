@@ -12,7 +12,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.core.measuring.probes import joint_rate
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import LinkProbe, Probe, Probed
+from slicefarm.model.messages.probes import LinkProbe, Probe, Probed
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)

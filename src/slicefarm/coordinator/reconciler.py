@@ -22,7 +22,7 @@ from slicefarm.coordinator.core.upkeep.repair import has_layout
 from slicefarm.coordinator.reliance import Reliance
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import DRAINS_VALID_S
+from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import ENDED_PREFIX, Header
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together

@@ -10,7 +10,7 @@ import msgspec
 
 from slicefarm.ledger.client import Outcome
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import DRAINS_VALID_S
+from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY, SEALED_KEY
 
 _LONGEST_READ_S = 2.0

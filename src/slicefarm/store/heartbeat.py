@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
-from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints

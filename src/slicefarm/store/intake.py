@@ -12,7 +12,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.credentials import LinkKey
-from slicefarm.model.messages import StoreOrders
+from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.net.accepting import most_open_files
 from slicefarm.net.allowance import Allowance, Books
 from slicefarm.net.crowd import MOST_CLIENTS, Crowd

@@ -15,7 +15,7 @@ from aiohttp import web
 
 from slicefarm.blobs.probing import MOST_PIECE_BYTES, noise, timed
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import Probe
+from slicefarm.model.messages.probes import Probe
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.disk import Disk

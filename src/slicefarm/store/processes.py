@@ -31,7 +31,7 @@ from slicefarm.blobs.protocol import BandRequest
 from slicefarm.ledger.client import Ledger, Outcome
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import StoreOrders
+from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.net.front import Front, Request, route
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import RouteTotals

@@ -18,7 +18,7 @@ from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.sweeps import Sums
-from slicefarm.model.messages import Usage
+from slicefarm.model.messages.workers import Usage
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed

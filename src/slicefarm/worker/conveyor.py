@@ -19,7 +19,9 @@ from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import FIRST_LAYER, LAST_LAYER, first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, Progress, ScanNews, StandIns, Task, Windows, WorkerOrders
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.work import Progress, Task
+from slicefarm.model.messages.workers import WINDOW_S, ScanNews, StandIns, Windows, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings

@@ -12,7 +12,7 @@ from slicefarm.blobs.bands import Band, is_sound, row_shape
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import Usage
+from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import blob_name
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger

@@ -20,7 +20,7 @@ from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import Rounded
 from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Layer, Usage
+from slicefarm.model.messages.workers import Layer, Usage
 from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.hedging import Hedger

@@ -26,18 +26,9 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed, pack_slice
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import (
-    Failure,
-    Layer,
-    LinkProbe,
-    Result,
-    Searched,
-    Task,
-    Usage,
-    WorkerOrders,
-    WorkerReport,
-    results_gap_s,
-)
+from slicefarm.model.messages.probes import LinkProbe
+from slicefarm.model.messages.work import Failure, Result, Searched, Task
+from slicefarm.model.messages.workers import Layer, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session

@@ -28,7 +28,7 @@ from slicefarm.engine.check.sinogram import binned
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import Preview, Task
+from slicefarm.model.messages.work import Preview, Task
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient

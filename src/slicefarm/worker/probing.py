@@ -5,7 +5,7 @@ from functools import partial
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.probing import timed
-from slicefarm.model.messages import LinkProbe, Probed
+from slicefarm.model.messages.probes import LinkProbe, Probed
 
 
 async def probe_link(order: LinkProbe, boot: str, stores: Stores) -> Probed:

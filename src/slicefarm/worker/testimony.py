@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Failure, Task, WorkerOrders, WorkerReport
+from slicefarm.model.messages.work import Failure, Task
+from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderClient
 from slicefarm.worker.witness import NO_MEMORY

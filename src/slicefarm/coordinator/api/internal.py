@@ -5,7 +5,10 @@ from typing import Any
 
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
-from slicefarm.model.messages import Preview, Probed, Result, Searched, StoreOrders, StoreReport, WorkerReport
+from slicefarm.model.messages.probes import Probed
+from slicefarm.model.messages.stores import StoreOrders, StoreReport
+from slicefarm.model.messages.work import Preview, Result, Searched
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.report import RowCheck
 
 

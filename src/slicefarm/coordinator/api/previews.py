@@ -18,7 +18,8 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_OVERVIEW_SIZE, OVERVIEW_SIZE, PREVIEW_WAIT_S, Overview, OverviewRow
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Lent, Preview, StandIns
+from slicefarm.model.messages.work import Preview
+from slicefarm.model.messages.workers import Lent, StandIns
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, slot
 from slicefarm.net.server import bound_link, json_response, parse

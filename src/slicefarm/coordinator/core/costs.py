@@ -9,7 +9,7 @@ from slicefarm.coordinator.core.fleet import Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import first_cut
 from slicefarm.engine.footprint import Footprint
-from slicefarm.model.messages import WorkerReport
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 

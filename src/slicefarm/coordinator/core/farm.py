@@ -40,17 +40,10 @@ from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import (
-    LinkProbe,
-    Preview,
-    Probed,
-    Result,
-    StandIns,
-    StoreOrders,
-    StoreReport,
-    WorkerOrders,
-    WorkerReport,
-)
+from slicefarm.model.messages.probes import LinkProbe, Probed
+from slicefarm.model.messages.stores import StoreOrders, StoreReport
+from slicefarm.model.messages.work import Preview, Result
+from slicefarm.model.messages.workers import StandIns, WorkerOrders, WorkerReport
 from slicefarm.model.recipe import CenterSearch, Rerun
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings

@@ -13,7 +13,11 @@ from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.messages import HEARTBEAT_S, LinkProbe, Progress, StoreReport, Task, Windows, WorkerReport
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.probes import LinkProbe
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.work import Progress, Task
+from slicefarm.model.messages.workers import Windows, WorkerReport
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""

@@ -3,7 +3,8 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from slicefarm.model.messages import Layer, Preview, StandIns
+from slicefarm.model.messages.work import Preview
+from slicefarm.model.messages.workers import Layer, StandIns
 
 FRESH_S = 1.0
 KEPT_S = 5.0

@@ -10,7 +10,7 @@ from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.scan_records import ScanRecords
-from slicefarm.model.messages import Progress, Task
+from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings

@@ -18,7 +18,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import WorkerReport
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import detector_of
 from slicefarm.model.scan import USUAL_DEADLINE_S, group_of
 

@@ -25,7 +25,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.messages import WorkerReport
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import ScanSettings
 
 Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]

@@ -13,7 +13,8 @@ from slicefarm.coordinator.core.health.alarms import Names, alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.health import Alarm, Health, RoleHealth
-from slicefarm.model.messages import StoreReport, WorkerReport
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.roles import Role
 
 if TYPE_CHECKING:

@@ -6,7 +6,7 @@ as that lasts. Only fetches that fail or hang show it: a scan that is slow, or w
 
 from collections.abc import Sequence
 
-from slicefarm.model.messages import Progress
+from slicefarm.model.messages.work import Progress
 
 WARNING = "Workers get nowhere with this scan, so later ones pass it. Is a store or the archive out of reach?"
 _TIMEOUT_S = 8.0

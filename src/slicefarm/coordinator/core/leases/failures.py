@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Set
 from typing import TypeVar
 
 from slicefarm.coordinator.core.leases.deaths import Deaths
-from slicefarm.model.messages import Failure
+from slicefarm.model.messages.work import Failure
 
 T = TypeVar("T")
 

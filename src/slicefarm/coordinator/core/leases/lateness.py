@@ -15,7 +15,9 @@ from typing import NamedTuple
 from slicefarm.coordinator.core.costs import Costs
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, Progress
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.work import Progress
+from slicefarm.model.messages.workers import WINDOW_S
 
 _MARGIN = 3
 """A worker keeps up if it takes no more than this many times as long as was expected when it got the lease."""

@@ -17,7 +17,8 @@ from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.messages import Failure, Progress, Task, WorkerReport
+from slicefarm.model.messages.work import Failure, Progress, Task
+from slicefarm.model.messages.workers import WorkerReport
 
 
 class Leasing:

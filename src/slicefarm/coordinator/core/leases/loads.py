@@ -5,7 +5,7 @@ from collections.abc import Container, Mapping
 from slicefarm.coordinator.core.costs import LOOKAHEAD_S, Costs, task_bytes
 from slicefarm.coordinator.core.fleet import Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 
 
 class Load:

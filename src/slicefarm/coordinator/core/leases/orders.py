@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.previews import spare_bytes_per_s
 from slicefarm.coordinator.core.scan import Containing, Scan
-from slicefarm.model.messages import ScanNews, StandIns, Task, WorkerOrders
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
 
 
 def orders_for(

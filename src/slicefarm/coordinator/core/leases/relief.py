@@ -17,7 +17,7 @@ from slicefarm.coordinator.core.costs import Costs, able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import WINDOW_S
+from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
 
 _EVERY_S = 1.0

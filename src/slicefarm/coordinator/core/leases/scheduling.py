@@ -34,7 +34,7 @@ from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.engine.estimates import LAST_LAYER
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 from slicefarm.model.speed import Speed
 
 _KEEPING_UP = 0.8

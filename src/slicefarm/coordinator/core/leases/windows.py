@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.costs import goes_in_layers
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import WINDOW_S, Windows
+from slicefarm.model.messages.workers import WINDOW_S, Windows
 from slicefarm.model.speed import CORE_BYTES_PER_S
 
 _FULL = 0.8

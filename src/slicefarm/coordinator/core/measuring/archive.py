@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping
 
-from slicefarm.model.messages import Task
+from slicefarm.model.messages.work import Task
 
 _BAND_BYTES = 1 << 18
 """What opening a file and seeking count as."""

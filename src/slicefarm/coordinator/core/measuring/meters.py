@@ -9,7 +9,9 @@ from slicefarm.coordinator.core.measuring.gauge import Gauge
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.measuring.starvation import Starvation
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.messages import Rates, StoreReport, WorkerReport
+from slicefarm.model.messages.probes import Rates
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING
 from slicefarm.model.speed import CORE_BYTES_PER_S
 

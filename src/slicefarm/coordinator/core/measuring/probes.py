@@ -7,7 +7,7 @@ from typing import Literal
 
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.messages import Probe, Probed
+from slicefarm.model.messages.probes import Probe, Probed
 
 Subject = Literal["disk", "link", "cores"]
 

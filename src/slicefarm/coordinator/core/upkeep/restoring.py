@@ -18,7 +18,7 @@ from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.losses import Losses
-from slicefarm.model.messages import Result
+from slicefarm.model.messages.work import Result
 
 _SCANS_AT_ONCE = 16
 _MOST_MISMATCHES = 2

@@ -1,0 +1,77 @@
+"""A store's report, and the orders that answer it."""
+
+import math
+
+import msgspec
+
+from slicefarm.model.messages.probes import Rates
+from slicefarm.model.records import Record
+
+DRAINS_VALID_S = 1.0
+"""A store begins no write by older knowledge of the drains, unless the ledger is slow."""
+
+
+class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    boot: str
+    release: str = ""
+    """Stores up to 0.7.0 name none."""
+    free_bytes: int
+    total_bytes: int = 0
+    cores: int = 1
+    """How many it can use."""
+    cpu_s: float = 0
+    """Of all its processes. This and the figures down to `held_back_s` are totals since it started."""
+    runnable_s: float = 0
+    """For how long its event loop had a core or waited for one."""
+    bands: int = 0
+    band_bytes: int = 0
+    """What it gave to workers."""
+    slice_bytes: int = 0
+    """What it took from workers."""
+    reads: int = 0
+    """Readers' requests."""
+    disk_bytes: int = 0
+    disk_busy_s: float = 0
+    """For all writes. A disk can be busy all the time and still take more, in larger appends."""
+    frames: int = 0
+    frame_bytes: int = 0
+    """What it took from detectors, before packing."""
+    held_back_s: float = 0
+    """For how long frames or slices had to wait for their turn. Meanwhile the stores were the limit."""
+    under_way_bytes: int = 0
+    """Of the frames, copies and slices that it is receiving or saving just now."""
+    packed: list[tuple[str, bool, int, int]] = []
+    """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
+    rates: Rates | None = None
+    saved: list[tuple[str, str, Record]] = []
+    """Scan id, slot and record of frames just seen in the ledger."""
+    saved_at: dict[str, float] = {}
+    """By the scan's id, the Unix time of the last of those."""
+    takes_writes: bool = True
+    """Its disk's latest write has neither failed nor hung."""
+    trouble: str = ""
+    """How its disk, or the ledger, has lately failed it."""
+    reaches: frozenset[str] | None = None
+    """The stores and coordinators of its configuration, but for those that it cannot call."""
+    answering: frozenset[str] | None = None
+    """Those of them that have answered it since either last started or failed."""
+    to_repair: list[str] = []
+    """Scans with a copy that turned out damaged or missing here."""
+    to_tidy: list[str] = []
+    """Scans that were written to, and so may have a needless copy here."""
+
+
+class StoreOrders(msgspec.Struct, frozen=True):
+    stores_down: list[str]
+    order: list[str] = []
+    """The ids of the active scans, the most urgent first."""
+    rates: Rates | None = None
+    crowding: dict[str, float] = {}
+    """As in `WorkerOrders`."""
+    unhurried: frozenset[str] = frozenset()
+    """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""
+    draining: frozenset[str] = frozenset()
+    sealed: frozenset[str] = frozenset()
+    asked_s: float = -math.inf
+    """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

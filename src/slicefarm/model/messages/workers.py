@@ -1,0 +1,147 @@
+"""A worker's report, and the orders that answer it."""
+
+import math
+
+import msgspec
+
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.probes import LinkProbe
+from slicefarm.model.messages.work import Failure, Progress, Task
+from slicefarm.model.recipe import Origin
+from slicefarm.model.records import Record
+from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.speed import Speed
+
+WINDOW_S = 0.35
+"""So much of the link's time may be under way. More only lengthens its queues, until they drop packets."""
+
+
+def results_gap_s(hold_s: float) -> float:
+    """In a crowd, a worker lets its next results gather for this long."""
+    return hold_s - HEARTBEAT_S
+
+
+Cursor = tuple[str, int]
+"""The id of a feed of frames, and a place in it."""
+
+
+class Usage(msgspec.Struct, array_like=True):
+    """Totals since the worker started. `WorkerStatus` explains them."""
+
+    updates: float = 0
+    compute_s: float = 0
+    starved_s: float = 0
+    fetched_bytes: int = 0
+    returned_bytes: int = 0
+
+
+class Layer(msgspec.Struct, frozen=True, array_like=True):
+    """These stores keep an early layer of a slice."""
+
+    scan_id: str
+    row: int
+    digest: str
+    base: str
+    holders: tuple[str, ...]
+
+
+class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    boot: str
+    """Differs with every start of a process."""
+    engine: str
+    behind_link: bool = True
+    cores: int
+    memory_bytes: float
+    staging_bytes: float = math.inf
+    speed: Speed
+    cpu_s: float = 0
+    tasks: list[Progress] = []
+    failures: list[Failure] = []
+    """Repeated until a report with them is answered."""
+    waiting_bytes: dict[str, tuple[float, float]] = {}
+    """By scan: about how much is ready to be fetched, and to be returned, with what is on its way."""
+    paces: dict[str, tuple[float, float]] = {}
+    """By scan: the seconds of its path that fetching a byte of pixels and returning a slice lately took, or else 0."""
+    layers: list[Layer] = []
+    """Those sent since its last report, for readers who follow a scan."""
+    leaving: bool = False
+    """This is its last report."""
+    term: str = ""
+    cursors: dict[str, Cursor] = {}
+    """How much of each scan's frame feed it has heard."""
+    usage: Usage = msgspec.field(default_factory=Usage)
+    fails_own_test: bool = False
+    reaches: frozenset[str] | None = None
+    answering: frozenset[str] | None = None
+    """Both as in `StoreReport`."""
+
+
+class Windows(msgspec.Struct, frozen=True, array_like=True):
+    """A worker may start a transfer for a scan while it has fewer bytes of that scan under way."""
+
+    fetching: float = math.inf
+    returning: float = math.inf
+    early: float = 0
+    """For early layers of slices, which get what no scan needs."""
+
+    def opens_after(self, before: "Windows") -> bool:
+        return bool((self.fetching and not before.fetching) or (self.returning and not before.returning))
+
+
+class Lent(msgspec.Struct, frozen=True):
+    """Some frames of another scan, by slot."""
+
+    scan: str
+    scan_id: str
+    records: dict[str, Record]
+
+
+class StandIns(msgspec.Struct, frozen=True):
+    """What previews use in place of a centre, flats or darks that are still to come."""
+
+    center: float
+    center_source: str
+    references: dict[FrameKind, Lent]
+
+
+class ScanNews(msgspec.Struct, frozen=True):
+    scan_id: str
+    settings: ScanSettings | None
+    """Sent until the worker reports a cursor into the scan's present feed."""
+    frames: list[tuple[int, Record]]
+    """By position. A frame comes again when its holders change."""
+    cursor: Cursor
+    published: list[int]
+    awaited: list[int]
+    to_preview: list[tuple[int, int]]
+    """Rows of the worker's own tasks, and previews of rows that nobody holds. Each has the most pixels a side."""
+    origin: Origin | None = None
+    """Sent with the settings."""
+    center: float | None = None
+    """None until it is found and in the ledger, if the settings have none."""
+    centers_by_value: tuple[float, ...] = ()
+    """Sent with the centre of a sweep whose values each have their own."""
+    to_search: bool = False
+    """This worker should find the centre."""
+    from_archive: bool = False
+    """Its frames may come at any speed."""
+    windows: Windows = Windows()
+    stand_ins: StandIns | None = None
+    """Sent with previews that may be sketched."""
+    sketching_bytes_per_s: float = math.inf
+    """This worker's part of the link for the frames of sketches."""
+
+
+class WorkerOrders(msgspec.Struct, frozen=True):
+    term: str
+    tasks: list[Task]
+    """All that the worker should hold, the most urgent first."""
+    scans: list[ScanNews]
+    stores_down: list[str]
+    """To be tried last: the silent ones, and those being drained."""
+    hold_s: float = HEARTBEAT_S
+    """How long its next report will be held if there is no news."""
+    probe: LinkProbe | None = None
+    crowding: dict[str, float] = {}
+    """By store: how many times the usual amount it has under way. Those that have no more are left out."""

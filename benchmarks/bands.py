@@ -28,12 +28,12 @@ from slicefarm.net.calls import node_session
 from slicefarm.net.keys import keys_of
 from slicefarm.net.server import serving
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from slicefarm.store.bands import BAND_THREADS, BandService
-from slicefarm.store.disk import Disk
-from slicefarm.store.recent import RecentFrames
-from slicefarm.store.tally import Tally
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.urgency import Urgency
+from slicefarm.store.serving.bands import BAND_THREADS, BandService
 from slicefarm.store.threads import Threads
-from slicefarm.store.urgency import Urgency
 from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher
 

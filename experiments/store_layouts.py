@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from slicefarm.ledger.files import sync_directory
-from slicefarm.store.pack import Pack
+from slicefarm.store.keeping.pack import Pack
 
 _BATCHES, _BLOBS, _BLOB = 40, 32, os.urandom(6000)
 

@@ -1,5 +1,5 @@
 from slicefarm.blobs.protocol import BandRequest, split_bands
-from slicefarm.store.recent import RecentFrames
+from slicefarm.store.keeping.recent import RecentFrames
 
 
 def cut_band(blob, rows):

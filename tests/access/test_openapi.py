@@ -16,8 +16,8 @@ from slicefarm.coordinator.api import public
 from slicefarm.coordinator.api.openapi.operations import ERRORS
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
-from slicefarm.store.ingest import Ingest
-from slicefarm.store.readers import ReaderService
+from slicefarm.store.receiving.ingest import Ingest
+from slicefarm.store.serving.readers import ReaderService
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually

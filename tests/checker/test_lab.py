@@ -16,12 +16,12 @@ from checker.lab.clock import Clock
 from checker.lab.disks import Folder
 from checker.lab.plan import CLAIMS, DESTRUCTIVE, KINDS, SEQUELS, TARGETS, draw_plan
 from checker.lab.system import PRIVATE, why_impossible
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.disk import Disk
 
 PRELUDE = """
 import errno, mmap, os, pathlib, random, socket, subprocess, sys, time
 from checker.lab import copies
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.disk import Disk
 from checker.lab.disks import Volume
 from checker.lab.network import Bridge
 root = pathlib.Path(sys.argv[1], "disk")

@@ -12,7 +12,7 @@ from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import ENDED_PREFIX, blob_name
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.disk import Disk
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, settings
 

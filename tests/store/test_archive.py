@@ -11,13 +11,15 @@ from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, open_session
-from slicefarm.store import archive
-from slicefarm.store.archive import ArchiveService
-from slicefarm.store.disk import Disk
+from slicefarm.store.archiving import archive
+from slicefarm.store.archiving.archive import ArchiveService
+from slicefarm.store.keeping.disk import Disk
 
 
 async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_counts(tmp_path, monkeypatch):
-    monkeypatch.setattr("slicefarm.store.archive.time", SimpleNamespace(monotonic=itertools.count(step=2).__next__))
+    monkeypatch.setattr(
+        "slicefarm.store.archiving.archive.time", SimpleNamespace(monotonic=itertools.count(step=2).__next__)
+    )
     names = [f"projections.{row}.ab" for row in range(5)]
     disk = Disk(tmp_path / "store", print, print)
     disk.write("0a", {name: pack_blocks(name, b"pixels!!") for name in names})

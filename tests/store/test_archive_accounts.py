@@ -15,8 +15,8 @@ from slicefarm.ledger.archive_owner import Places
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.server import problem_response
-from slicefarm.store.archive import ArchiveService
-from slicefarm.store.disk import Disk
+from slicefarm.store.archiving.archive import ArchiveService
+from slicefarm.store.keeping.disk import Disk
 
 NAMES = [f"projections.{row}.ab" for row in range(3)]
 ORIGINAL, COPY, CLONE = (Places({path}, {"ledger": {seal}}) for path, seal in ("aa", "bb", "ac"))
@@ -55,7 +55,7 @@ async def archive(tmp_path):
 
 @pytest.fixture(autouse=True)
 def whole_batches(monkeypatch):
-    monkeypatch.setattr("slicefarm.store.archive.for_a_while", iter)
+    monkeypatch.setattr("slicefarm.store.archiving.archive.for_a_while", iter)
 
 
 def refuse(patch, method, *files, code=errno.EPERM):

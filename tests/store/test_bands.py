@@ -20,13 +20,13 @@ from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record, blob_name
 from slicefarm.net.calls import open_session
-from slicefarm.store.archive_source import ArchiveSource
-from slicefarm.store.bands import BandService
-from slicefarm.store.disk import Disk
-from slicefarm.store.recent import RecentFrames
-from slicefarm.store.tally import Tally
+from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.urgency import Urgency
+from slicefarm.store.serving.bands import BandService
 from slicefarm.store.threads import Threads
-from slicefarm.store.urgency import Urgency
 from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher
 from tests.coordinator.stage import config, settings

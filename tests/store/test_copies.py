@@ -13,11 +13,11 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import StoreOrders
-from slicefarm.store import copies
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.disk import Disk
-from slicefarm.store.drains import Drains
-from slicefarm.store.intake import Intake
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.receiving.intake import Intake
+from slicefarm.store.saving import copies
+from slicefarm.store.saving.copies import CopyWriter
+from slicefarm.store.saving.drains import Drains
 from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config

@@ -12,8 +12,8 @@ from slicefarm.blobs.protocol import Link
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header
-from slicefarm.store.deletions import Deletions
-from slicefarm.store.readers import Previews, ReaderService
+from slicefarm.store.serving.deletions import Deletions
+from slicefarm.store.serving.readers import Previews, ReaderService
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.test_read_lease import clock, leader  # noqa: F401
 from tests.store.test_readers import BLOB, CONFIG, SCAN, disk  # noqa: F401

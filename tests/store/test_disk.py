@@ -14,9 +14,9 @@ from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.drafts import Draft
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.layering.drafts import Draft
 
 NAME = "projections.0.abc"
 PIXELS = random.Random(1).randbytes(250)
@@ -225,7 +225,7 @@ def test_large_blobs_are_written_directly_only_while_the_disk_is_quick(disk, mon
         ways.append(how[-1])
         clock.monotonic.return_value += 0.5 if len(ways) == 3 else 0.001
 
-    monkeypatch.setattr("slicefarm.store.disk.time", clock)
+    monkeypatch.setattr("slicefarm.store.keeping.disk.time", clock)
     monkeypatch.setattr(_native, "append", timed)
     for row in range(20):
         disk.write("5c", blobs := blobs_of([row], 600_000 if row else 6000))

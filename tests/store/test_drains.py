@@ -18,10 +18,10 @@ from slicefarm.coordinator.core.upkeep.repair import plan_repairs
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys, blob_name
-from slicefarm.store.commits import Commit, Committer, Saved
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.drains import Drains, Marks
-from slicefarm.store.heartbeat import Outbox
+from slicefarm.store.measuring.heartbeat import Outbox
+from slicefarm.store.saving.commits import Commit, Committer, Saved
+from slicefarm.store.saving.copies import CopyWriter
+from slicefarm.store.saving.drains import Drains, Marks
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
 from tests.store.test_copies import WillingPeers
@@ -47,7 +47,7 @@ async def test_fresh_orders_spare_the_read_and_those_that_waited_through_a_pause
 
 
 async def test_only_the_first_write_waits_for_a_slow_ledger(monkeypatch):
-    monkeypatch.setattr("slicefarm.store.drains.time", Mock(monotonic=(clock := Mock(return_value=0))))
+    monkeypatch.setattr("slicefarm.store.saving.drains.time", Mock(monotonic=(clock := Mock(return_value=0))))
     ledger, answers = ledger_with(DRAINING_KEY, "s0"), asyncio.Queue()
 
     async def transact(read):
@@ -204,7 +204,7 @@ async def test_one_request_succeeds_whenever_two_unsealed_stores_on_different_ma
 
 
 async def test_a_write_ends_although_its_silent_peers_time_out_in_turns(monkeypatch):
-    monkeypatch.setattr("slicefarm.store.copies._DISK_SILENCE_S", 0.2)
+    monkeypatch.setattr("slicefarm.store.saving.copies._DISK_SILENCE_S", 0.2)
     writer, waiting = writer_that_prefers(["s0", "s1", "s2"], "abb", Marks()), []
     writer._hedger.delay_s = lambda _: 0
 

@@ -25,15 +25,16 @@ from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import Probe
 from slicefarm.model.messages.stores import StoreOrders
-from slicefarm.store import _native, housekeeping, lines
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.heartbeat import Outbox, keep_reporting
-from slicefarm.store.pack import Extent
-from slicefarm.store.peers import PeerService
-from slicefarm.store.probes import ProbeService
-from slicefarm.store.pulse import Pulse
-from slicefarm.store.tally import Tally
+from slicefarm.store import _native
+from slicefarm.store.keeping import housekeeping, lines
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.pack import Extent
+from slicefarm.store.keeping.pulse import Pulse
+from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting
+from slicefarm.store.measuring.probes import ProbeService
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.serving.peers import PeerService
 from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
 from tests.waiting import eventually
 
@@ -196,7 +197,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
     monkeypatch.setattr(os, "fdatasync", lambda _: (writes.append(1), answers.wait(60)))
     for function in ("posix_fadvise", "preadv"):
         monkeypatch.setattr(os, function, lambda *_: (reads.append(1), reads_hang and answers.wait(60), 0)[-1])
-    for name in ("pulse._EVERY_S", "heartbeat.HEARTBEAT_S", "heartbeat._LEAST_GAP_S"):
+    for name in ("keeping.pulse._EVERY_S", "measuring.heartbeat.HEARTBEAT_S", "measuring.heartbeat._LEAST_GAP_S"):
         monkeypatch.setattr(f"slicefarm.store.{name}", 0.001)
     disk.pulse = Pulse(disk.folder, clock := Mock(return_value=0))
     (stamp := disk.folder / "stamp").write_text("5")
@@ -226,7 +227,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
 async def test_a_disk_that_takes_writes_and_answers_no_reads_is_dead_after_a_long_while(disk, monkeypatch):
     asked, answers = threading.Event(), threading.Event()
     monkeypatch.setattr(Extent, "read_uncached", lambda _: (asked.set(), answers.wait(60)))
-    monkeypatch.setattr("slicefarm.store.pulse._EVERY_S", 0.001)
+    monkeypatch.setattr("slicefarm.store.keeping.pulse._EVERY_S", 0.001)
     pulse = Pulse(disk.folder, clock := Mock(return_value=0))
     (stamp := disk.folder / "stamp").write_text("5")
     monkeypatch.setattr(pulse, "try_a_write", pulse.note_written)
@@ -247,7 +248,7 @@ async def test_a_disk_that_takes_writes_and_answers_no_reads_is_dead_after_a_lon
 
 
 async def test_the_trial_read_is_of_a_whole_page_that_no_file_system_keeps_with_its_metadata(disk, monkeypatch):
-    monkeypatch.setattr("slicefarm.store.pulse._EVERY_S", 0.001)
+    monkeypatch.setattr("slicefarm.store.keeping.pulse._EVERY_S", 0.001)
     pulse, read = Pulse(disk.folder, Mock(return_value=0)), []
     pulse.note_written()  # A store that is busy from its start needs one too.
     with ThreadPoolExecutor(2) as threads:
@@ -286,7 +287,11 @@ def test_remains_never_replace_a_copy_that_is_sent_again_meanwhile(disk, monkeyp
 
 
 async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_ledger(disk, monkeypatch):
-    for name in ("ledger.client._PAUSE_S", "ledger.client._CHECK_MARK_EVERY_S", "store.heartbeat.HEARTBEAT_S"):
+    for name in (
+        "ledger.client._PAUSE_S",
+        "ledger.client._CHECK_MARK_EVERY_S",
+        "store.measuring.heartbeat.HEARTBEAT_S",
+    ):
         monkeypatch.setattr(f"slicefarm.{name}", 0.001)
     outbox, leader = Outbox(), MagicMock(call=AsyncMock(return_value=StoreOrders([])))
     ledger = Mock(transact=AsyncMock(side_effect=Problem(503, "unavailable", "Cut off.")))
@@ -303,7 +308,7 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):
-    monkeypatch.setattr("slicefarm.store.peers._READ_TIMEOUT_S", 0.01)
+    monkeypatch.setattr("slicefarm.store.serving.peers._READ_TIMEOUT_S", 0.01)
     answered = threading.Event()
     disk.read_whole = lambda *_, **__: answered.wait(10)
     request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(CopyRequest("5c", NAME, "other"))))
@@ -342,7 +347,7 @@ def test_a_pack_whose_index_can_be_neither_read_nor_written_is_examined_once(dis
     disk.write("5c", blobs := blobs_of(range(3)))
     disk, inode = restarted(tmp_path), (tmp_path / "blobs/5c/index").stat().st_ino
     monkeypatch.setattr(lines, "examine", examine := Mock(wraps=lines.examine))
-    monkeypatch.setattr("slicefarm.store.disk._KEEP_INDEX_S", -1)
+    monkeypatch.setattr("slicefarm.store.keeping.disk._KEEP_INDEX_S", -1)
     fail_for(monkeypatch, Path, "read_bytes", errno.EIO, lambda path: path.stat().st_ino == inode)
     fail_for(monkeypatch, os, "preadv", errno.EIO, lambda file, *_: os.fstat(file).st_ino == inode)
     make_read_only(monkeypatch)
@@ -425,7 +430,7 @@ def test_a_disk_that_hangs_gives_copies_up_and_a_drop_that_is_stuck_holds_up_no_
 
 
 def test_a_disk_that_fails_a_drop_stops_listing_the_copy_and_tries_again_later(disk, monkeypatch):
-    monkeypatch.setattr("slicefarm.store.disk.time", clock := SimpleNamespace(monotonic=lambda: 0))
+    monkeypatch.setattr("slicefarm.store.keeping.disk.time", clock := SimpleNamespace(monotonic=lambda: 0))
     with monkeypatch.context() as patch:
         patch.setattr(os, "pwrite", failing(errno.EIO))
         with pytest.raises(Problem, match="Input/output"):
@@ -453,7 +458,7 @@ def test_the_remains_of_a_copy_have_zeros_for_a_bad_page_and_replace_no_copy(dis
 
 @pytest.mark.parametrize("reads_fail", [True, False])
 async def test_a_disk_that_fails_writes_and_reads_lists_nothing_from_memory(disk, monkeypatch, reads_fail):
-    monkeypatch.setattr("slicefarm.store.pulse._EVERY_S", 0.001)
+    monkeypatch.setattr("slicefarm.store.keeping.pulse._EVERY_S", 0.001)
     disk.write("ab", {NAME: BLOB})
     (stamp := disk.folder / "stamp").write_text("5")
     sound, failing = disk.summary("ab"), Mock(side_effect=OSError(errno.EIO, "Input/output error"))

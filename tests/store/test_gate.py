@@ -13,12 +13,12 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
-from slicefarm.store.frames import Layout
-from slicefarm.store.gate import REQUEST_BYTES, Gate, Turn, Window
-from slicefarm.store.ingest import Ingest
-from slicefarm.store.strain import Strain
-from slicefarm.store.tally import Tally
-from slicefarm.store.urgency import Pace, Urgency
+from slicefarm.store.measuring.strain import Strain
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.frames import Layout
+from slicefarm.store.receiving.gate import REQUEST_BYTES, Gate, Turn, Window
+from slicefarm.store.receiving.ingest import Ingest
+from slicefarm.store.receiving.urgency import Timetable, Urgency
 
 STEP_S = 0.005
 LIVE, BULK = Priority.LIVE, Priority.BULK
@@ -259,7 +259,7 @@ async def test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_s
 
     queue, frame = Queue(), {"size_bytes": (1 << 19) - REQUEST_BYTES, "has_arrived": True}
     settings = ScanSettings(rows=1, columns=2, angles_deg=tuple(range(101)), darks=0, flats=1, fps=20)
-    scan = Header("early", "active", 1, "engine"), settings, (pace := Pace(settings)), Layout(settings, 1, {})
+    scan = Header("early", "active", 1, "engine"), settings, (pace := Timetable(settings)), Layout(settings, 1, {})
     pace.priority("projections", 0, time.monotonic() - 5.6)  # So frame 100 is 0.6 s late.
     path = {"group": "g", "kind": "projections", "index": "100"}
     request = SimpleNamespace(match_info=path, headers={}, check_size=max, has_arrived=True, read_body=hang_up)
@@ -302,7 +302,7 @@ def test_the_leaders_order_wins_and_headers_decide_without_one():
 
 
 def test_a_frame_is_ahead_only_if_it_comes_over_a_second_before_its_time():
-    pace = Pace(ScanSettings(rows=1, columns=2, angles_deg=(0.0,), darks=0, flats=1, fps=100))
+    pace = Timetable(ScanSettings(rows=1, columns=2, angles_deg=(0.0,), darks=0, flats=1, fps=100))
     assert pace.priority("flats", 0, now_s=10) is LIVE  # It says nothing about when projections are due.
     assert pace.priority("projections", 500, now_s=50) is LIVE  # This store may have started in the middle.
     assert [pace.priority("projections", index, now_s=52) for index in (790, 810)] == [LIVE, BULK]

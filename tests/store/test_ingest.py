@@ -9,10 +9,10 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.server import RECHECK, unauthorized
-from slicefarm.store.frames import Layout
-from slicefarm.store.ingest import Ingest
-from slicefarm.store.tally import Tally
-from slicefarm.store.urgency import Pace
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.frames import Layout
+from slicefarm.store.receiving.ingest import Ingest
+from slicefarm.store.receiving.urgency import Timetable
 
 ENDED = Header("ab", "complete", 1, "engine", manifest=Record("cd", ("s0",)))
 
@@ -46,7 +46,7 @@ async def test_a_small_frame_is_not_saved_if_its_token_was_revoked_while_it_wait
     request.match_info, request.headers = {"group": "g", "kind": "flats", "index": "0"}, {}
     request.read_body = AsyncMock(return_value=bytes(4))
     settings = ScanSettings(rows=1, columns=2, angles_deg=(0, 90), darks=0, flats=1)
-    scan = Header("ab", "active", 1, "engine"), settings, Pace(settings), Layout(settings, 1, {})
+    scan = Header("ab", "active", 1, "engine"), settings, Timetable(settings), Layout(settings, 1, {})
     with pytest.raises(Problem) as refusal:
         await Ingest(None, saver, MagicMock(enter=revoke), None, Tally(), None, None, None)._save(request, "g/a", scan)
     assert refusal.value.status == 401
@@ -58,11 +58,13 @@ async def test_only_a_frame_that_keeps_its_scans_pace_is_counted_as_timely(monke
     class Request(dict):
         has_arrived, check_size, transport = True, max, types.SimpleNamespace(is_closing=lambda: True)
 
-    monkeypatch.setattr("slicefarm.store.ingest.time", types.SimpleNamespace(monotonic=lambda: 100, time=lambda: 100))
+    monkeypatch.setattr(
+        "slicefarm.store.receiving.ingest.time", types.SimpleNamespace(monotonic=lambda: 100, time=lambda: 100)
+    )
     request, gate, tally = Request({RECHECK: AsyncMock()}), MagicMock(enter=AsyncMock()), Tally()
     request.match_info, request.headers = {"group": "g", "kind": "flats", "index": "0"}, {}
     request.read_body = AsyncMock(return_value=bytes(4))
-    pace = Pace(settings := ScanSettings(rows=1, columns=2, angles_deg=(0, 90), darks=0, flats=1))
+    pace = Timetable(settings := ScanSettings(rows=1, columns=2, angles_deg=(0, 90), darks=0, flats=1))
     pace.priority("flats", 0, now_s=100 - began_ago_s)
     scan = Header("ab", "active", 1, "engine"), settings, pace, Layout(settings, 1, {})
     with pytest.raises(ConnectionResetError):

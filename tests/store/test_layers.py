@@ -11,10 +11,10 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.store import layers
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.layering import layers
+from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.threads import Threads
 from tests.blobs.test_layers import joined, packed_layers
 from tests.blobs.test_slices import noise

@@ -11,8 +11,8 @@ from slicefarm.blobs.protocol import UNREADABLE
 from slicefarm.local.inspection import obstacles
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
 from tests.store.test_disk import BLOB, NAME
 from tests.store.test_failing_disks import fail_for, failing
 

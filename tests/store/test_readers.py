@@ -20,12 +20,12 @@ from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
-from slicefarm.store.archive_source import ArchiveSource
-from slicefarm.store.disk import Disk
-from slicefarm.store.pack import Extent
-from slicefarm.store.readers import Previews, ReaderService
-from slicefarm.store.strain import SpareTime, Strain
-from slicefarm.store.tally import Tally
+from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.pack import Extent
+from slicefarm.store.measuring.strain import SpareTime, Strain
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.serving.readers import Previews, ReaderService
 
 SCAN, BLOB = "ab", "slices.0.cd"
 IMAGE = np.random.default_rng(0).random((1100, 1100), np.float32)

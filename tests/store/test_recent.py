@@ -6,8 +6,8 @@ import numpy as np
 
 from slicefarm.blobs.bands import is_sound, pack_frame
 from slicefarm.blobs.protocol import BandRequest, split_bands
-from slicefarm.store import recent as module
-from slicefarm.store.recent import RecentFrames
+from slicefarm.store.keeping import recent as module
+from slicefarm.store.keeping.recent import RecentFrames
 
 SHAPE, ROWS = (50, 2), range(3, 9)
 NAMES = [f"projections.{index}.abc" for index in range(60)]

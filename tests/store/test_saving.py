@@ -10,13 +10,13 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import OPEN, Record, ScanKeys
 from slicefarm.net.loops import run_together
-from slicefarm.store.commits import Commit, Committer
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.disk import Disk
-from slicefarm.store.frames import Frame
-from slicefarm.store.heartbeat import Outbox
-from slicefarm.store.saving import Saver
-from slicefarm.store.strain import Strain
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.measuring.heartbeat import Outbox
+from slicefarm.store.measuring.strain import Strain
+from slicefarm.store.receiving.frames import Frame
+from slicefarm.store.saving.commits import Commit, Committer
+from slicefarm.store.saving.copies import CopyWriter
+from slicefarm.store.saving.saver import Saver
 from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config

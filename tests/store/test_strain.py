@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from slicefarm.store.strain import Door, SpareTime, Strain
-from slicefarm.store.tally import Tally
+from slicefarm.store.measuring.strain import Door, SpareTime, Strain
+from slicefarm.store.measuring.tally import Tally
 
 
 class Store:
@@ -114,7 +114,7 @@ async def test_readers_that_waited_are_all_served_once_the_scan_is_over():
 
 @pytest.mark.parametrize("is_used_up", [False, True])
 async def test_nothing_is_spent_on_a_reader_who_gives_up_while_their_share_is_used_up(monkeypatch, is_used_up):
-    monkeypatch.setattr("slicefarm.store.strain._AT_THE_DOOR_S", 0)
+    monkeypatch.setattr("slicefarm.store.measuring.strain._AT_THE_DOOR_S", 0)
     taken, requests = asyncio.Queue(), [b"GET /links/left", b"GET /links/stayed", b"PUT /v1/scans/"]
     door = Door(SimpleNamespace(is_used_up=is_used_up, is_short=True), taken.put_nowait)
     with contextlib.ExitStack() as stack:

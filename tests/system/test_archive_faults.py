@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 import requests
 
-from slicefarm.store.recent import _RECENT_S
+from slicefarm.store.keeping.recent import _RECENT_S
 from tests.system.farm import found_in, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import flip, restart, settled

@@ -21,8 +21,8 @@ from slicefarm import Client
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.front import Front, route
+from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.processes import Loads, Owner, _loads, _pass, _passed, load_of
-from slicefarm.store.tally import Tally
 from tests.access.test_groups import member
 from tests.access.test_operations import statuses_heard
 from tests.ledger.rig import is_alive

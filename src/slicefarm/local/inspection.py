@@ -18,7 +18,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.paths import is_dir
 from slicefarm.net.keys import keys_of
 from slicefarm.net.tls import authorities, showing, trusting
-from slicefarm.store.pack import INDEX_FILE, PACK_FILE
+from slicefarm.store.keeping.pack import INDEX_FILE, PACK_FILE
 
 
 def risks(config: ClusterConfig, file: Path) -> Iterator[str]:

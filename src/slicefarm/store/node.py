@@ -24,24 +24,24 @@ from slicefarm.net.greeter import GREET_EVERY_S
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
-from slicefarm.store.archive import ArchiveService
-from slicefarm.store.archive_source import ArchiveSource
-from slicefarm.store.bands import BAND_THREADS, BandService
-from slicefarm.store.commits import Committer
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.deletions import Deletions
-from slicefarm.store.disk import Disk
-from slicefarm.store.drains import Drains
-from slicefarm.store.heartbeat import Outbox, keep_reporting
-from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
-from slicefarm.store.intake import Bounds, Intake
-from slicefarm.store.layers import LayerService
-from slicefarm.store.peers import PeerService
-from slicefarm.store.probes import ProbeService
+from slicefarm.store.archiving.archive import ArchiveService
+from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
+from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.layering.layers import LayerService
+from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting
+from slicefarm.store.measuring.probes import ProbeService
+from slicefarm.store.measuring.strain import Door, SpareTime
 from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
-from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
-from slicefarm.store.recent import RecentFrames
-from slicefarm.store.strain import Door, SpareTime
+from slicefarm.store.receiving.intake import Bounds, Intake
+from slicefarm.store.saving.commits import Committer
+from slicefarm.store.saving.copies import CopyWriter
+from slicefarm.store.saving.drains import Drains
+from slicefarm.store.serving.bands import BAND_THREADS, BandService
+from slicefarm.store.serving.deletions import Deletions
+from slicefarm.store.serving.peers import PeerService
+from slicefarm.store.serving.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.threads import Threads
 
 _WRITER_THREADS = 16

@@ -37,13 +37,13 @@ from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import RouteTotals
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import checks, decode, message_response, read_message
-from slicefarm.store.commits import Commit, Saved
-from slicefarm.store.copies import Writer
-from slicefarm.store.drains import Drains
-from slicefarm.store.intake import Intake
-from slicefarm.store.recent import RecentFrames
-from slicefarm.store.strain import Strain
-from slicefarm.store.tally import Tally
+from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.measuring.strain import Strain
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.intake import Intake
+from slicefarm.store.saving.commits import Commit, Saved
+from slicefarm.store.saving.copies import Writer
+from slicefarm.store.saving.drains import Drains
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from slicefarm.store.tally import Stopwatch
+from slicefarm.store.measuring.tally import Stopwatch
 
 T = TypeVar("T")
 

@@ -18,7 +18,7 @@ from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.probes import Probe
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.disk import Disk
 
 _MOST_OF_FREE_SPACE = 0.01
 """Other stores may share the file system."""

@@ -21,11 +21,11 @@ from slicefarm.blobs.protocol import (
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.archive import for_a_while
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.readers import Previews
-from slicefarm.store.receiving import BATCH_PATH, Receiver, require_kind
+from slicefarm.store.archiving.archive import for_a_while
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.receiving.receiver import BATCH_PATH, Receiver, require_kind
+from slicefarm.store.serving.readers import Previews
 
 _READ_TIMEOUT_S = 15.0
 """The leader waits ever longer for copies that are slow, and cannot tell those from a disk that hangs."""

@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterator
 
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.net.complaints import Complaints
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
 
 log = logging.getLogger(__name__)
 

@@ -29,9 +29,10 @@ from slicefarm.blobs.protocol import BLOB_PATTERN
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import is_file
-from slicefarm.store import _native, lines
-from slicefarm.store.blob_source import is_a_shortage
-from slicefarm.store.lines import DIRECT_BYTES, FREE, PAGE_BYTES, TORN, UNKNOWN, Line
+from slicefarm.store import _native
+from slicefarm.store.keeping import lines
+from slicefarm.store.keeping.blob_source import is_a_shortage
+from slicefarm.store.keeping.lines import DIRECT_BYTES, FREE, PAGE_BYTES, TORN, UNKNOWN, Line
 
 log = logging.getLogger(__name__)
 

@@ -14,8 +14,8 @@ from typing import NoReturn
 from slicefarm.model.errors import unavailable
 from slicefarm.net.accepting import first_bytes, has_hung_up, most_open_files
 from slicefarm.net.loops import run_together
-from slicefarm.store.heartbeat import thread_runnable_s
-from slicefarm.store.tally import Tally
+from slicefarm.store.measuring.heartbeat import thread_runnable_s
+from slicefarm.store.measuring.tally import Tally
 
 _STRAINED_S, _MOST_LATE_S, _LOOKS = 0.007, 0.04, 8
 """Neither a single stall nor the wait for another thread is taken for strain."""

@@ -14,9 +14,9 @@ from dataclasses import dataclass
 
 from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import unavailable
-from slicefarm.store.strain import Strain
-from slicefarm.store.tally import Tally
-from slicefarm.store.urgency import Urgency
+from slicefarm.store.measuring.strain import Strain
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.urgency import Urgency
 
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""

@@ -22,11 +22,11 @@ from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.disk import Disk
-from slicefarm.store.drafts import Draft
-from slicefarm.store.receiving import Receiver
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.layering.drafts import Draft
+from slicefarm.store.receiving.receiver import Receiver
+from slicefarm.store.saving.copies import CopyWriter
 
 _PATH = rf"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:layers\.[0-9]+\.[0-9a-f]+}}"
 _PEER_TIMEOUT_S = 2.0

@@ -13,10 +13,10 @@ from typing import NoReturn
 from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
-from slicefarm.store.commits import Commit, Saved
-from slicefarm.store.copies import Writer
-from slicefarm.store.frames import Frame
-from slicefarm.store.strain import Strain
+from slicefarm.store.measuring.strain import Strain
+from slicefarm.store.receiving.frames import Frame
+from slicefarm.store.saving.commits import Commit, Saved
+from slicefarm.store.saving.copies import Writer
 
 _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""

@@ -23,10 +23,10 @@ from slicefarm.blobs.protocol import NO_COPY, SCAN_ID_PATTERN, UNREADABLE, Listi
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
-from slicefarm.store.blob_source import BlobSource, NoCopyError, is_a_shortage
-from slicefarm.store.lines import DIRECT_BYTES
-from slicefarm.store.pack import Extent, Pack, is_ours
-from slicefarm.store.pulse import Pulse
+from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError, is_a_shortage
+from slicefarm.store.keeping.lines import DIRECT_BYTES
+from slicefarm.store.keeping.pack import Extent, Pack, is_ours
+from slicefarm.store.keeping.pulse import Pulse
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000

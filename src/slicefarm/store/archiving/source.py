@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from slicefarm.blobs.format import ReadAt
 from slicefarm.blobs.protocol import ARCHIVE_SECOND_COPIES
-from slicefarm.store.blob_source import BlobSource, NoCopyError
+from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 
 T = TypeVar("T")
 

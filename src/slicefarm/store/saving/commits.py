@@ -13,8 +13,8 @@ from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
-from slicefarm.store.drains import names_in
-from slicefarm.store.heartbeat import Outbox
+from slicefarm.store.measuring.heartbeat import Outbox
+from slicefarm.store.saving.drains import names_in
 
 _MOST_RECORDS = 1000
 _OVERTAKE_AFTER_S, _GATHER_S = 0.05, 0.01

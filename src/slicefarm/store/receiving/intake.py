@@ -23,17 +23,17 @@ from slicefarm.net.metrics import Meter
 from slicefarm.net.server import checks
 from slicefarm.net.shared import Board
 from slicefarm.net.tls import showing
-from slicefarm.store.commits import Commit, Saved
-from slicefarm.store.copies import Writer
-from slicefarm.store.drains import Marks
-from slicefarm.store.gate import Gate
-from slicefarm.store.ingest import Ingest
-from slicefarm.store.receiving import Receiver
-from slicefarm.store.saving import Saver
-from slicefarm.store.strain import Strain
-from slicefarm.store.tally import Tally
+from slicefarm.store.measuring.strain import Strain
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.gate import Gate
+from slicefarm.store.receiving.ingest import Ingest
+from slicefarm.store.receiving.receiver import Receiver
+from slicefarm.store.receiving.urgency import Urgency
+from slicefarm.store.saving.commits import Commit, Saved
+from slicefarm.store.saving.copies import Writer
+from slicefarm.store.saving.drains import Marks
+from slicefarm.store.saving.saver import Saver
 from slicefarm.store.threads import Threads
-from slicefarm.store.urgency import Urgency
 
 _PACKER_THREADS = 16
 """They never touch the disk, so a store whose disk hangs still passes frames on."""

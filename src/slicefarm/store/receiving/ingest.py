@@ -20,12 +20,12 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan, require_still_in_force
-from slicefarm.store.frames import Frame, Layout
-from slicefarm.store.gate import Gate, Turn
-from slicefarm.store.saving import Saver
-from slicefarm.store.tally import Tally
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.frames import Frame, Layout
+from slicefarm.store.receiving.gate import Gate, Turn
+from slicefarm.store.receiving.urgency import Timetable, Urgency
+from slicefarm.store.saving.saver import Saver
 from slicefarm.store.threads import Threads
-from slicefarm.store.urgency import Pace, Urgency
 
 _REMEMBERED_SCANS = 256
 _TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0
@@ -37,7 +37,7 @@ _TINY_BYTES = 1 << 18
 class _Scan(NamedTuple):
     header: Header
     settings: ScanSettings
-    pace: Pace
+    pace: Timetable
     plain: Layout
     """That of most requests."""
 
@@ -156,7 +156,7 @@ class Ingest:
     async def _look_up(self, name: str) -> _Scan:
         header, values = await self._read(name)
         settings = msgspec.msgpack.decode(values[ScanKeys(header.id).settings], type=ScanSettings)
-        scan = self._scans.get(name) or _Scan(header, settings, Pace(settings), Layout(settings, 1, {}))
+        scan = self._scans.get(name) or _Scan(header, settings, Timetable(settings), Layout(settings, 1, {}))
         self._urgency.meet(header.id, header.order)
         if not header.ended:
             self._scans[name] = scan

@@ -13,9 +13,9 @@ from slicefarm.model.roles import forbidden
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import ROLE, message_response, parse
-from slicefarm.store.copies import Writer
-from slicefarm.store.gate import Gate, Turn
-from slicefarm.store.tally import Tally
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.gate import Gate, Turn
+from slicefarm.store.saving.copies import Writer
 
 BATCH_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
 

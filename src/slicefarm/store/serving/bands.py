@@ -11,13 +11,13 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import BLOB_PATTERN, BandRequest, BlobRequest, join_bands, split_bands
 from slicefarm.model.errors import invalid
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.archive_source import ArchiveSource
-from slicefarm.store.blob_source import BlobSource, NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.recent import RecentFrames
-from slicefarm.store.tally import Tally
+from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.threads import Threads
-from slicefarm.store.urgency import Urgency
 
 T = TypeVar("T")
 

@@ -19,8 +19,8 @@ from typing import Any
 
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
-from slicefarm.store.lines import PAGE_BYTES
-from slicefarm.store.pack import Extent
+from slicefarm.store.keeping.lines import PAGE_BYTES
+from slicefarm.store.keeping.pack import Extent
 
 log = logging.getLogger(__name__)
 

@@ -39,7 +39,7 @@ class Urgency:
         return len(self._listed) + self._orders[scan_id] if scan_id in self._orders else LAST
 
 
-class Pace:
+class Timetable:
     """Tells when a detector outruns its declared rate. It goes by frames' numbers, since a store sees only a share."""
 
     def __init__(self, settings: ScanSettings) -> None:

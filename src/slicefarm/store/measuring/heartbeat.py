@@ -19,9 +19,9 @@ from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.disk import Disk
-from slicefarm.store.tally import Tally
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.saving.copies import CopyWriter
 
 _LEAST_GAP_S = 0.02
 _QUIET_S = 2.0

@@ -49,8 +49,8 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
 from slicefarm.model.records import MANIFEST_SLOT, blob_slot
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk, remove_folder
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk, remove_folder
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)

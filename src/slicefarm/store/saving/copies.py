@@ -12,10 +12,10 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.drains import Drains
-from slicefarm.store.recent import RecentFrames
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.saving.drains import Drains
 from slicefarm.store.threads import Threads
 
 T = TypeVar("T")

@@ -7,10 +7,10 @@ import contextlib
 
 from slicefarm.blobs.format import Bytes
 from slicefarm.model.errors import unavailable
-from slicefarm.store import lines
-from slicefarm.store.blob_source import NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.lines import FREE, PAGE_BYTES
+from slicefarm.store.keeping import lines
+from slicefarm.store.keeping.blob_source import NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.lines import FREE, PAGE_BYTES
 
 _HEAD_BYTES = 1 << 16
 

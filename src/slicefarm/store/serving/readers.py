@@ -33,12 +33,12 @@ from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.server import GROUP, LINK_PATH, require_still_in_force
-from slicefarm.store.archive_source import ArchiveSource
-from slicefarm.store.blob_source import BlobSource, NoCopyError
-from slicefarm.store.disk import Disk
-from slicefarm.store.layers import LayerService
-from slicefarm.store.strain import SpareTime, Strain
-from slicefarm.store.tally import Tally
+from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
+from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.layering.layers import LayerService
+from slicefarm.store.measuring.strain import SpareTime, Strain
+from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.threads import to_its_end
 
 T = TypeVar("T")

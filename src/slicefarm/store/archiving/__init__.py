@@ -1,0 +1,1 @@
+"""Moving scans to the facility's archive, and reading them there."""

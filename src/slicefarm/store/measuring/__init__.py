@@ -1,0 +1,1 @@
+"""What a store measures of itself, and reports to the coordinator."""

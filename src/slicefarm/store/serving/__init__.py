@@ -1,0 +1,1 @@
+"""How copies leave a store: as bands for workers, as slices for readers, and whole for repair."""

@@ -50,6 +50,9 @@ class LiveScan(msgspec.Struct, kw_only=True):
     name: str
     number: int = 0
     """Its place in the order of taking, from 1."""
+    unseen_after: int | None = None
+    """The number of the last earlier scan after which the bridge may have missed something. It borrows only from later
+    ones. Spools up to 0.8.0 lack this, so their scans borrow from none."""
     shape: Shape
     geometry: Geometry
     notes: list[str]
@@ -155,6 +158,8 @@ class Assembly(msgspec.Struct):
     """Frames that a crash took while they waited for their scan."""
     taken: int = 0
     """How many scans have begun."""
+    unseen_after: int = 0
+    """How many had begun when the bridge last lost track of the detector."""
 
     # What the shell has yet to act on.
     dropped: list[int | None] = []
@@ -167,6 +172,10 @@ class Assembly(msgspec.Struct):
     @property
     def owner(self) -> Owner:
         return Owner(self.stem, self.chosen)
+
+    def lose_track(self) -> None:
+        """Scans, flats or darks may have been taken unseen, so no later scan borrows from one that has begun by now."""
+        self.unseen_after = self.taken
 
     def begin(
         self,
@@ -188,7 +197,7 @@ class Assembly(msgspec.Struct):
         placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
         scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
         self.taken += 1
-        scan.number, scan.chosen = self.taken, owner.chosen
+        scan.number, scan.unseen_after, scan.chosen = self.taken, self.unseen_after, owner.chosen
         self.scans.append(scan)
         for kind, references in lead.items():
             frames = sorted(references.frames.items())

@@ -45,6 +45,7 @@ showed, its cause, its fix and its test.
 - [forecasts-and-short-scans](forecasts-and-short-scans.md): Three reports about the scheduler that are no bugs.
 - [repeats](repeats.md): Repeating work only for those who have stopped.
 - [shift-runs](shift-runs.md): Every run of the shift and the crowd behind the figures of 0.6.0.
+- [limits-of-the-inputs](limits-of-the-inputs.md): Faults of a worker or a scan that nothing can show.
 - [failing-tasks](failing-tasks.md): What an error in a task does.
 - [crowd](crowd.md): Serving 1,000 workers.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.

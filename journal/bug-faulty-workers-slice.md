@@ -1,6 +1,6 @@
 # A faulty worker's slice is published
 
-Admitted by the manual of 0.7.0. A model that listed the open bugs wrote `test_a_faulty_workers_slice_is_not_published`, which **still fails**.
+Admitted by the manual of 0.7.0. A model that listed the open bugs wrote a test for it. What is left is now [a stated limit](limits-of-the-inputs.md).
 
 **What is fixed.** A worker computed its engine's fingerprint only at its start, so a machine that went bad later kept its good name. It now does so every minute, for 35 ms
 of one core. After a mismatch its reports and results carry the wrong fingerprint until it restarts, and the leader already refuses those. Slices of the minute before may be wrong.

@@ -19,7 +19,7 @@ The 690 scans of `experiments.checks` with seeds 7000 to 7004 have the findings 
 
 **Cost.** One of 50 sound scans with that coincidence has the finding. Each checked row's answer has about 20 more bytes, and the check bins every flat instead of ten.
 
-**Still open.** The flats are used, with only the warning. A sample whose pattern is lost in the noise cannot be told from a
+**[A limit](limits-of-the-inputs.md).** The flats are used, with only the warning. A sample whose pattern is lost in the noise cannot be told from a
 beam that fell.
 
 **Tests.** `tests/engine/test_mixups.py`, and `test_mixed_up_frames_are_named_until_they_are_skipped_and_a_stream_is_told` in `tests/system/test_report.py`.

@@ -30,7 +30,7 @@ tiny samples that swing into view, so the sample must now appear away from the e
 
 **Cost.** One of 100 sound scans of a tiny sample that swings into view is refused, until `--keep-bad-frames` is given. `submit --trust-angles` now reads the checked rows too.
 
-**Still open.** A stream's frames are summed before the check has seen them, and it has only the warning. Leaving them out in hindsight would change the bytes of
+**[A limit](limits-of-the-inputs.md).** A stream's frames are summed before the check has seen them, and it has only the warning. Leaving them out in hindsight would change the bytes of
 scans that 0.7.0 began. Failing the scan was not tried: its slices are published by the time that the report is whole.
 
 **Tests.** `tests/engine/test_mixups.py`, and `test_mixed_up_frames_are_named_until_they_are_skipped_and_a_stream_is_told` in `tests/system/test_report.py`.

@@ -38,6 +38,6 @@ With new seeds, that cut such rows from 13 of 120 to 1, and left the first three
 
 That one false warning, and one more binning of each dense row, are the cost.
 
-**Still open.** A full turn that is declared as half has no jump, and rows whose steps are mostly noise show none. 0.7.0 named a few more, but it also refused half of the good ones.
+**[A limit](limits-of-the-inputs.md).** A full turn that is declared as half has no jump, and rows whose steps are mostly noise show none. 0.7.0 named a few more, but it also refused half of the good ones.
 
 **Tests.** `test_wrong_angles_are_refused_behind_a_wide_sample_that_lets_few_counts_through` and the three after it, in `tests/engine/test_check.py`.

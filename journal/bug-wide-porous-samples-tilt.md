@@ -16,6 +16,6 @@ falls by 20% and changes its stripes, with no closing flats, and [are still open
 
 **Cost.** One more comparison of mirror images for each wide row.
 
-**Still open.** Pores that are near the noise show neither a tilt nor a lean.
+**[A limit](limits-of-the-inputs.md).** Pores that are near the noise show neither a tilt nor a lean.
 
 **Test.** `test_the_tilt_of_a_wide_porous_sample_is_a_finding_until_it_is_corrected` in `tests/engine/test_check.py`.

@@ -7,7 +7,10 @@ which it does after an error in a task, and now and then to measure its speed. N
 
 **Cause.** Nothing catches an error in `Computer.calibrate`. That was meant to keep a broken worker from blaming scans.
 
-**Still open.** No fix was tried, for lack of time. The worker could stay up, take no rows and test itself again, much as one does that computes wrongly.
-It would have to recover by itself, or a passing lack of memory would idle a worker that systemd restarts today.
+**Fix.** An error in either test, the fingerprint or the measurement of speed, now counts as a failed test. The worker says so in its reports, and the leader sets it aside with an alarm. The error in the task that led to the test is not reported,
+so it blames no scan. A worker whose test raises at its start does not join until it passes.
 
-**Test.** `test_a_worker_that_cannot_compute_stays_up` in `tests/known_issues/test_answers.py` is expected to fail.
+Being set aside lasts until a restart, so a passing lack of memory would have idled a worker that systemd used to restart. The worker therefore repeats a test that raised every 10 s. Once that gives the right bytes,
+it drops all its state and joins as a new one. Wrong bytes still set it aside for good.
+
+**Tests.** The first two of `tests/system/test_faulty_worker.py`.

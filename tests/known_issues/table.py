@@ -29,11 +29,8 @@ OPEN_BUGS = {
         ),
     ],
     "Slices can be wrong with no warning": [
-        Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
-        Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Plain("test_files.py::test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flats"),
         Plain("test_science.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
-        Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "An HDF5 file can get wrong angles": [
         Plain("test_unfinished_files.py::test_a_list_for_all_frames_that_ends_one_off_shifts_no_angle"),
@@ -48,12 +45,7 @@ OPEN_BUGS = {
         Plain("test_files.py::test_a_short_last_source_of_flats_has_lost_none"),
     ],
     "The report can mislead": [
-        Plain(
-            "test_science.py::test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through"
-        ),
-        Plain("test_science.py::test_frames_out_of_order_are_a_finding_if_the_views_differ_mostly_by_noise"),
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
-        Plain("test_science.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
         Plain("test_science.py::test_a_sound_wide_laminate_has_no_finding"),
         Plain("test_science.py::test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
@@ -101,9 +93,6 @@ OPEN_BUGS = {
         Plain(
             "test_archive_accounts.py::test_a_folder_of_second_copies_that_may_not_be_read_is_named_and_the_first_count"
         ),
-    ],
-    "A worker can exit by itself": [
-        Plain("test_answers.py::test_a_worker_that_cannot_compute_stays_up"),
     ],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),

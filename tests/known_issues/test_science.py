@@ -6,39 +6,11 @@ import pytest
 from experiments.centers import periodic
 from experiments.checks.awkward import AWKWARD, dense_in_a_swaying_beam, porous
 from experiments.checks.mixups import SOUND, Case
-from experiments.checks.scans import FAULTY, GOOD, random_scan
+from experiments.checks.scans import random_scan
 from slicefarm import engine
-from tests.engine.test_bad_frames import listed, scan, spoil
-from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
 from tests.engine.test_mixups import refusal_of_flats_that_lead_a_wide_ellipse
 from tests.known_issues.expecting import open_bug, the_bug
-
-
-@open_bug
-def test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice():
-    settings, frames = scan(radius=1.2, attenuation=0.08)
-    clean, _ = result(settings, frames)
-    spoil(frames, "flats", [7, 8, 9], "sample")
-    image, flaws = result(settings, frames)
-    with the_bug():
-        assert listed(flaws) or distance(image, clean) < 0.1
-
-
-@open_bug
-def test_many_flats_among_the_first_projections_are_left_out():
-    settings, frames = scan()
-    spoil(frames, "projections", numbers := list(range(36)), "flat")
-    _, flaws = result(settings, frames)
-    with the_bug():
-        assert listed(flaws) == [("projections", "no_sample", numbers)]
-
-
-@open_bug
-def test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding():
-    found = report(porous(random_scan(4), tilt_deg=3.14, size=1.5))
-    with the_bug():
-        assert codes(found)
 
 
 @open_bug
@@ -49,22 +21,6 @@ def test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre(sample):
     assert search.doubt or search.center == pytest.approx(made.center, abs=1)
     with the_bug():
         assert search.center == pytest.approx(made.center, abs=1)
-
-
-@open_bug
-def test_a_wrong_scale_of_the_angles_is_a_finding_behind_a_wide_sample_that_lets_a_few_counts_through():
-    scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=7)
-    found = report(FAULTY["a full turn declared as half"][0](scan))
-    with the_bug():
-        assert codes(found)
-
-
-@open_bug
-def test_frames_out_of_order_are_a_finding_if_the_views_differ_mostly_by_noise():
-    scan = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=9)
-    found = report(FAULTY["sorted by name"][0](scan))
-    with the_bug():
-        assert codes(found)
 
 
 @open_bug

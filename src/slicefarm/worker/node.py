@@ -5,6 +5,7 @@ Everything here can be computed again from saved frames, so a worker keeps nothi
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import logging
 import os
@@ -19,7 +20,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from slicefarm import engine
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.protocol import Priority
@@ -42,6 +42,7 @@ from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk,
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
+from slicefarm.worker.own_test import OwnTest
 from slicefarm.worker.paces import Path
 from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
@@ -58,7 +59,6 @@ _COMPUTE_LANES = 2
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
-_TEST_ENGINE_EVERY_S = 60
 _CALIBRATION_BYTES = 100e6
 """Beside a scan's sums, it takes this from what is set aside for returning."""
 _MOST_ERROR_LENGTH = 300
@@ -67,12 +67,19 @@ _MOST_ERROR_LENGTH = 300
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool = True) -> None:
     """Only a worker that is `alone` in its process has a witness."""
     keep_freed_memory()
+    while True:
+        await _run_one_boot(config, name, settings, alone)
+        gc.collect()  # The last boot's sums.
+
+
+async def _run_one_boot(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool) -> None:
     async with (
         node_session(config, behind_link=settings.zone == "nodes") as session,
         contextlib.aclosing(LeaderClient(session, config, settings.zone)) as leader,
     ):
         with contextlib.ExitStack() as stack:
             worker = _Worker(config, name, settings, Stores(session, config, settings.zone), leader, stack)
+            await worker.own_test.start()
             if alone:
                 stack.enter_context(worker.watched(config, settings.zone))
             try:
@@ -91,7 +98,7 @@ class _Worker:
         leader: LeaderClient,
         stack: contextlib.ExitStack,
     ) -> None:
-        self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
+        self._name, self._boot = name, secrets.token_hex(8)
         self._cores = settings.cores or len(os.sched_getaffinity(0))
         self._behind_link = settings.zone == "nodes"
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
@@ -103,6 +110,7 @@ class _Worker:
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
+        self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
@@ -111,7 +119,6 @@ class _Worker:
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
         self._results: list[msgspec.Raw] = []
         """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
-        self._first_engine = self._engine
         self._unanswered = 0
         """How many results are waiting, on their way or put off."""
         self._layers: list[Layer] = []
@@ -125,7 +132,6 @@ class _Worker:
         return self._computer.witness.watching(msgspec.msgpack.encode(LastWords(config, zone, report)))
 
     async def run(self) -> None:
-        await self._computer.calibrate()
         await run_together(
             self._keep_in_touch(),
             self._stores.greeter.keep_greeting(self._stores.in_zone("tier")),
@@ -142,7 +148,7 @@ class _Worker:
             self._keep_sending_checks(),
             self._keep_stepping(self._probe_the_link),
             self._reserve_and_keep_calibrating(),
-            self._keep_testing_the_engine(),
+            self.own_test.keep_testing(),
         )
 
     async def take_leave(self) -> None:
@@ -252,7 +258,7 @@ class _Worker:
         for row, record in zip(batch.rows, records, strict=True):
             noted = replace(record, flaws=self._computer.flaws(job, row))
             check = await self._checker.last_answer(job, row)
-            result = Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check)
+            result = Result(self._boot, scan.id, row, scan.inputs, self.own_test.engine, noted, check)
             self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
             self._unanswered += 1
             job.told_rows.add(row)
@@ -312,16 +318,7 @@ class _Worker:
             await asyncio.sleep(rest_s)
             has_room = not self._conveyor.jobs or self._memory.returning_bytes > _CALIBRATION_BYTES
             if has_room and self._conveyor.may_calibrate((self._usage.compute_s - computed_s) / rest_s):
-                await self._computer.calibrate()
-
-    async def _keep_testing_the_engine(self) -> None:
-        """A machine can go bad while it runs. The leader gives another engine no work, and takes none of its slices."""
-        while self._engine == self._first_engine:
-            await asyncio.sleep(_TEST_ENGINE_EVERY_S)
-            self._engine = await asyncio.to_thread(engine.fingerprint)
-        while True:
-            self._complaints.add("This machine computes wrongly", "check it, and re-run the scans of its last minutes")
-            await asyncio.sleep(_TEST_ENGINE_EVERY_S)
+                await self.own_test.calibrates()
 
     async def _while_held(self, job: Job[Pixels], transfer: Coroutine[Any, Any, None]) -> None:
         async def dropped() -> None:
@@ -340,10 +337,10 @@ class _Worker:
                 await self._give_up(job.task, error)
 
     async def _give_up(self, task: Task, error: Exception) -> None:
-        """A worker that cannot even compute made-up frames stops instead, and so blames no scan."""
+        """A worker that cannot even compute made-up frames is set aside instead, and so blames no scan."""
         text = self._drop(task, error)
-        await self._computer.calibrate()
-        self._report_failure(task, text)
+        if await self.own_test.calibrates():
+            self._report_failure(task, text)
 
     def _drop(self, task: Task, error: Exception) -> str:
         log.error("%s failed.", task, exc_info=error)
@@ -359,7 +356,7 @@ class _Worker:
         return WorkerReport(
             name=self._name,
             boot=self._boot,
-            engine=self._engine,
+            engine=self.own_test.engine,
             behind_link=self._behind_link,
             cores=self._cores,
             memory_bytes=self._memory.sums_bytes,
@@ -376,5 +373,5 @@ class _Worker:
             usage=self._usage,
             reaches=frozenset(self._stores.greeter.reached | self._leader.greeter.reached),
             answering=self._stores.greeter.answering | self._leader.greeter.answering,
-            fails_own_test=self._engine != self._first_engine,
+            fails_own_test=self.own_test.has_failed,
         )

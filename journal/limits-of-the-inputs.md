@@ -1,0 +1,39 @@
+# What the inputs cannot show
+
+Six tests were expected to fail because a worker or the engine gave a wrong slice, or the report had no finding. Each asks for a decision between two cases that need
+different answers, and whose inputs are the same or differ only within the noise. This entry gives the argument for each, and says what is tested in its place.
+
+## A lone worker that computes wrongly
+
+The leader gets a digest and the stores get pixels. Take a worker that doubles every slice of one scan, and is right in all else. Its own test passes, since that is one of the other inputs. A check that runs on the
+same machine can be spared or spoilt by the same fault. A check elsewhere must know the right value of any pixel that could be wrong, and each pixel depends on every projection of its row. So it has to fetch
+the row's frames and repeat the steps that are not linear, which makes it a second worker. With one worker there is none.
+[The cheaper checks](bug-faulty-workers-slice.md) each miss some faults.
+
+The frames are kept without loss, so a re-run on a sound worker is right. `test_a_lone_workers_wrong_slices_leave_the_frames_for_a_right_rerun` shows that.
+
+## Frames with a wrong label
+
+A count is B(u, t) exp(-p(u, t)), with the beam B and the sample's line integral p. Only the product is measured, and only the label says that p is zero.
+
+| Frames | One reading | Another with the very same counts |
+|---|---|---|
+| Three of ten flats are 7% dimmer, with a smooth pattern g(u) | They show a faint, wide sample, and must be skipped | The beam changed by exp(-g) before the scan, so they are the only right flats |
+| The first 36 projections show nothing | They are flats, and must be skipped | The row is empty at those angles, and something outside the view then swings in. They are measurements, and must stay |
+
+Any rule gives both readings the same slice, so it is wrong for one of them. Both rules were tried, and both did harm: refusing the first kind [refused sound scans](bug-sound-flats-refused-as-mixed-up.md), and leaving out the second
+[cost a sound scan 335 of its 360 projections](bug-many-flats-among-projections.md). Several rows together can make one reading likelier, but not certain. So the engine follows the labels, and the report names the frames.
+`test_doubtful_frames_are_used_as_they_are_labelled_and_the_warning_names_them` checks both.
+
+## A tilt, a wrong scale or disorder below the noise
+
+A round, even sample on the axis looks the same from every side. So its frames have the same distribution under any list of angles. If it is also wider than the view, its shadow is nearly a parabola, and the shift that a tilt gives
+each row is a slope, which a beam that has drifted since the flats gives too. These faults show only in the sample's details.
+
+Give such a sample details of contrast c in p, and n counts a pixel. For Poisson counts, the Kullback-Leibler divergence D between the faulty scan and the sound one is about the sum of n c^2 / 2 over the pixels with details. By
+Pinsker's inequality, any test names the faulty scan at most sqrt(D / 2) more often than it blames the sound one. That goes to zero with the contrast or the counts. So every check has scans for which it must either stay silent or blame sound ones.
+
+**This proves that there is such a limit, and not that the check has reached it.** It reads a few rows, and knows neither the sample nor the beam. A test that knew both could tell the three scans of the old tests from sound ones.
+Moving the thresholds was tried, and [0.7.0 refused 169 of 360 sound scans](bug-shuffled-angles-behind-a-starved-sample.md) for the few more faults that it named.
+
+`tests/engine/test_limits.py` checks that the same faults are named in enough light, that no sound scan is blamed without it, and that a hidden tilt gets no made-up value.

@@ -1,0 +1,62 @@
+"""A worker's tests of itself on made-up frames, by which it tells a bad machine from a bad scan."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from slicefarm import engine
+from slicefarm.net.complaints import Complaints
+from slicefarm.net.loops import wait_until_set
+
+log = logging.getLogger(__name__)
+
+_EVERY_S, _AGAIN_AFTER_S = 60.0, 10.0
+
+
+class OwnTest:
+    """Wrong bytes fail it for good. An error may pass, as a lack of memory does, so then it is tried again."""
+
+    def __init__(self, calibrate: Callable[[], Awaitable[None]]) -> None:
+        self._calibrate, self._complaints, self._raised = calibrate, Complaints(log), asyncio.Event()
+        self.engine = self._first_engine = ""
+        """The fingerprint of what this machine computes."""
+
+    @property
+    def has_failed(self) -> bool:
+        return self._raised.is_set() or self.engine != self._first_engine
+
+    async def until_it_runs(self) -> None:
+        while not (await self.calibrates() and await self._runs(self._fingerprint)):
+            await asyncio.sleep(_AGAIN_AFTER_S)
+
+    async def start(self) -> None:
+        await self.until_it_runs()
+        self._first_engine = self.engine
+        self._raised.clear()
+
+    async def calibrates(self) -> bool:
+        return await self._runs(self._calibrate)
+
+    async def keep_testing(self) -> None:
+        """Returns once a test that had raised passes again. The worker then joins the cluster as a new one."""
+        while not self.has_failed:
+            await wait_until_set(self._raised, _EVERY_S)
+            await self._runs(self._fingerprint)
+        if self.engine == self._first_engine:
+            await asyncio.sleep(_AGAIN_AFTER_S)
+            await self.until_it_runs()
+        while self.engine != self._first_engine:
+            self._complaints.add("This machine computes wrongly", "check it, and re-run the scans of its last minutes")
+            await asyncio.sleep(_EVERY_S)
+
+    async def _fingerprint(self) -> None:
+        self.engine = await asyncio.to_thread(engine.fingerprint)
+
+    async def _runs(self, test: Callable[[], Awaitable[None]]) -> bool:
+        try:
+            await test()
+        except Exception as error:
+            self._complaints.add("This machine cannot compute made-up frames, and takes no work", repr(error))
+            self._raised.set()
+            return False
+        return True

@@ -12,7 +12,7 @@ The refusal says how much is kept for stalled scans. It names none, since they m
 
 **Cost.** On nearly full stores, an abandoned scan can have others refused for ten minutes, and a blocked one for as long as it runs. Cancelling it ends that at once.
 
-**Still open.** A scan that resumes after more than ten minutes, or that was stalled at a takeover, can still fill a later one's room. These ways were weighed, and not built:
+**What 0.8.0 left open.** A scan that resumes after more than ten minutes, or that was stalled at a takeover, can still fill a later one's room. These ways were weighed, and not built:
 
 - Keeping the room for good lets abandoned scans lock all others out.
 - Admitting a resumed scan again comes too late, since stores save its frames without asking the leader. It would also refuse frames of an accepted scan.
@@ -20,4 +20,7 @@ The refusal says how much is kept for stalled scans. It names none, since they m
 
 Repairs of ended scans do not wait for a stalled scan's room. A second copy of saved data matters more.
 
-**Tests.** `tests/coordinator/test_reservations.py`. `test_a_stalled_scan_that_resumes_leaves_a_later_one_its_room` is expected to fail.
+**The second fix, in 0.9.0,** keeps the room until the scan ends. A stalled scan's header has what it has still to write, and its group's totals add those up, so a new leader loads no stalled scan for it.
+Without a timer, no age has to be kept. Abandoned scans can now keep others out until they are cancelled, but that is a refusal which says what to do. The timer's fault stranded two accepted scans.
+
+**Tests.** `tests/coordinator/test_reservations.py`.

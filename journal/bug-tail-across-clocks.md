@@ -1,6 +1,6 @@
 # A tail that spans a takeover is off by the difference of two wall clocks
 
-Found by a model testing the core from outside. Script: `tail_across_clocks.py`. It is in 0.7.0 too, and is still open.
+Found by a model testing the core from outside. Script: `tail_across_clocks.py`. It is in 0.7.0 and 0.8.0.
 
 **How it showed.** The leader was killed between a scan's last frame and its last slice. With the standby's clock 120 s ahead, a tail of 3.1 s was given as 122.9, with a false alarm.
 With it 120 s behind, one of 17.9 s was given as 0, and its missed deadline as kept. No data is harmed.
@@ -14,6 +14,14 @@ With a clock that is ahead it read 132 as before, since that looks just like a l
 **Weighed, and not built.** Counting only the time that leaders have measured leaves out the time without one, so a miss would pass for kept even with right clocks.
 A true fix needs a clock that outlasts the leader, such as the stores' monotonic ones, noted with each `saved_at`. That changes their reports and the header, and still fails when all restart.
 
-**Cost.** None, since no code changed. The manual now asks for agreeing clocks on coordinators.
+**Fix.** A tail is timed on one leader's monotonic clock, or it is unknown. The leader keeps two bounds on when the last frame was saved, and gives a tail only if they are within 1 s.
+Each answer to a store has the leader's clock, so the store can say between which two readings of that clock it saved a frame, as in NTP. A look at the ledger that finds frames lacking gives a lower bound too.
+The figure is written once, after the last slice's write has landed. A leader that dies before that leaves it unknown, which also ends [the false alarm](bug-kept-deadline-called-missed.md).
+A new leader still calls a deadline missed if its own part of the tail was too long.
 
-**Test.** `test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_clock` is expected to fail.
+That deleted `saved_at` and `tail_is_open` from the header, the detection of the leader's pauses with its three constants, and the stores' wall clocks. Those clocks were a third way to a wrong tail:
+after a pause of 15 s, one that was ahead gave 1 s for a tail of 14.
+
+**Cost.** A complete scan's `tail_s` can be null, so a program that computes with it must allow for that.
+
+**Tests.** `tests/coordinator/test_tails.py` and `tests/store/test_leader_clock.py`.

@@ -140,6 +140,7 @@ class Stage:
 
     def save(self, scan, slots=None):
         slots = list(scan.unsaved) if slots is None else slots
+        self.farm.frames_looked_for(scan, {}, 0)
         self.farm.frames_seen(scan, {slot: Record(slot.encode().hex(), HOLDERS) for slot in slots})
 
     def result(self, name, scan, row, digest="d1", holders=HOLDERS, **fields):
@@ -147,7 +148,7 @@ class Stage:
         self.farm.result_stored(scan, Result(name, scan.id, row, record=Record(digest, holders), **fields))
 
     def settle(self):
-        self.farm.endings_settled(self.farm.ending.copy())
+        self.farm.tails.endings_settled(self.farm.tails.ending.copy())
         self.land_writes()
         self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
@@ -155,6 +156,6 @@ class Stage:
         while self.farm.catalog.writes:
             apply(self.ledger, take_batch(self.farm.catalog.writes))
 
-    def fail_over(self):
+    def fail_over(self, ahead_s=0):
         unix_s, self.farm = self.farm.unix_s, take_over(self.config, self.ledger, "second")
-        self.farm.unix_s = unix_s
+        self.farm.took_over(unix_s + ahead_s)

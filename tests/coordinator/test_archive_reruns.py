@@ -27,7 +27,7 @@ def read_slowly(stage):
 def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
     stage, source, slow = rerunning()
     read_slowly(stage)
-    assert slow.reads_archive and stage.farm.overdue_scans() == ["g/first"]
+    assert slow.reads_archive and stage.farm.tails.overdue_scans() == ["g/first"]
     stage.farm.scan_cancelled(slow)
     with pytest.raises(Problem, match="archive") as raised:
         stage.rerun("g/same", source)

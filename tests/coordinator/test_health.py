@@ -232,6 +232,7 @@ def test_missed_deadlines_wrong_results_and_scheduling_errors_outlast_a_takeover
     assert stage.codes(4) == []
     assert stage.codes(2) == ["missed_deadline"]
     stage.finish(scan)
+    stage.settle()
     stage.result("w1", scan, 0, digest="other")
     stage.wait(1)
     with stage.farm.notes.surviving("scheduling"):

@@ -17,7 +17,7 @@ from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.stores import SavedFrames, StoreReport
 from slicefarm.model.records import FORMAT, FORMAT_KEY, HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.net.server import GROUP
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -125,7 +125,7 @@ async def test_a_stalled_scan_that_is_not_in_memory_resumes_when_a_frame_arrives
     async with leading(stage) as term:
         stage.ledger[ScanKeys(scan_id).records + "flats/0"] = msgspec.msgpack.encode(record)
         if reported:
-            saved = [(scan_id, "flats/0", record)]
+            saved = [SavedFrames(scan_id, {"flats/0": record})]
             term.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=0, saved=saved))
         looking = asyncio.create_task(asyncio.sleep(0) if reported else term.keep_looking_at_stalled_scans())
         await until(lambda: term.farm.catalog.open)

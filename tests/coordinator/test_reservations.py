@@ -2,15 +2,15 @@
 
 import pytest
 
-from slicefarm.coordinator.core.admitting.outlook import unwritten_bytes
 from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, settings
+from tests.coordinator.terms import next_term
 
 
 def with_room_for_one():
     stage = Stage(stores=2, stall_after_s=1)
     scan = stage.accept("g/a", settings())
-    stage.free_gb = 1.2 * unwritten_bytes(scan) / 1e9
+    stage.free_gb = 1.2 * scan.unwritten_bytes / 1e9
     stage.stores_report()
     return stage, scan
 
@@ -34,10 +34,15 @@ def refusal(stage, name="g/b"):
     return refused.value
 
 
+@pytest.mark.parametrize("takeovers", [0, 2])
 @pytest.mark.parametrize("name", ["g/b", "h/b"])
-def test_a_stalled_scan_keeps_its_room_and_can_finish(name):
+def test_a_stalled_scan_keeps_its_room_and_can_finish(name, takeovers):
     stage, scan = stalled()
-    wait_long(stage, 590)
+    for _ in range(takeovers):
+        stage.settle()
+        stage.fail_over()
+    wait_long(stage, 3600)
+    scan = stage.farm.catalog.in_memory(scan.id)
     problem = refusal(stage, name)
     assert "stalled scans" in problem.detail
     assert "g/a" not in problem.detail
@@ -47,14 +52,12 @@ def test_a_stalled_scan_keeps_its_room_and_can_finish(name):
     stage.accept(name, settings())
 
 
-@pytest.mark.parametrize("end", ["cancelled", "deleted", "deleted while not in memory", "abandoned"])
-def test_a_stalled_scan_does_not_keep_its_room_for_good(end):
+@pytest.mark.parametrize("end", ["cancelled", "deleted", "deleted while not in memory"])
+def test_a_stalled_scan_gives_up_its_room_when_it_ends(end):
     stage, scan = stalled()
     refusal(stage)
     if end == "cancelled":
         stage.farm.scan_cancelled(scan)
-    elif end == "abandoned":
-        wait_long(stage, 600)
     else:
         stage.farm.scan_deleted(scan if end == "deleted" else stage.farm.catalog.entry("g/a"))
     stage.accept("g/b", settings())
@@ -62,11 +65,11 @@ def test_a_stalled_scan_does_not_keep_its_room_for_good(end):
 
 def test_only_what_a_scan_has_still_to_write_is_kept_and_only_once():
     stage, scan = stalled()
-    whole_bytes = unwritten_bytes(scan)
+    whole_bytes = scan.unwritten_bytes
     stage.save(scan, list(scan.unsaved)[:50])
     for state in "acquiring", "stalled":
         assert (scan.state == "stalled") == (state == "stalled")
-        needed_gb = (whole_bytes + unwritten_bytes(scan)) / 1e9
+        needed_gb = (whole_bytes + scan.unwritten_bytes) / 1e9
         assert refusal(stage).extra["needed"] == pytest.approx(needed_gb, rel=1e-3)
         stage.wait(2)
 
@@ -79,8 +82,17 @@ def test_a_running_scan_that_no_worker_can_take_keeps_its_room():
     stage.workers = {name: {"memory_gb": 0.001} for name in stage.workers}
     for name in stage.workers:
         stage.report(name, [])
-    stage.free_gb = unwritten_bytes(scan) / 1e9
+    stage.free_gb = scan.unwritten_bytes / 1e9
     stage.stores_report()
     assert stage.farm.too_large([scan])
     with pytest.raises(Problem, match="The stores have room for"):
         stage.accept("g/b", settings(2, 16, 10))
+
+
+async def test_a_new_leader_keeps_the_room_of_a_stalled_scan_without_loading_it():
+    stage, scan = stalled()
+    stage.settle()
+    async with next_term(stage):
+        stage.wait(1)
+        refusal(stage)
+        assert not stage.farm.catalog.in_memory(scan.id)

@@ -13,7 +13,7 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, ru
 from slicefarm.coordinator.core.catalog import take_batch
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.messages.stores import SavedFrames, StoreReport
 from slicefarm.model.messages.work import Result
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, digest_of
 from slicefarm.model.speed import Speed
@@ -105,7 +105,14 @@ class Cluster(RuleBasedStateMachine):
         return [(i, slot) for i, saved in open_scans for slot in self.accepted[i].frame_slots() if slot not in saved]
 
     def store_reports(self, name, saved=()):
-        self.farm.store_reported(StoreReport(name=name, boot="1", free_bytes=10**13, saved=list(saved)))
+        self.farm.store_reported(
+            StoreReport(
+                name=name,
+                boot="1",
+                free_bytes=10**13,
+                saved=[SavedFrames(scan_id, {slot: record}) for scan_id, slot, record in saved],
+            )
+        )
 
     @rule()
     def look_for_frames(self):

@@ -52,15 +52,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
         Plain("test_science.py::test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly"),
     ],
-    "A stalled scan can take a later one's room": [
-        Plain("test_coordinator.py::test_a_stalled_scan_that_resumes_leaves_a_later_one_its_room"),
-    ],
-    "A tail can be wrong after a takeover": [
-        Plain("test_coordinator.py::test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_clock"),
-        Plain(
-            "test_coordinator.py::test_a_deadline_stays_kept_if_the_leader_dies_just_after_the_last_slice_could_be_read"
-        ),
-    ],
     "A dead store's drain can wait for folders that it never had": [
         Plain(
             "test_coordinator.py::test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_down_to_a_silent_store"

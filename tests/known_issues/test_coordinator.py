@@ -1,19 +1,12 @@
 """Open bugs of the coordinator's pure core."""
 
 import contextlib
-import time
-from unittest.mock import Mock
 
-import pytest
-
-from slicefarm.coordinator.core.admitting.outlook import room_bytes, unwritten_bytes
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
-from tests.coordinator.stage import Stage, settings
-from tests.coordinator.terms import next_term
+from tests.coordinator.stage import settings
 from tests.coordinator.test_archive_reruns import read_slowly, rerunning
 from tests.coordinator.test_drains import after_a_takeover_with_many_forgotten_folders
-from tests.coordinator.test_reservations import stalled, wait_long
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -66,55 +59,7 @@ def test_the_first_rerun_from_a_slow_archive_is_not_late():
     read_slowly(stage)
     assert rerun.reads_archive
     with the_bug():
-        assert not stage.farm.overdue_scans()
-
-
-@open_bug
-@pytest.mark.parametrize("after", ["ten minutes", "a takeover"])
-def test_a_stalled_scan_that_resumes_leaves_a_later_one_its_room(after):
-    stage, scan = stalled()
-    if after == "a takeover":
-        stage.settle()
-        stage.fail_over()
-    wait_long(stage, 600 if after == "ten minutes" else 0)
-    with contextlib.suppress(Problem):
-        stage.accept("g/b", settings())
-    stage.save(stage.farm.catalog.in_memory(scan.id), ["flats/0"])
-    with the_bug():
-        assert sum(map(unwritten_bytes, stage.farm.catalog.active())) <= room_bytes(stage.farm.fleet)
-
-
-@open_bug
-@pytest.mark.parametrize("ahead_s", [120, -120])
-def test_a_tail_is_true_after_a_takeover_by_a_coordinator_with_another_wall_clock(ahead_s):
-    stage = Stage()
-    stage.farm.took_over(1e9)
-    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=10)))
-    stage.wait(8)
-    stage.settle()
-    stage.fail_over()
-    stage.farm.took_over(stage.farm.unix_s + ahead_s)
-    stage.wait(4)
-    stage.finish(scan := stage.farm.catalog.open[scan.id])
-    assert scan.state == "complete"
-    with the_bug():
-        assert stage.farm.status(scan).tail_s == pytest.approx(12, abs=0.2)
-
-
-@open_bug
-async def test_a_deadline_stays_kept_if_the_leader_dies_just_after_the_last_slice_could_be_read(monkeypatch):
-    stage = Stage()
-    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=5)))
-    stage.wait(1)
-    stage.finish(scan)
-    stage.land_writes()  # At once, and readers of slices wait for no more.
-    clock = Mock(time=Mock(return_value=scan.header.saved_at + 13), monotonic=time.monotonic)
-    monkeypatch.setattr("slicefarm.coordinator.term.time", clock)
-    async with next_term(stage) as term:
-        status = await term.status("g/a")
-    assert status.state == "complete"
-    with the_bug():
-        assert not status.missed_deadline
+        assert not stage.farm.tails.overdue_scans()
 
 
 @open_bug

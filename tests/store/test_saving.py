@@ -81,7 +81,7 @@ async def test_small_frames_share_batches_by_scan_and_each_is_on_both_holders_of
             assert here == "s0" and name in store.disk.names(scan_id)
             assert any(batch[:2] == (there, scan_id) and name in batch[2] for batch in store.peers.batches)
     assert sorted(len(names) for _, _, names in store.peers.batches) == [6, 6, MOST_BLOBS, MOST_BLOBS]
-    assert len(store.outbox.saved) == 140
+    assert sum(len(saved.records) for saved in store.outbox.saved) == 140
 
 
 async def test_frames_that_a_strained_store_takes_in_one_by_one_still_share_a_batch(store):

@@ -60,7 +60,8 @@ def bare_report(scan: str, status: ScanStatus) -> str:
 def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
     settings = recipe.settings
     left = "" if status.time_left_s is None else f", about {_duration(status.time_left_s)} left"
-    left += "" if status.tail_s is None else f", with a tail of {status.tail_s:.1f} s"
+    if status.state == "complete":
+        left += ", with an unknown tail" if status.tail_s is None else f", with a tail of {status.tail_s:.1f} s"
     left += f", which MISSED its {settings.deadline_s:g} s deadline" if status.missed_deadline else ""
     size = f", each {status.slice_columns} x {status.slice_columns}" if status.slice_columns else ""
     facts = [

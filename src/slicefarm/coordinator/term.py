@@ -225,7 +225,7 @@ class Term:
 
     async def status(self, name: str, listing_frames: bool = True) -> ScanStatus:
         """It waits for the first manifest and the tail of a scan that has just ended."""
-        while (owed := self.manifests.owes_first(scan := await self.scan(name))) or scan in self.farm.ending:
+        while (owed := self.manifests.owes_first(scan := await self.scan(name))) or scan in self.farm.tails.ending:
             await (self.manifests.require_first(scan) if owed else self.settle())
         return self.farm.status(scan, listing_frames)
 
@@ -259,7 +259,7 @@ class Term:
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
-            self.farm.frames_seen(scan, keys.records_in(values, only=scan.unsaved))
+            self.farm.frames_looked_for(scan, keys.records_in(values, only=scan.unsaved), time.monotonic() - began)
             self._looked_at[scan] = began
             self.act()
             return
@@ -273,7 +273,7 @@ class Term:
             gap_s, self._settling = min(_GAP_S_A_POLL * (self._settling - 1), _LONGEST_POLL_GAP_S), 0
             written, self._next_write = self._next_write, asyncio.Event()
             pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
-            self._being_written, ending = list(writes), self.farm.ending.copy()
+            self._being_written, ending = list(writes), self.farm.tails.ending.copy()
             writes.clear()
             await self.fence.commit(take_batch(pending))
             while pending:
@@ -281,7 +281,7 @@ class Term:
             self._being_written = []
             written.set()
             self.read_clock()
-            self.farm.endings_settled(ending)
+            self.farm.tails.endings_settled(ending)
             for scan in ending:
                 self.manifests.begin_first(scan)
             self.farm.reruns_settled(reruns)
@@ -344,7 +344,7 @@ class Term:
                 if self.farm.catalog.indexes.count("stalled"):
                     async for _, header in self.history.indexed(STALLED_PREFIX):
                         saved = await self._ledger.read_prefix(ScanKeys(header.id).records)
-                        if not header.summary or len(saved) > header.summary.saved_frames:
+                        if not (header.summary and header.reserved_bytes) or len(saved) > header.summary.saved_frames:
                             self.farm.catalog.to_load.add(header.id)
                         await asyncio.sleep(pause_s)
                 pause_s = _LOOK_FOR_FEW_S

@@ -61,7 +61,10 @@ class ScanStatus(msgspec.Struct, frozen=True):
     time_left_s: float | None = None
     """A forecast of the time until it is complete, while it runs."""
     tail_s: float | None = None
-    """Once it is complete: the seconds from its last frame being saved to its last final slice."""
+    """Once it is complete: the seconds from its last frame being saved to its last final slice.
+
+    It stays None if no one leader saw both. So does `missed_deadline`, unless the scan was surely late.
+    """
     missed_deadline: bool | None = None
     waiting_for_workers: bool = False
     """It runs, but no worker can take its rows."""

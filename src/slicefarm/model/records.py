@@ -84,17 +84,17 @@ class Header(msgspec.Struct, frozen=True):
     format: int = FORMAT
     accepted_at: float | None = None
     """Unix time. Only shown to people."""
-    saved_at: float | None = None
-    """Unix time at which a leader first knew of all its frames. It too decides nothing."""
     tail_s: float | None = None
-    tail_is_open: bool = False
-    """It was timed before the write of its last slice, and no leader has seen that land yet."""
+    surely_late: bool = False
+    """Its tail is unknown, but the part that its last leader saw was longer than its deadline."""
     rerun_of: str | None = None
     flats_from: str | None = None
     reason: str | None = None
     """Why it failed. Earlier releases called such a scan cancelled."""
     size_bytes: float = 0
     """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
+    reserved_bytes: int = 0
+    """While it is stalled, what it has still to write of one copy. A leader need not load it to keep that room."""
     archive: ArchiveState | None = None
     number: int = 0
     """Its first `order`, which is its place in lists."""
@@ -177,6 +177,7 @@ class Totals(msgspec.Struct):
     pages: dict[ListName, dict[int, int]] = {}
     """How many scans it has on each page of each list."""
     last_order: int = 0
+    reserved_bytes: int = 0
 
 
 class ScanKeys:

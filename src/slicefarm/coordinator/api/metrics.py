@@ -58,8 +58,8 @@ class ClusterFigures(Collector):
         yield _metric("scans", "Scans ever accepted", ["phase"], phases)
         events = (([event], count) for event, count in status.counters.items())
         yield _metric("events_total", "Since this coordinator took over", ["event"], events)
-        completed = status.counters["completed_scans"]
-        yield SummaryMetricFamily("slicefarm_tail_seconds", "Of the scans it completed", completed, term.farm.tails_s)
+        tails = term.farm.tails
+        yield SummaryMetricFamily("slicefarm_tail_seconds", "Those that it has timed", tails.count, tails.sum_s)
 
 
 def _metric(name: str, text: str, labels: list[str], samples: Iterable[tuple[list[str], float]]) -> Metric:

@@ -52,7 +52,7 @@ async def get_overview(term: Term, request: web.Request) -> web.Response:
     step, size = math.ceil(scan.settings.slices / side), side if side < scan.settings.slice_columns else None
     rows = [(start + min(start + step, scan.settings.slices)) // 2 for start in range(0, scan.settings.slices, step)]
     # A reader who asks again gets the rows that were late, and is not made to wait for the others anew.
-    age_s = KEPT_S if scan.unsaved else min(KEPT_S, term.farm.fleet.now_s - scan.last_frame_s + FRESH_S)
+    age_s = KEPT_S if scan.unsaved else min(KEPT_S, term.farm.fleet.now_s - scan.silent_since_s + FRESH_S)
     await _have_made(term, scan, rows, size, age_s)
     scan, pictures, all_assumed = await scan_of(term, request), [], list[str]()
     trouble: Problem | None = None

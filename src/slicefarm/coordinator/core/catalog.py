@@ -7,6 +7,7 @@ Only active scans, their sources and a few that were used last are kept. A write
 landed. So the ledger has the latest word on every scan that is not here.
 """
 
+import math
 from collections import OrderedDict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -169,7 +170,11 @@ class Catalog:
             stalled, told = header.phase == "stalled", header.summary
             if stalled and (not scan.unsaved or (told and len(scan.records) > told.saved_frames)):
                 self.change_phase(scan, "active")
-            elif (stalled and not told) or header.has_stale_summary or (scan.compacted and not header.contents):
+            elif (
+                (stalled and not header.reserved_bytes)
+                or header.has_stale_summary
+                or (scan.compacted and not header.contents)
+            ):
                 self.change_header(scan)
         return scan
 
@@ -305,7 +310,10 @@ class Catalog:
         if scan.compacted and not scan.header.contents:
             blobs = (blob_name(place, record.digest) for place, record in scan.records.items())
             scan.header = replace(scan.header, contents=contents_of(blobs))
-        scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT, summary=summary)
+        reserved_bytes = math.ceil(scan.unwritten_bytes) if scan.header.phase == "stalled" else 0
+        scan.header = replace(
+            scan.header, size_bytes=scan.size_bytes, reserved_bytes=reserved_bytes, format=FORMAT, summary=summary
+        )
         before = known.header if (known := self.entry(scan.name)) else None
         entry = self._entry_of[scan] = self.enter(scan.name, scan.header)
         entry.header = scan.header

@@ -15,12 +15,13 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
-from slicefarm.coordinator.core.admitting.reservations import Reservations
+from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog, Entry, link_rerun
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
+from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.leases import blockage
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
@@ -30,6 +31,7 @@ from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previews import Allowance, Previews
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
@@ -53,7 +55,6 @@ GRACE_S = 0.8
 _READER_RETURNS_S, _ENDING_S = 1.0, 1.5
 _GATHER_REPAIRS_S = 0.5
 """A store that is cut off from the leader alone goes on taking frames."""
-_TAIL_SLACK_S, _PAUSE_S, _CATCHING_UP_S = 0.1, 0.5, 3.0
 _SHORT_QUEUE = 32
 """A longer one takes long to schedule, so new re-runs wait for the next tick."""
 _BUSY_STORES_FACTOR = 4
@@ -71,17 +72,11 @@ class Farm:
         """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
         self.admission = Admission(config, self.fleet, self.probes, self.notes)
-        self._reservations = Reservations()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
-        self.counters.update(completed_scans=0, missed_deadlines=0)
-        self.tails_s = 0.0
-        """The sum of those of the completed scans."""
         self.unix_s = 0.0
-        """It advances through pauses too, so that tails can be timed across takeovers."""
-        self._paused_at = self._resumed_at = self._took_over_at = -math.inf
-        self.ending: set[Scan] = set()
-        """They are complete, but their tails run on until that is in the ledger."""
+        """The wall clock at the takeover, and all time since, pauses included."""
         self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
+        self.tails = Tails(catalog, self.logbook, self.notes, self.counters, lambda: self.unix_s)
         self._errors_logged, self._previews = 0, Allowance()
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters, self.containing)
         self.losses = Losses(catalog, self.notes)
@@ -102,20 +97,8 @@ class Farm:
     def repairs_pending(self) -> int:
         return max(self.audits.repairs_pending, self.losses.recomputing) + self.audits.awaits_a_store
 
-    @property
-    def _is_catching_up(self) -> bool:
-        return self.unix_s - self._resumed_at < _CATCHING_UP_S
-
-    def overdue_scans(self) -> list[str]:
-        """Those that are past their deadlines, and still run."""
-        running = ((scan, scan.header.saved_at) for scan in self.catalog.open.values())
-        return [s.name for s, at in running if at is not None and self.unix_s - at > s.settings.deadline_s]
-
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""
-        if by_s > _PAUSE_S:
-            self._paused_at = self._paused_at if self._is_catching_up else self.unix_s
-            self._resumed_at = self.unix_s + by_s
         self.unix_s += by_s
 
     def time_passed(self, elapsed_s: float) -> None:
@@ -177,17 +160,11 @@ class Farm:
         lost = self.losses.to_do_without(source.name, asked.incomplete)
         settings, origin = plan_rerun(source, asked, lost, lender, centered)
         header = Header(
-            new_id,
-            "active",
-            0,
-            self.engine,
-            accepted_at=unix_s,
-            saved_at=self.unix_s,
-            rerun_of=source.name,
-            flats_from=origin.lender,
+            new_id, "active", 0, self.engine, accepted_at=unix_s, rerun_of=source.name, flats_from=origin.lender
         )
         scan = Scan(name, header, settings, {}, origin)
         scan.borrow_frames(source, lender)
+        scan.last_frame.all_known_by(self.unix_s)
         self._accept(scan)
 
     def reruns_settled(self, scan_ids: set[str]) -> None:
@@ -197,17 +174,11 @@ class Farm:
             if len(self.catalog.open) <= _SHORT_QUEUE:
                 self._grant()
 
-    def endings_settled(self, scans: set[Scan]) -> None:
-        """They were among `ending` before the writes that have now landed were taken."""
-        self.ending -= scans
-        for scan in scans:
-            self._close_tail(scan, self.unix_s)
-
     def took_over(self, unix_s: float) -> None:
         """The first event of a term."""
-        self.unix_s = self._took_over_at = unix_s
-        for source in {source for scan in self.catalog.active() for source in scan.sources}:
-            self._close_tail(source, unix_s)
+        self.unix_s = unix_s
+        for scan in self.catalog.active():
+            scan.last_frame.all_known_by(unix_s)
 
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
@@ -218,7 +189,6 @@ class Farm:
         """An entry stands for a scan that is not in memory."""
         if isinstance(scan, Entry):
             self.catalog.delete(scan)
-            self._reservations.release(scan.header.id)
             self.losses.forget(scan.name)
             self.audits.scan_left(scan.header.id, scan.header.size_bytes)
             self.notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
@@ -257,6 +227,8 @@ class Farm:
         self.restoring.stop(scan.id)
         scan.catch_up_with(ended)
         if not scan.header.ended:
+            scan.last_frame = LastFrame()  # It ended long ago, and nobody has its tail.
+            scan.last_frame.all_known_by(self.unix_s)
             self.catalog.change_phase(scan, "complete")
             self._release(scan)
         self.scan_archived(scan)
@@ -296,8 +268,8 @@ class Farm:
 
     def scan_loaded(self, scan: Scan) -> None:
         """Its silence counts from now."""
-        scan.last_frame_s = self.fleet.now_s
-        self._close_tail(scan, self._took_over_at)  # The last leader may have died before it could tell anyone.
+        scan.silent_since_s = self.fleet.now_s
+        scan.last_frame.all_known_by(self.unix_s)
         if not scan.source:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
 
@@ -314,23 +286,25 @@ class Farm:
         new = {slot: record for slot, record in records.items() if slot in scan.unsaved}
         for slot, record in new.items():
             scan.remember(slot, record)
-            scan.last_frame_s = self.fleet.now_s
+            scan.silent_since_s = self.fleet.now_s
             if any(store not in self.fleet.stores or self.fleet.stores[store].lost for store in record.holders):
                 self.audits.add(scan.id, repair=True, not_before_s=self.fleet.now_s + _GATHER_REPAIRS_S)
             elif not self.fleet.draining.isdisjoint(
                 record.holders
             ):  # Its copies may have moved before it was committed.
                 self.audits.add(scan.id)
-        if self._is_catching_up:
-            scan.heard_late.update(dict.fromkeys(new, self.unix_s))
-        elif new:
-            scan.heard_late.clear()
+        scan.last_frame.heard_of(new, self.unix_s)
         if new and scan.header.phase == "stalled":
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:
-            self._start_tail(scan)
             self._leasing.wake_holders(scan)
             self._leasing.grant_search(scan)
+
+    def frames_looked_for(self, scan: Scan, found: Mapping[str, Record], took_s: float) -> None:
+        """The ledger had no others when that look began."""
+        self.frames_seen(scan, found)
+        if scan.unsaved:
+            scan.last_frame.not_before(self.unix_s - took_s)
 
     def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
         """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
@@ -363,14 +337,13 @@ class Farm:
             if scan := self.catalog.open.get(scan_id):
                 most_bytes = scan.settings.packed_slice_bytes if are_slices else scan.settings.frame_bytes
                 (scan.slice_packing if are_slices else scan.frame_packing).add(blobs, size_bytes / blobs / most_bytes)
-        for scan_id, slot, record in report.saved:
-            if scan := self.catalog.in_memory(scan_id):
-                self.frames_seen(scan, {slot: record})
-            else:
-                self.catalog.to_load.add(scan_id)
-        for scan_id, at in report.saved_at.items():
-            if (scan := self.catalog.in_memory(scan_id)) and scan.heard_late:
-                self._backdate(scan, [slot for its_id, slot, _ in report.saved if its_id == scan_id], at)
+        for saved in report.saved:
+            if not (scan := self.catalog.in_memory(saved.scan_id)):
+                self.catalog.to_load.add(saved.scan_id)
+                continue
+            self.frames_seen(scan, saved.records)
+            if saved.at and saved.at.term == self._term:
+                scan.last_frame.timed(saved.records, saved.at.earliest_s, saved.at.latest_s)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
@@ -386,7 +359,16 @@ class Farm:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
         order, drains = [scan.id for scan in scans], (frozenset(fleet.draining), frozenset(self.catalog.sealed))
-        return StoreOrders(self._stores_to_avoid(), order, fleet.meters.rates, fleet.crowding, unhurried, *drains)
+        return StoreOrders(
+            self._stores_to_avoid(),
+            order,
+            fleet.meters.rates,
+            fleet.crowding,
+            unhurried,
+            *drains,
+            term=self._term,
+            clock_s=self.unix_s,
+        )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
         orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term, self.containing)
@@ -429,8 +411,6 @@ class Farm:
         else:
             if result.check:  # First, so that a complete scan never lacks its report.
                 self.catalog.record_check(scan, result.check)
-            if len(scan.unpublished) == 1:
-                self._end_tail(scan)
             self.catalog.publish(scan, result.row, result.record)
             scan.publishers[result.row] = result.boot
             scan.failures.deaths.slice_published()
@@ -519,7 +499,7 @@ class Farm:
             raise unavailable("This coordinator has just taken over.")
         stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
         stalled = self.catalog.indexes.count("stalled", scan.group)
-        reserved = self._reservations.beside(self.catalog.open, self.fleet.now_s)
+        reserved = reserved_in(self.catalog)
         return self.admission.admit(scan, self._moving_scans(), reserved, stored_bytes, unix_s, stalled, dry_run)
 
     def _accept(self, scan: Scan) -> None:
@@ -531,7 +511,8 @@ class Farm:
                 self.notes.add("scan_refused", text, scan=scan.name, **refusal.extra)
                 self.counters["refused_scans"] += 1
             raise
-        scan.last_frame_s = self.fleet.now_s
+        scan.silent_since_s = self.fleet.now_s
+        scan.last_frame.not_before(self.unix_s)
         for other in take_place(scan, place, self.catalog):
             self._let_pass(other, scan)
         self.logbook.scan_accepted(scan.name)
@@ -554,11 +535,9 @@ class Farm:
     def _look_after(self, scan: Scan) -> None:
         now_s, silence_s = self.fleet.now_s, max(self.config.stall_after_s, 3 / scan.settings.fps)
         silence_s *= _BUSY_STORES_FACTOR if self.fleet.meters.stores_are_busy else 1
-        self._start_tail(scan)
-        if scan.unsaved and now_s - scan.last_frame_s > silence_s:
+        if scan.unsaved and now_s - scan.silent_since_s > silence_s:
             self.catalog.change_phase(scan, "stalled")
             self._release(scan)
-            self._reservations.scan_stalled(scan, now_s)
         elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
             self._fail(scan, scan.failures.verdict)
         elif scan.blocked and (loss := self.losses.loss_to(scan)):
@@ -566,44 +545,6 @@ class Farm:
         scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
         scan.previews.time_passed(now_s)
         self._adopt_new_engine(scan)
-
-    def _start_tail(self, scan: Scan) -> None:
-        if not scan.unsaved and scan.header.saved_at is None and not scan.header.ended:
-            self.catalog.change_header(scan, saved_at=self.unix_s)
-
-    def _backdate(self, scan: Scan, slots: list[str], saved_at: float) -> None:
-        """A store's clock may be wrong, so it only places these frames within the leader's pause."""
-        for slot in scan.heard_late.keys() & slots:
-            scan.heard_late[slot] = min(scan.heard_late[slot], max(saved_at, self._paused_at))
-        last_at, header = max(scan.heard_late.values()), scan.header
-        if header.saved_at and (sooner_s := header.saved_at - last_at) > _TAIL_SLACK_S:
-            if header.tail_s is not None:
-                self._lengthen_tail(scan, round(header.tail_s + sooner_s, 2))
-            self.catalog.change_header(scan, saved_at=last_at)
-
-    def _end_tail(self, scan: Scan) -> None:
-        """The header is saved with the last slice, and again once that write has landed."""
-        self._start_tail(scan)
-        self._lengthen_tail(scan, _tail_s(scan, self.unix_s))
-        scan.header = replace(scan.header, tail_is_open=True)
-        self.counters["completed_scans"] += 1
-        self.ending.add(scan)
-
-    def _close_tail(self, scan: Scan, ended_at: float) -> None:
-        if scan.header.tail_is_open:
-            if (tail_s := _tail_s(scan, ended_at)) > (scan.header.tail_s or 0) + _TAIL_SLACK_S:
-                self._lengthen_tail(scan, tail_s)
-            self.catalog.change_header(scan, tail_is_open=False)
-
-    def _lengthen_tail(self, scan: Scan, tail_s: float) -> None:
-        counted_s, deadline_s = scan.header.tail_s or 0, scan.settings.deadline_s
-        scan.header = replace(scan.header, tail_s=tail_s)
-        self.tails_s += tail_s - counted_s
-        if tail_s > deadline_s >= counted_s:
-            self.counters["missed_deadlines"] += 1
-            text = f"Scan {scan.name!r} missed its {deadline_s:g} s deadline, with a tail of {tail_s:g} s."
-            self.notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
-            self.logbook.add("missed_deadline", scan.name)
 
     def _fail(self, scan: Scan, reason: str) -> None:
         scan.header = replace(scan.header, reason=reason)
@@ -693,20 +634,16 @@ class Farm:
     def _release(self, scan: Scan) -> None:
         """The scan is no longer active."""
         self._leasing.revoke(scan)
-        self._reservations.release(scan.id)
         self.fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
         for source in scan.sources:
             self.audits.add(source.id)  # Its values may leave the ledger again.
         scan.previews, scan.source, scan.lender = Previews(), None, None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.scan_left(scan.id, scan.size_bytes)
-        phase = scan.header.phase
-        tail = {"tail_s": scan.header.tail_s} if phase == "complete" else {}
-        self.notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", logging.INFO, scan=scan.name, **tail)
-
-
-def _tail_s(scan: Scan, ended_at: float) -> float:
-    return round(max(0, ended_at - (scan.header.saved_at or 0)), 2)
+        if (phase := scan.header.phase) == "complete":
+            self.tails.ending.add(scan)
+        else:
+            self.notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name)
 
 
 def _put_off(holders: tuple[str, ...]) -> str:

@@ -84,6 +84,7 @@ def _count(totals: Totals, header: Header, sign: int) -> None:
     _add(totals.phases, header.phase, sign)
     if header.phase != "deleted":
         totals.size_bytes += sign * round(header.size_bytes)
+        totals.reserved_bytes += sign * header.reserved_bytes
     for listed in _lists(header):
         _add(totals.pages.setdefault(listed, {}), header.number // NUMBERS_A_PAGE, sign)
         if not totals.pages[listed]:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager
 
 from slicefarm.coordinator.core.arrival import Arrival
+from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.leases.blockage import Blockage
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
@@ -31,9 +32,8 @@ class Scan(ScanRecords):
         super().__init__(name, header, settings, records, origin)
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
-        self.last_frame_s = 0.0
-        self.heard_late: dict[str, float] = {}
-        """Its latest frames, if they were heard of just after a pause, with the Unix time by which each was saved."""
+        self.silent_since_s = 0.0
+        self.last_frame = LastFrame()
         self.blockage = Blockage()
         self.leased_as_cold = False
         self.has_resumed = False

@@ -97,6 +97,11 @@ class ScanRecords:
         return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
 
     @property
+    def unwritten_bytes(self) -> float:
+        """At most, of one copy."""
+        return len(self.unsaved) * self.settings.frame_bytes + len(self.unpublished) * self.settings.packed_slice_bytes
+
+    @property
     def blobs(self) -> dict[str, Record]:
         """A copy of its records, with that of its manifest if that is a blob."""
         return self.records | ({MANIFEST_SLOT: self.header.manifest} if self.header.manifest else {})
@@ -271,7 +276,7 @@ class ScanRecords:
             is_sweep=bool(origin and origin.asked.sweep),
             incomplete=settings.lost_frames > 0,
             tail_s=(tail_s := self.header.tail_s),
-            missed_deadline=None if tail_s is None else tail_s > settings.deadline_s,
+            missed_deadline=(self.header.surely_late or None) if tail_s is None else tail_s > settings.deadline_s,
             warnings=warnings,
             findings=report.findings,
             archive=self.header.archive,

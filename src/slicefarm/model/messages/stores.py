@@ -11,6 +11,23 @@ DRAINS_VALID_S = 1.0
 """A store begins no write by older knowledge of the drains, unless the ledger is slow."""
 
 
+class Moment(msgspec.Struct, frozen=True, array_like=True):
+    """Bounds on a time, by the clock of the leader of that term."""
+
+    term: str
+    earliest_s: float
+    latest_s: float
+
+
+class SavedFrames(msgspec.Struct, frozen=True, array_like=True):
+    """These records were just seen in the ledger."""
+
+    scan_id: str
+    records: dict[str, Record]
+    at: Moment | None = None
+    """When they were saved, if this store has just written them."""
+
+
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
@@ -44,10 +61,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     packed: list[tuple[str, bool, int, int]] = []
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None
-    saved: list[tuple[str, str, Record]] = []
-    """Scan id, slot and record of frames just seen in the ledger."""
-    saved_at: dict[str, float] = {}
-    """By the scan's id, the Unix time of the last of those."""
+    saved: list[SavedFrames] = []
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung."""
     trouble: str = ""
@@ -73,5 +87,8 @@ class StoreOrders(msgspec.Struct, frozen=True):
     """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""
     draining: frozenset[str] = frozenset()
     sealed: frozenset[str] = frozenset()
+    term: str = ""
+    clock_s: float = 0
+    """The leader's clock, as it answered."""
     asked_s: float = -math.inf
     """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,13 +13,14 @@ from msgspec.structs import replace
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.messages.stores import StoreOrders, StoreReport
+from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
 from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.measuring.leader_clock import LeaderClock
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.saving.copies import CopyWriter
 
@@ -29,8 +30,8 @@ _QUIET_S = 2.0
 
 class Outbox:
     def __init__(self) -> None:
-        self.saved: deque[tuple[str, str, Record]] = deque(maxlen=10_000)
-        self.saved_at: dict[str, float] = {}
+        self.saved: deque[SavedFrames] = deque(maxlen=1000)
+        self.leader_clock = LeaderClock()
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
         self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
@@ -40,9 +41,8 @@ class Outbox:
         """Without the ledger, a store takes no frame and serves no reader."""
         self.ledger_trouble = trouble
 
-    def frames_saved(self, scan_id: str, records: Mapping[str, Record]) -> None:
-        self.saved.extend((scan_id, slot, record) for slot, record in records.items())
-        self.saved_at[scan_id] = time.time()
+    def frames_saved(self, scan_id: str, records: dict[str, Record], just_now: bool = False) -> None:
+        self.saved.append(SavedFrames(scan_id, records, self.leader_clock.at(time.monotonic()) if just_now else None))
         if scan_id not in self.unhurried:
             self.has_news.set()
 
@@ -97,7 +97,6 @@ async def keep_reporting(
             takes_writes=not disk.pulse.trouble,
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
-            saved_at=dict(outbox.saved_at.popitem() for _ in range(len(outbox.saved_at))),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
@@ -106,6 +105,7 @@ async def keep_reporting(
         asked_s = time.monotonic()
         orders = await leader.call("/stores", report, StoreOrders)
         rates, outbox.unhurried = orders.rates, orders.unhurried
+        outbox.leader_clock.heard(orders.term, orders.clock_s, asked_s, time.monotonic())
         obey(replace(orders, asked_s=asked_s))
         await asyncio.sleep(_LEAST_GAP_S)
         await wait_until_set(outbox.has_news, HEARTBEAT_S)

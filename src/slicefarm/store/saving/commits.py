@@ -105,7 +105,7 @@ class Committer:
             put |= {keys.records + slot: msgspec.msgpack.encode(record) for slot, record in commit.records.items()}
         if succeeded := (await self._ledger.transact(expect=expect | dict.fromkeys(put), put=put)).succeeded:
             for commit in commits:
-                self._outbox.frames_saved(commit.scan_id, commit.records)
+                self._outbox.frames_saved(commit.scan_id, commit.records, just_now=True)
         return succeeded
 
 

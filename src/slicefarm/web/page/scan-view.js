@@ -108,7 +108,7 @@ function facts(status, { settings, search, origin, software }) {
     ["Detector rows", range && !sweep && `${firstRow} to ${firstRow + status.rows * settings.bin - 1}`],
     ["Filter", settings.filter],
     ...unusual(asChosen({ settings, origin }), sweep?.setting).filter(([term]) => term !== "Filter"),
-    ["Tail", status.tail_s != null && `${significant(status.tail_s)} s${status.missed_deadline ? ", over the deadline" : ""}`],
+    ["Tail", status.state === "complete" && `${status.tail_s == null ? "Unknown" : `${significant(status.tail_s)} s`}${status.missed_deadline ? ", over the deadline" : ""}`],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],
     ["Software", software],
   ];

@@ -6,7 +6,7 @@ Once several groups use the cluster, a scan must also leave room for the others:
 import math
 from collections.abc import Mapping
 
-from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage, room_bytes, unwritten_bytes
+from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage, room_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
 from slicefarm.coordinator.core.admitting.reservations import Reserved
@@ -213,14 +213,14 @@ class Admission:
         """Returns the bytes that would be left."""
         if (free_bytes := room_bytes(self._fleet)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.", (2, 1, "machines"))
-        if (needed_bytes := unwritten_bytes(scan) + reserved.running_bytes + reserved.stalled_bytes) > free_bytes:
+        if (needed_bytes := scan.unwritten_bytes + reserved.running_bytes + reserved.stalled_bytes) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             short = needed_bytes / 1e9, free_bytes / 1e9, "GB"
             sizes = [store.report.total_bytes if store.report else 0 for store in self._fleet.stores.values()]
-            if all(sizes) and 2 * unwritten_bytes(scan) > sum(sizes):
+            if all(sizes) and 2 * scan.unwritten_bytes > sum(sizes):
                 raise _refusal("disk", f"{detail} Even empty, they are too small. Add stores.", short, idle=False)
             if reserved.stalled_bytes:
-                detail += f" Of that, {_size(reserved.stalled_bytes)} are kept for stalled scans for some minutes."
+                detail += f" Of that, {_size(reserved.stalled_bytes)} are kept for stalled scans until they end."
                 detail += " Cancel those that were abandoned."
             raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", short, wait_s=30)
         return free_bytes - needed_bytes
@@ -244,7 +244,7 @@ class Admission:
         waiting = {group_of(name) for name, until_s in self.waiting.items() if until_s > now_s} - {group}
         if not waiting and not stored_bytes.keys() - {group}:
             return
-        held_bytes, new_bytes = stored_bytes.get(group, 0), unwritten_bytes(scan)
+        held_bytes, new_bytes = stored_bytes.get(group, 0), scan.unwritten_bytes
         allowed_bytes = share * (sum(stored_bytes.values()) + new_bytes + spare_bytes)
         if held_bytes and held_bytes + new_bytes > allowed_bytes:
             detail = f"Group {group!r} holds {_size(held_bytes)}, and its share is {_size(allowed_bytes)}."

@@ -233,11 +233,6 @@ class Outlook:
         return ascending if self.bad_data else ascending[:-1] or ascending
 
 
-def unwritten_bytes(scan: Scan) -> float:
-    """At most, of one copy."""
-    return len(scan.unsaved) * scan.settings.frame_bytes + len(scan.unpublished) * scan.settings.packed_slice_bytes
-
-
 def room_bytes(fleet: Fleet) -> float | None:
     """For data that needs two copies in the tier, with a machine to spare. None if two machines are not running."""
     free_by_machine = Counter[str]()

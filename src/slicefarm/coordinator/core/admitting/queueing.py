@@ -95,7 +95,7 @@ def take_order(before: list[Scan], after: list[Scan], catalog: Catalog) -> list[
 def _waited_s(scan: Scan, now_s: float, unix_s: float) -> float:
     """The leader's own clock starts again at a takeover."""
     since_accepted_s = unix_s - scan.header.accepted_at if scan.origin and scan.header.accepted_at else 0
-    return max(now_s - scan.last_frame_s, since_accepted_s)
+    return max(now_s - scan.silent_since_s, since_accepted_s)
 
 
 def _with_time_to_spare(silent: set[Scan], new: Scan, queue: list[Scan], outlook: Outlook) -> set[Scan]:

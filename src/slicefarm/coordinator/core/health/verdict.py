@@ -129,7 +129,7 @@ def judge(farm: "Farm", leader: str) -> Health:
     }
     kinds: tuple[Kind, ...] = ("missed_deadline", "scan_failed", "wrong_result", "scheduling_errors")
     found |= {kind: [incident.name for incident in farm.logbook.recent(kind)] for kind in kinds}
-    found["missed_deadline"] = list(dict.fromkeys([*farm.overdue_scans(), *found["missed_deadline"]]))
+    found["missed_deadline"] = list(dict.fromkeys([*farm.tails.overdue_scans(), *found["missed_deadline"]]))
     found["wrong_result"] = {*found["wrong_result"], *(worker.report.name for worker in running if worker.set_aside)}
     roles = [coordinators, ledgers, stores, workers]
     if fleet.now_s <= LEASE_S or not (called.caller and called.asked_standbys):  # Nobody can be missed yet.

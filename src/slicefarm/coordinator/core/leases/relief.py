@@ -119,7 +119,7 @@ class _Race:
             for way in (0, 1)
         ]
         self._left_s, deadline_s = scan.arrival.left_s, scan.settings.deadline_s
-        waited_s = 0 if scan.unsaved else fleet.now_s - scan.last_frame_s
+        waited_s = 0 if scan.unsaved else fleet.now_s - scan.silent_since_s
         self._added_by_s = self._left_s + max(0, _SAFE_ADDING * deadline_s - waited_s)
         self._done_by_s = self._left_s + max(0, _SAFE * deadline_s - waited_s)
         self._due_s, self._has_waited_long = self._left_s + deadline_s - waited_s, waited_s > USUAL_DEADLINE_S

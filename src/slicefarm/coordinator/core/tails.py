@@ -1,0 +1,65 @@
+"""Timing each scan's tail, from its last frame being saved until its last slice is in the ledger.
+
+Both ends are read from one leader's monotonic clock, since no two machines' clocks need agree. So a tail that spans a
+takeover is unknown, and so is one whose leader dies before it has saved the figure.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Callable
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.scan import Scan
+
+_MOST_DOUBT_S = 1.0
+"""If a store dies before it reports the last frame, only two looks at the ledger bound the time of its saving."""
+
+
+class Tails:
+    def __init__(
+        self, catalog: Catalog, logbook: Logbook, notes: Notes, counters: Counter[str], clock: Callable[[], float]
+    ) -> None:
+        self._catalog, self._logbook, self._notes, self._counters, self._clock = (
+            catalog,
+            logbook,
+            notes,
+            counters,
+            clock,
+        )
+        counters.update(completed_scans=0, missed_deadlines=0)
+        self.ending: set[Scan] = set()
+        """They are complete, but their tails run on until that is in the ledger."""
+        self.count, self.sum_s = 0, 0.0
+        """Of the tails that are known."""
+
+    def overdue_scans(self) -> list[str]:
+        """Those that are surely past their deadlines, and still run."""
+        saved = (scan for scan in self._catalog.open.values() if not scan.unsaved)
+        return [scan.name for scan in saved if self._least_s(scan) > scan.settings.deadline_s]
+
+    def endings_settled(self, scans: set[Scan]) -> None:
+        """They were among `ending` before the writes that have now landed were taken."""
+        self.ending -= scans
+        for scan in scans:
+            self._counters["completed_scans"] += 1
+            tail_s = self._least_s(scan)
+            is_known = scan.last_frame.latest_s - scan.last_frame.earliest_s <= _MOST_DOUBT_S
+            is_late = tail_s > scan.settings.deadline_s
+            if is_known:
+                self.count, self.sum_s = self.count + 1, self.sum_s + tail_s
+                self._catalog.change_header(scan, tail_s=tail_s)
+            elif is_late:
+                self._catalog.change_header(scan, surely_late=True)
+            told = scan.header.tail_s
+            if is_late:
+                self._counters["missed_deadlines"] += 1
+                text = f"Scan {scan.name!r} missed its {scan.settings.deadline_s:g} s deadline, with a tail of "
+                text += f"{tail_s:g} s." if is_known else f"at least {tail_s:g} s."
+                self._notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=told)
+                self._logbook.add("missed_deadline", scan.name)
+            self._notes.add("scan_complete", f"Scan {scan.name!r} is complete.", scan=scan.name, tail_s=told)
+
+    def _least_s(self, scan: Scan) -> float:
+        return round(max(0, self._clock() - scan.last_frame.latest_s), 2)

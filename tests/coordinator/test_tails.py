@@ -29,7 +29,7 @@ def test_the_tail_runs_from_the_last_frame_and_is_logged_and_counted(tail_s, mis
 
 def told_of(stage, scan):
     status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
-    assert status.state == "complete"
+    assert status.state == "complete" and not stage.farm.tails.ending
     return status.tail_s, status.missed_deadline
 
 
@@ -130,7 +130,12 @@ async def test_no_reader_gets_the_tail_from_before_a_slow_last_write():
 
 @pytest.mark.parametrize(
     ("heard_by", "told"),
-    [(["report"], (14, True)), (["look", "report"], (14, True)), (["look"], (None, None))],
+    [
+        (["report"], (14, True)),
+        (["look", "report"], (14, True)),
+        (["look", "late report"], (14, True)),
+        (["look"], (None, None)),
+    ],
 )
 def test_a_tail_starts_while_the_leader_is_paused(heard_by, told):
     stage = Stage()
@@ -145,6 +150,11 @@ def test_a_tail_starts_while_the_leader_is_paused(heard_by, told):
         report_saved(stage, scan, [last], saved_s)
     stage.wait(1)
     stage.finish(scan)
+    stage.settle()
+    stage.wait(0.5)
+    if "late report" in heard_by:
+        report_saved(stage, scan, [last], saved_s)
+    stage.wait(1)
     stage.settle()
     assert told_of(stage, scan) == told
 

@@ -86,7 +86,7 @@ class Header(msgspec.Struct, frozen=True):
     """Unix time. Only shown to people."""
     tail_s: float | None = None
     surely_late: bool = False
-    """Its tail is unknown, but the part that its last leader saw was longer than its deadline."""
+    """Its tail may be unknown, but the part that its last leader saw was longer than its deadline."""
     rerun_of: str | None = None
     flats_from: str | None = None
     reason: str | None = None

@@ -344,6 +344,8 @@ class Farm:
             self.frames_seen(scan, saved.records)
             if saved.at and saved.at.term == self._term:
                 scan.last_frame.timed(saved.records, saved.at.earliest_s, saved.at.latest_s)
+            elif saved.at:
+                scan.last_frame.timed(saved.records, -math.inf, math.inf)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)

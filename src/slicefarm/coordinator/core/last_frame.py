@@ -16,6 +16,10 @@ class LastFrame:
         """Of the frames that are known."""
         return max([self._latest_s, *self._untimed.values()])
 
+    @property
+    def awaits_a_report(self) -> bool:
+        return bool(self._untimed)
+
     def not_before(self, at_s: float) -> None:
         self.earliest_s = max(self.earliest_s, at_s)
 

@@ -177,6 +177,8 @@ def _operate(farm):
         farm.ask(method, f"/v1/cluster/draining/{node}")
     for worker in ("worker-0", "nobody"):
         farm.ask("POST", "/v1/cluster/retire", json={"workers": [worker]})
+    farm.get("/v1/cluster/versions")
+    farm.ask("POST", "/v1/cluster/finalize")
     token = farm.ask("PUT", "/v1/tokens/g/one", json={"label": "A label"}).json()["token"]
     for path in ("/v1/whoami", "/v1/openapi.json", "/v1/cluster"):
         farm.ask("GET", path, headers={"Authorization": f"Bearer {token}"})

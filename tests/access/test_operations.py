@@ -13,10 +13,11 @@ from prometheus_client.parser import text_string_to_metric_families
 from slicefarm.access.tokens import Holder, seal
 from slicefarm.cli.logs import _Discreet
 from slicefarm.ledger.files import read_file, write_file
-from slicefarm.ledger.formats import FOLDER_FORMAT, STAMP_FILE, stamp_folder
+from slicefarm.ledger.formats import STAMP_FILE, stamp_folder
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.versions import KNOWN
 from tests.system.commands import refusal
 from tests.system.scans import random_scan
 from tests.waiting import eventually, passes_eventually
@@ -107,8 +108,8 @@ def test_a_token_is_hidden_however_a_message_quotes_it(quoted):
 def test_a_node_refuses_a_folder_from_a_later_version_and_leaves_it_alone(farm, tmp_path, role):
     text, config = farm.file.with_name("config.toml").read_text(), load_config(farm.file.with_name("config.toml"))
     node = next(node for node in config.nodes if node.name == f"{role}-0")
-    assert read_file(farm.file.parent / node.name / STAMP_FILE, int) == FOLDER_FORMAT
-    write_file(tmp_path / node.name / STAMP_FILE, FOLDER_FORMAT + 1)
+    assert read_file(farm.file.parent / node.name / STAMP_FILE, int) == KNOWN.newest
+    write_file(tmp_path / node.name / STAMP_FILE, KNOWN.newest + 1)
     with Ports() as ports:
         moved = text.replace(str(farm.file.parent), str(tmp_path))
         (tmp_path / "c.toml").write_text(re.sub(rf"\bport = {node.port}\b", f"port = {ports.claim_any()}", moved))
@@ -117,7 +118,7 @@ def test_a_node_refuses_a_folder_from_a_later_version_and_leaves_it_alone(farm, 
 
 
 def test_up_refuses_a_folder_from_a_later_version(tmp_path):
-    write_file(tmp_path / STAMP_FILE, FOLDER_FORMAT + 1)
+    write_file(tmp_path / STAMP_FILE, KNOWN.newest + 1)
     (tmp_path / "config.toml").write_text("a_later_key = 1")
     assert "Upgrade slicefarm" in refusal("up", "--dir", tmp_path)
 

@@ -23,6 +23,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.net.calls import node_session
 from slicefarm.net.certificates import _key
+from slicefarm.net.handshake import VERSION_HEADER, Handshake
 from slicefarm.net.rpc import RpcConnection
 from tests.access.rehearsal import DEPLOY
 from tests.access.test_groups import member
@@ -73,7 +74,8 @@ def token(farm, caller, server):
 
 def status(farm, bearer, server, method, path):
     url = getattr(config_of(farm, "coordinator"), f"{server}s")[0].url
-    return farm.http.request(method, url + path, headers={"Authorization": f"Bearer {bearer}"}, timeout=20).status_code
+    headers = {"Authorization": f"Bearer {bearer}", VERSION_HEADER: Handshake().header}
+    return farm.http.request(method, url + path, headers=headers, timeout=20).status_code
 
 
 def link_of(farm, scan, place):

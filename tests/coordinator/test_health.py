@@ -8,7 +8,6 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from slicefarm.coordinator.api import public
-from slicefarm.coordinator.api.internal import hear_store
 from slicefarm.coordinator.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.core.health.logbook import KEPT_S
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
@@ -374,14 +373,3 @@ async def test_a_store_that_reports_but_cannot_be_called_is_in_trouble_and_no_sp
         assert ([alarm.code for alarm in health.alarms], health.roles[2].can_lose) == (codes, can_lose)
         stores.summarise.side_effect = None
     calling.cancel()
-
-
-async def test_a_store_of_0_7_0_counts_as_down():
-    (stage := Watched()).wait(3)
-    stage.farm.fleet.stores["s0"].heard_s -= 10
-    term, report = Mock(farm=stage.farm), StoreReport(name="s0", boot="2", free_bytes=1)
-    with pytest.raises(Problem, match="s0 runs an earlier release"):
-        await hear_store(term, report)
-    assert not stage.farm.fleet.is_up("s0")
-    await hear_store(term, replace(report, release="slicefarm 0.8.0"))
-    assert stage.farm.fleet.is_up("s0")

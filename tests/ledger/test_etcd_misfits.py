@@ -39,7 +39,7 @@ async def test_no_cluster_is_founded_with_a_member_of_an_earlier_release(tmp_pat
         (app := web.Application()).router.add_post("/status", blank_disk)
         async with TestServer(app, port=rig.config.ledgers[0].port):
             rig.start(1, 2)
-            await rig.says(1, "ledger-0 runs an earlier release. Upgrade it.")
+            await rig.says(1, "ledger-0 runs slicefarm 0.8.0 or earlier")
             assert not (await rig.status(1)).cluster
         rig.start(0)
         await rig.serving()

@@ -11,8 +11,10 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.layout import Contents
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE, Reply
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.model.errors import Problem
+from slicefarm.net.calls import node_session, pool_of
+from slicefarm.net.handshake import VERSION_HEADER
 from tests.ledger.rig import TIMEOUT_S, eventually, everything, running_rig, write_records
 
 
@@ -319,6 +321,7 @@ async def test_a_sqlite_ledger_that_comes_back_from_elsewhere_is_served_only_to_
 
 
 async def test_a_node_of_an_earlier_release_is_given_no_stamp(rig):
-    sent = {"caller": "a", "floor": 0, "round": 0, "txn": {}}
-    with pytest.raises(Problem, match="a runs an earlier release"):
-        await rig.post(0, "/txn", sent, Reply)
+    sent = msgspec.msgpack.encode({"caller": "a", "floor": 0, "round": 0, "txn": {}})
+    async with node_session(rig.config) as session:
+        with pytest.raises(Problem, match=r"a coordinator at 127.0.0.1 runs slicefarm 0.8.0 or earlier"):
+            await pool_of(session).request("POST", rig.config.ledgers[0].url, "/txn", sent, {VERSION_HEADER: ""})

@@ -15,6 +15,7 @@ from slicefarm.access.tokens import Holder, unseal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
 from slicefarm.net.server import Wrapper, serving
@@ -28,6 +29,7 @@ async def serving_clients(
     routes: Iterable[web.AbstractRouteDef],
     max_body_bytes: int,
     figures: Collector,
+    handshake: Handshake,
     inner: Iterable[Wrapper] = (),
 ) -> AsyncIterator[None]:
     """Adds `/metrics`, with its own `figures`, and the routes for tokens."""
@@ -39,8 +41,8 @@ async def serving_clients(
 
     async with contextlib.AsyncExitStack() as stack:
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
-        credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed)
+        credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed, handshake)
         routes += token_routes(credentials, register, ledger)
         stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
-        async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner):
+        async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner, handshake):
             yield

@@ -18,6 +18,7 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder, seal, unseal
 from slicefarm.model.credentials import Keys, LinkKey
 from slicefarm.model.errors import Problem
+from slicefarm.net.handshake import Handshake
 from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token, is_public, matches, unauthorized
 
 GUARD = web.RequestKey["Guard"]("guard")
@@ -27,9 +28,12 @@ _SIGNED_LINK = re.compile(r"(?P<start>/links/(?P<link>[^/]+)/)[^/?]+")
 
 
 class Guard:
-    def __init__(self, keys: Keys, register: Register, holder_of: Callable[[str], Awaitable[Holder | None]]) -> None:
+    def __init__(
+        self, keys: Keys, register: Register, holder_of: Callable[[str], Awaitable[Holder | None]], handshake: Handshake
+    ) -> None:
         """`holder_of` tells whose a token is, if the cluster made it."""
         self._keys, self._links, self._register, self._holder_of = keys, LinkKey(keys.link_key), register, holder_of
+        self._handshake = handshake
         self._known: dict[str, Holder | None] = {}
         """By the header that showed them, the tokens that the cluster made. That saves hashing one for each frame."""
 
@@ -79,7 +83,7 @@ class Guard:
                 return None
         else:
             if not is_public(path):
-                admit_node(request, self._keys)
+                admit_node(request, self._keys, self._handshake)
             return None
         if not holder:
             raise unauthorized()

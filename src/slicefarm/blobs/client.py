@@ -28,8 +28,9 @@ from slicefarm.blobs.protocol import (
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.probes import Probe, Probed
-from slicefarm.net.calls import pool_of
+from slicefarm.net.calls import handshake_of, pool_of
 from slicefarm.net.greeter import Greeter
+from slicefarm.net.handshake import Handshake
 
 T = TypeVar("T")
 
@@ -52,8 +53,12 @@ class Stores:
         """Its greetings also keep connections open, or every node would shake hands just as a scan begins."""
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
-        self._session = session
+        self.session = session
         self._urls = {store.name: config.url(store, seen_from) for store in config.stores}
+
+    @property
+    def handshake(self) -> Handshake:
+        return handshake_of(self.session)
 
     def is_down(self, store: str) -> bool:
         return store in self.down
@@ -181,7 +186,7 @@ class Stores:
     async def _request(
         self, method: str, store: str, path: str, body: Bytes, timeout_s: float | None, headers: Mapping[str, str] = {}
     ) -> Bytes:
-        answer = await pool_of(self._session).request(
+        answer = await pool_of(self.session).request(
             method, self._urls[store], path, body, headers, timeout_s=timeout_s
         )
         self.greeter.answered(store)

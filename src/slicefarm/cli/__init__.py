@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import typer
 
-from slicefarm.cli import access, bridges, export, manage, nodes, reruns, scans, upkeep
+from slicefarm.cli import access, bridges, export, manage, nodes, reruns, scans, upgrades, upkeep
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -22,6 +22,7 @@ _PANELS: dict[str, list[Any]] = {
     "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export],
     "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, upkeep.archive],
     "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
+    "Upgrading": [upgrades.versions, upgrades.finalize],
     "Running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
     "A cluster on several machines": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],
     "Groups' tokens": [access.token, access.tokens, access.revoke],

@@ -48,6 +48,7 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
+from slicefarm.model.versions import Versions
 from slicefarm.net.connections import Bytes
 from slicefarm.net.pool import Answer, Pool
 from slicefarm.net.tls import trusting
@@ -337,6 +338,14 @@ class AsyncClient:
     async def retire(self, workers: list[str]) -> ClusterStatus:
         """Stops missing workers that are gone for good."""
         return await self._ask(ClusterStatus, "POST", "/v1/cluster/retire", data=_json({"workers": workers}))
+
+    async def versions(self) -> Versions:
+        """The cluster version, and the release that each node runs."""
+        return await self._ask(Versions, "GET", "/v1/cluster/versions")
+
+    async def finalize(self) -> Versions:
+        """Ends an upgrade. New formats are written from now on, and no node can go back to the earlier release."""
+        return await self._ask(Versions, "POST", "/v1/cluster/finalize")
 
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")

@@ -99,6 +99,8 @@ class Client:
     archive = blocking(AsyncClient.archive)
     drain = blocking(AsyncClient.drain)
     retire = blocking(AsyncClient.retire)
+    versions = blocking(AsyncClient.versions)
+    finalize = blocking(AsyncClient.finalize)
     cluster = blocking(AsyncClient.cluster)
     issue_token = blocking(AsyncClient.issue_token)
     tokens = blocking(AsyncClient.tokens)

@@ -29,11 +29,12 @@ from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
+from slicefarm.ledger.joining import join, keep_stamped
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
-from slicefarm.net.calls import node_session
+from slicefarm.net.calls import handshake_of, node_session
 from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode
@@ -54,8 +55,16 @@ async def _run(config: ClusterConfig, node: Node) -> None:
     async with node_session(config) as session, open_ledger(config, node) as ledger:
         coordinator = _Coordinator(config, node.name, session, ledger)
         routes, inner = coordinator.routes(), (coordinator.turns, Bodies())
-        async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, inner):
-            await run_together(coordinator.run(), coordinator.forwarder.keep_following(), coordinator.keep_calling())
+        handshake = handshake_of(session)
+
+        async def take_part() -> None:
+            await join(ledger, handshake, is_coordinator=True)
+            await keep_stamped(Path(node.data_dir), handshake)
+
+        async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, handshake, inner):
+            await run_together(
+                take_part(), coordinator.run(), coordinator.forwarder.keep_following(), coordinator.keep_calling()
+            )
 
 
 class _Coordinator:

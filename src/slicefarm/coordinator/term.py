@@ -57,10 +57,10 @@ class IsolatedError(DeposedError):
 class Term:
     def __init__(self, farm: Farm, fence: Fence, ledger: Ledger, stores: Stores, loaded_at: float) -> None:
         """`loaded_at` is when the reading of the catalog began, which was the first look for every scan's frames."""
-        self.farm, self.fence, self._ledger, self._loaded_at = farm, fence, ledger, loaded_at
+        self.farm, self.fence, self.ledger, self._loaded_at = farm, fence, ledger, loaded_at
         self.packer, self.history = Packer(), History(farm.catalog, ledger)
         self._reader, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores, ledger)
-        self.manifests = ManifestWriter(self, stores)
+        self.stores, self.manifests = stores, ManifestWriter(self, stores)
         self._complaints = Complaints(log)
         self._over = False
         farm.took_over(time.time())
@@ -199,7 +199,7 @@ class Term:
         stores, scan_id = self.farm.fleet.stores, entry.header.id
         if not (manifest := entry.header.manifest):
             async with self._loaders:
-                values = await read_values(self._ledger, ScanKeys(scan_id))
+                values = await read_values(self.ledger, ScanKeys(scan_id))
             await self.settle()  # Had another leader compacted the scan meanwhile, the pages would not add up.
             return values, False
         running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
@@ -253,9 +253,9 @@ class Term:
             began, self._looking[scan] = time.monotonic(), asyncio.Event()
             try:
                 if len(scan.unsaved) <= _FEW_FRAMES:
-                    values = await read_keys(self._ledger, [keys.records + slot for slot in scan.unsaved])
+                    values = await read_keys(self.ledger, [keys.records + slot for slot in scan.unsaved])
                 else:
-                    values = await self._ledger.read_prefix(keys.records)
+                    values = await self.ledger.read_prefix(keys.records)
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
@@ -343,7 +343,7 @@ class Term:
             with self._complaints.noting("Cannot look at the stalled scans"):
                 if self.farm.catalog.indexes.count("stalled"):
                     async for _, header in self.history.indexed(STALLED_PREFIX):
-                        saved = await self._ledger.read_prefix(ScanKeys(header.id).records)
+                        saved = await self.ledger.read_prefix(ScanKeys(header.id).records)
                         if not (header.summary and header.reserved_bytes) or len(saved) > header.summary.saved_frames:
                             self.farm.catalog.to_load.add(header.id)
                         await asyncio.sleep(pause_s)

@@ -1,4 +1,7 @@
-"""Taking a folder that slicefarm keeps data in, and its format stamp. A folder without one has format 1."""
+"""Taking a folder that slicefarm keeps data in, and its format stamp.
+
+The stamp is the highest cluster version at which the folder was used. A folder without one has format 1, or is new.
+"""
 
 import contextlib
 import logging
@@ -11,24 +14,23 @@ from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, write_file
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import is_dir, locked
+from slicefarm.model.versions import KNOWN
 
 log = logging.getLogger(__name__)
 
-FOLDER_FORMAT = 5
-"""Format 1 lacks the packs in which stores keep their blobs, format 2 the lines inside them, format 3 the
-slices whose nibbles are swapped, and format 4 the lineage in the ledger and in its callers' marks."""
 STAMP_FILE = "format"
 _LOCK_FILE = "node.lock"
 
 
 @contextlib.contextmanager
 def claim_folder(folder: Path) -> Iterator[None]:
-    """Holds a node's data_dir against other nodes. Stamps it, and closes it to other users, whoever created it."""
+    """Holds a node's data_dir against other nodes. Leaves its stamp alone, and closes it to other users."""
     if reason := why_not_private(folder):
         raise invalid(f"Cannot keep a node's data: {reason}")
-    stamp_folder(folder)
+    refuse_if_newer(folder)
     try:
-        if is_dir(folder) and (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
             folder.chmod(mode & ~0o077)
     except OSError as error:  # The disk is failing, or its file system has no modes.
         log.warning("Cannot close %s to other users: %s", folder, error.strerror)
@@ -67,15 +69,17 @@ def read_stamp(folder: Path) -> int:
     return 0
 
 
-def stamp_folder(folder: Path) -> None:
-    """Creates and stamps it, or refuses it untouched if a later slicefarm has used it. A damaged stamp is replaced."""
+def refuse_if_newer(folder: Path) -> None:
+    with contextlib.suppress(OSError):  # A node reports an unusable disk itself.
+        if (found := read_stamp(folder)) > KNOWN.newest:
+            detail = f"{folder} has format {found}, and this slicefarm knows only up to {KNOWN.newest}."
+            raise Problem(500, "newer_format", f"{detail} Upgrade slicefarm.")
+
+
+def stamp_folder(folder: Path, version: int = KNOWN.oldest) -> None:
+    """A higher stamp stays, and a damaged one is replaced."""
     try:
-        if (found := read_stamp(folder)) < FOLDER_FORMAT:
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_file(folder / STAMP_FILE, FOLDER_FORMAT)
-    except OSError as error:  # A node must start on a full disk, and reports an unusable one itself.
+        if read_stamp(folder) < version:
+            write_file(folder / STAMP_FILE, version)
+    except OSError as error:  # A node must start on a full disk.
         log.warning("Cannot stamp %s with its format: %s", folder, error.strerror)
-        return
-    if found > FOLDER_FORMAT:
-        detail = f"{folder} has format {found}, and this slicefarm knows only up to {FOLDER_FORMAT}. Upgrade slicefarm."
-        raise Problem(500, "newer_format", detail)

@@ -140,8 +140,6 @@ Version = tuple[int, int, int]
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
-    folder_format: int = 0
-    """Releases up to 0.7.0 do not say."""
     serving: bool = False
     catching_up: bool = False
     """It answers no caller until its copy is compared with another. If it was serving, it still lets others in."""

@@ -11,7 +11,7 @@ from typing import get_args
 import msgspec
 import psutil
 
-from slicefarm.ledger.formats import STAMP_FILE, read_stamp, stamp_folder
+from slicefarm.ledger.formats import STAMP_FILE, read_stamp, refuse_if_newer, stamp_folder
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
@@ -75,12 +75,13 @@ def occupying(directory: Path) -> Iterator[Folder]:
         for file in (folder.role_file(role) for role in get_args(Role) if role != "coordinator"):
             if exists(file, follow_symlinks=False) and not exists(folder.config_file):
                 raise _in_the_way(file)
-        stamp_folder(folder.path)
+        refuse_if_newer(folder.path)
         if exists(folder.config_file) and (strays := _stray_nodes(folder)):
             raise _in_use(f"Nodes of {folder.path} are still running. Stop them first: kill {' '.join(strays)}")
         _remove_own_cluster_file(folder)
         if exists(folder.cluster_file, follow_symlinks=False):
             raise _in_the_way(folder.cluster_file)
+        stamp_folder(folder.path)
         try:
             yield folder
         finally:

@@ -1,6 +1,7 @@
 """What the ledger holds.
 
 format                        the record format, from 3 on
+version                       the cluster version
 leader                        the leading coordinator's latest beat
 draining                      the names of the workers and stores that are being emptied
 sealed                        those of these stores that no new record of a frame or a slice may name

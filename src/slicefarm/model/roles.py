@@ -12,11 +12,11 @@ _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains"},
     ("store", "coordinator"): {"rpc"},
     ("store", "ledger"): {"rpc"},
-    ("ledger", "ledger"): {"status", "seats", "copy"},
+    ("ledger", "ledger"): {"greetings", "status", "seats", "copy"},
 }
 """By caller and server, the first parts of the paths."""
 GREETING = "/greetings"
-"""Any coordinator answers this call, of a store or a worker."""
+"""A request or a call that asks for nothing but an answer."""
 _CALLS_OF_STORES = {"/stores"}
 """All other calls to a coordinator are those of workers."""
 

@@ -1,15 +1,18 @@
 """A node's session. aiohttp opens its WebSockets, and its pool makes every other request."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, TypeVar, cast
 
 import aiohttp
 import msgspec
 from yarl import URL
 
-from slicefarm.model.config import ClusterConfig
+from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials, RoleKey
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.roles import GREETING
+from slicefarm.net.connections import Bytes
+from slicefarm.net.handshake import VERSION_HEADER, Handshake, Offer, offer_in
 from slicefarm.net.pool import Answer, Pool, server_and_path
 from slicefarm.net.tls import authorities, trusting
 
@@ -30,20 +33,36 @@ class NewestFirst(aiohttp.BaseConnector):
             idle.rotate()
 
 
+class _NodePool(Pool):
+    """It shakes hands with every request."""
+
+    def __init__(self, name_of: Callable[[str], str] | None, *arguments: Any) -> None:
+        """Without `name_of`, the peers need not be nodes, and their answers are not checked."""
+        super().__init__(*arguments)
+        self.handshake, self._name_of = Handshake(), name_of
+
+    async def exchange(
+        self, method: str, server: str, path: str, body: Bytes = b"", headers: Mapping[str, str] = {}, **waits: Any
+    ) -> Answer:
+        """A peer that refuses this node counts as down. Passed on, its 401 would blame a client's token."""
+        headers = {VERSION_HEADER: self.handshake.header, **headers}
+        if (answer := await super().exchange(method, server, path, body, headers, **waits)).status == 401:
+            raise unavailable(f"{server} goes by another secret. Write every node's file from the same one.")
+        self.check(server, answer.status, answer.headers)
+        return answer
+
+    def check(self, server: str, status: int, headers: Mapping[str, str]) -> None:
+        """An answer without the header shows an earlier release, unless it is a proxy's, or a refusal at the door."""
+        if (name_of := self._name_of) and (VERSION_HEADER in headers or status < 400 or status in (403, 404)):
+            self.handshake.check(headers.get(VERSION_HEADER), lambda: name_of(server))
+
+
 class _WithPool(aiohttp.TCPConnector):
-    pool: Pool
+    pool: _NodePool
 
     async def close(self, *, abort_ssl: bool = False) -> None:
         await self.pool.aclose()
         await super().close(abort_ssl=abort_ssl)
-
-
-class _NodePool(Pool):
-    async def exchange(self, method: str, server: str, *arguments: Any, **waits: Any) -> Answer:
-        """A peer that refuses this node counts as down. Passed on, its 401 would blame a client's token."""
-        if (answer := await super().exchange(method, server, *arguments, **waits)).status == 401:
-            raise unavailable(f"{server} goes by another secret. Write every node's file from the same one.")
-        return answer
 
 
 def pool_of(session: aiohttp.ClientSession) -> Pool:
@@ -51,37 +70,62 @@ def pool_of(session: aiohttp.ClientSession) -> Pool:
     return cast(_WithPool, session.connector).pool
 
 
+def handshake_of(session: aiohttp.ClientSession) -> Handshake:
+    return cast(_WithPool, session.connector).pool.handshake
+
+
 def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.ClientSession:
     """For one node to call others, each with the token for it. Whoever has the secret calls as a coordinator."""
     key = RoleKey(config.keys.role_key) if config.keys else Credentials(config.secret).of("coordinator")
-    tokens = {
-        (url.host, url.port): key.token_for(node.role, node.host)
+    nodes = {
+        (url.host, url.port): node
         for node in config.nodes
         for url in map(URL, (node.url, config.relays.get(node.url, node.url)))
     }
 
-    def token_for(server: str) -> str:
-        return tokens.get(((url := URL(server)).host, url.port), "")
+    def node_at(server: str) -> Node | None:
+        return nodes.get(((url := URL(server)).host, url.port))
 
-    return _session(token_for, authorities(config), _SEND_BUFFER_BYTES if behind_link else None, _NodePool)
+    def token_for(server: str) -> str:
+        return key.token_for(node.role, node.host) if (node := node_at(server)) else ""
+
+    def name_of(server: str) -> str:
+        return node.name if (node := node_at(server)) else server
+
+    return _session(token_for, authorities(config), _SEND_BUFFER_BYTES if behind_link else None, name_of)
 
 
 def open_session(token: str, authority: str | None = None) -> aiohttp.ClientSession:
-    return _session(lambda _: token, authority, None, Pool)
+    return _session(lambda _: token, authority, None, None)
 
 
 def _session(
-    token_for: Callable[[str], str], authority: str | None, send_bytes: int | None, pool: type[Pool]
+    token_for: Callable[[str], str], authority: str | None, send_bytes: int | None, name_of: Callable[[str], str] | None
 ) -> aiohttp.ClientSession:
     async def identify(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
-        if token := token_for(str(request.url)):
+        if token := token_for(server := str(request.url)):
             request.headers["Authorization"] = f"Bearer {token}"
-        return await send(request)
+        request.headers[VERSION_HEADER] = pool.handshake.header
+        response = await send(request)
+        try:
+            pool.check(server, response.status, response.headers)
+        except Problem:
+            response.close()
+            raise
+        return response
 
     context = trusting(authority, NODE_MARK) if authority else None
-    connector = _WithPool(limit=0, ssl=context or True)
-    connector.pool, headers = pool(token_for, context, send_bytes), {"User-Agent": NODE_MARK}
+    connector, headers = _WithPool(limit=0, ssl=context or True), {"User-Agent": NODE_MARK}
+    connector.pool = pool = _NodePool(name_of, token_for, context, send_bytes)
     return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, middlewares=[identify], headers=headers)
+
+
+async def greet(session: aiohttp.ClientSession, server: str, timeout_s: float) -> Offer:
+    """Shakes hands with a node that listens, and asks nothing else of it."""
+    answer = await pool_of(session).exchange(
+        "POST", server, GREETING, b"", {"User-Agent": NODE_MARK}, timeout_s=timeout_s, silence_s=timeout_s
+    )
+    return offer_in(answer.checked(server).headers.get(VERSION_HEADER))
 
 
 async def call(session: aiohttp.ClientSession, url: str, message: object, answer: type[T], timeout_s: float) -> T:

@@ -27,7 +27,7 @@ from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import IDLE_S, PROCESSING, Bytes, Connection, Connections
 from slicefarm.net.crowd import CARRIED, Caller, Crowd
 from slicefarm.net.loops import run_together
-from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, own_fault, problem_response
+from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, answer_handshake, own_fault, problem_response
 
 log = logging.getLogger(__name__)
 
@@ -154,6 +154,7 @@ class Request(_Base):
     def head_of(self, response: web.StreamResponse) -> bytes:
         self.is_answered = True
         allow_origin(self, response)
+        answer_handshake(self, response)
         if not self.keep_alive:
             response.headers["Connection"] = "close"
         response.headers["Content-Length"] = str(response.content_length or 0)

@@ -18,9 +18,10 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.model.errors import Problem
+from slicefarm.net.handshake import IncompatibleError
 from slicefarm.net.loops import run_together
 from slicefarm.net.pool import no_answer
-from slicefarm.net.server import decode
+from slicefarm.net.server import decode, require_still_in_force
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -65,6 +66,7 @@ async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamRespons
 
     async def reply(number: bytes, encoded: bytes) -> None:
         try:
+            await require_still_in_force(request)
             call = decode(encoded, _Call)
             answered = _encode((await answer(call.path, call.message), None))
         except Problem as problem:
@@ -150,7 +152,7 @@ class RpcConnection:
             async with websocket:
                 _end_when_cut_off(websocket.get_extra_info("socket"))
                 await run_together(self._keep_sending(websocket), self._keep_receiving(websocket))
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, OSError, IncompatibleError) as error:
             cause = error
         finally:
             for number in self._waiting:
@@ -171,6 +173,8 @@ class RpcConnection:
             outcome.set_result(reply)
 
     def _problem(self, cause: Exception) -> Problem:
+        if isinstance(cause, IncompatibleError):
+            return IncompatibleError(*cause.args)
         if isinstance(cause, aiohttp.WSServerHandshakeError) and cause.status == 401:
             detail = f"{self._url} goes by another secret. Write every node's file from the same one."
             return Problem(401, "unauthorized", detail)

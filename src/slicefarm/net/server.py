@@ -15,12 +15,13 @@ from aiohttp.typedefs import Handler
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.roles import Role, require_route
+from slicefarm.model.roles import GREETING, Role, require_route
 from slicefarm.model.scan import scan_name
 from slicefarm.net.accepting import accepting_in_turn
 from slicefarm.net.answers import Answers
 from slicefarm.net.browsers import admit_browsers
 from slicefarm.net.crowd import STRANGERS, Caller
+from slicefarm.net.handshake import VERSION_HEADER, Handshake
 from slicefarm.net.tls import showing
 
 T = TypeVar("T")
@@ -33,7 +34,9 @@ GROUP = web.RequestKey[str | None]("group")
 BIND = web.RequestKey[Callable[[str], str]]("bind")
 """Signs a link anew, so that it ends with the request's token. The operator has none."""
 RECHECK = web.RequestKey[Callable[[], Awaitable[None]]]("recheck")
-"""Raises a 401 if the request's token has been revoked meanwhile. The operator has none."""
+"""Raises a 401 if the request's token has been revoked meanwhile, or a 503 if its node has fallen out of date."""
+HANDSHAKE = web.RequestKey[Handshake]("handshake")
+"""This node's side of it, if another node is calling."""
 ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
 CALLER = web.RequestKey[Caller]("caller")
@@ -63,14 +66,19 @@ async def serving(
     guard: Wrapper | None = None,
     meter: Wrapper | None = None,
     inner: Iterable[Wrapper] = (),
+    handshake: Handshake | None = None,
 ) -> AsyncIterator[None]:
     """Listens as `node`. By default only other nodes get in, each to the routes of its role.
 
     A request passes `meter`, `guard` and then each of `inner`. No body is inflated, since its size would be unbounded.
     """
+    handshake = handshake or Handshake()
+
+    async def on_prepare(request: web.Request, response: web.StreamResponse) -> None:
+        answer_handshake(request, response)
 
     async def nodes_only(request: web.Request, handler: Handler) -> web.StreamResponse:
-        admit_node(request, keys)
+        admit_node(request, keys, handshake)
         return await handler(request)
 
     async def answering(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -93,7 +101,8 @@ async def serving(
     middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
     app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
     admit_browsers(app)
-    app.add_routes(routes)
+    app.on_response_prepare.append(on_prepare)
+    app.add_routes([*routes, greeting_route()])
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
     try:
@@ -145,12 +154,34 @@ def charged_to(request: web.Request) -> str:
     return STRANGERS if is_public(request.path) else "the operator"
 
 
-def admit_node(request: web.Request, keys: Keys) -> None:
+def admit_node(request: web.Request, keys: Keys, handshake: Handshake) -> None:
+    def peer() -> str:
+        address = transport and transport.get_extra_info("peername")
+        return f"a {caller} at {address[0]}" if address else f"a {caller}"
+
+    async def shake_again() -> None:
+        handshake.check(header, peer)
+
+    transport, header = request.transport, request.headers.get(VERSION_HEADER)
     caller = keys.caller(bearer_token(request))
     if caller is None or caller == "operator":
         raise unauthorized()
+    request[HANDSHAKE], request[RECHECK] = handshake, shake_again
     require_route(caller, keys.role, request.path)
+    handshake.check(header, peer)
     request[ROLE] = caller
+
+
+def answer_handshake(request: web.Request, response: web.StreamResponse) -> None:
+    if handshake := request.get(HANDSHAKE):
+        response.headers[VERSION_HEADER] = handshake.header
+
+
+def greeting_route() -> web.RouteDef:
+    async def answer(_: web.Request) -> web.Response:
+        return message_response(None)
+
+    return web.post(GREETING, answer)
 
 
 def requested_scan(request: web.Request) -> str:

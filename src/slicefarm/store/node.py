@@ -14,6 +14,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import STAMP_FILE, claim_folder
+from slicefarm.ledger.joining import join, keep_stamped
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
@@ -112,6 +113,7 @@ async def _serve(
                 door = Door(spare, helpers.distribute)
                 with accepting(node, door.take, once_heard=True):
                     await run_together(
+                        _join(node, ledger, stores),
                         ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
                             lambda: keep_reporting(
@@ -134,6 +136,11 @@ async def _serve(
                         _keep_greeting(node, stores),
                         leader.keep_greeting(),
                     )
+
+
+async def _join(node: StoreNode, ledger: Ledger, stores: Stores) -> None:
+    await join(ledger, stores.handshake, is_coordinator=False)
+    await keep_stamped(Path(node.data_dir), stores.handshake)
 
 
 async def _keep_greeting(node: StoreNode, stores: Stores) -> None:

@@ -4,7 +4,6 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from slicefarm.coordinator.term import Term
-from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.probes import Probed
 from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.work import Preview, Result, Searched
@@ -13,8 +12,6 @@ from slicefarm.model.report import RowCheck
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
-    if not report.release:  # It would refuse every reader's link, so it must count as down.
-        raise unavailable(f"{report.name} runs an earlier release than the leader. Upgrade it.")
     term.read_clock()
     term.farm.store_reported(report)
     term.act()

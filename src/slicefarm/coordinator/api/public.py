@@ -15,6 +15,7 @@ from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
+from slicefarm.coordinator.api.upgrades import finalize, get_versions
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
@@ -220,6 +221,8 @@ ROUTES = [
     ("GET", SCAN_PATH + "/layers", get_layers),
     ("GET", "/v1/cluster", get_cluster),
     ("GET", "/v1/cluster/health", get_health),
+    ("GET", "/v1/cluster/versions", get_versions),
+    ("POST", "/v1/cluster/finalize", finalize),
     ("POST", "/v1/cluster/retire", retire_workers),
     ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
     ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),

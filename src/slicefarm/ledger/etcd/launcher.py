@@ -32,7 +32,6 @@ from slicefarm.ledger.etcd.layout import LOSS, Contents
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
-from slicefarm.ledger.formats import FOLDER_FORMAT
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_mark
 from slicefarm.model.config import ClusterConfig, LedgerNode
@@ -77,7 +76,6 @@ class Launcher:
     async def status(self) -> Status:
         incarnation = self._incarnation
         return Status(
-            folder_format=FOLDER_FORMAT,
             serving=bool(incarnation and incarnation.founding),
             catching_up=bool(incarnation and incarnation.is_catching_up()),
             commits=bool(incarnation and incarnation.fitness.commits),

@@ -19,6 +19,7 @@ from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.handshake import IncompatibleError
 from slicefarm.net.server import message_response, read_message
 
 log = logging.getLogger(__name__)
@@ -68,29 +69,28 @@ class Peers:
         self._timeout_s = _LEAST_TIMEOUT_S
         self._complaints = Complaints(log)
         self.heard: dict[str, int | None] = {}
-        self._outdated: list[str] = []
+        self._outdated: dict[str, str] = {}
 
     async def statuses(self) -> dict[str, Status]:
-        """Of those that answer, unless their disks hang. A cluster that an earlier release founds has no lineage."""
-        answers = {}
+        """Of those that answer, unless their disks hang."""
+        answers, self._outdated = {}, {}
 
         async def ask(name: str, url: str) -> None:
             try:
                 answers[name] = await call(self._session, f"{url}/status", None, Status, _STATUS_TIMEOUT_S)
+            except IncompatibleError as refusal:
+                self._outdated[name] = refusal.detail
             except Problem as problem:
                 if problem.code != "unavailable":  # Such as keys that do not match, which would pass for silence.
                     self._complaints.add(f"{name} refuses to give its status", problem)
 
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
-        self._outdated = sorted(name for name, status in answers.items() if not status.folder_format)
-        if reason := self.why_outdated():
-            self._complaints.add("A member counts as down", reason)
-        answers = {name: status for name, status in answers.items() if status.folder_format and not status.disk_hangs}
+        answers = {name: status for name, status in answers.items() if not status.disk_hangs}
         self.heard = {name: status.seat_id for name, status in answers.items()}
         return answers
 
     def why_outdated(self) -> str | None:
-        return f"{self._outdated[0]} runs an earlier release. Upgrade it." if self._outdated else None
+        return min(self._outdated.values(), default=None)
 
     async def salvaged(self, name: str) -> Contents:
         return await call(self._session, f"{self._urls[name]}/copy", None, Contents, _COPY_TIMEOUT_S)

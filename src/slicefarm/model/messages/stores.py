@@ -31,8 +31,6 @@ class SavedFrames(msgspec.Struct, frozen=True, array_like=True):
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
-    release: str = ""
-    """Stores up to 0.7.0 name none."""
     free_bytes: int
     total_bytes: int = 0
     cores: int = 1

@@ -7,10 +7,11 @@ import msgspec
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Progress, Task
-from slicefarm.model.recipe import Origin
+from slicefarm.model.recipe import SOFTWARE, Origin
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
+from slicefarm.model.versions import KNOWN
 
 WINDOW_S = 0.35
 """So much of the link's time may be under way. More only lengthens its queues, until they drop packets."""
@@ -50,6 +51,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     boot: str
     """Differs with every start of a process."""
     engine: str
+    release: str = SOFTWARE
+    newest_version: int = KNOWN.newest
     behind_link: bool = True
     cores: int
     memory_bytes: float

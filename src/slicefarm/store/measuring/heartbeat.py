@@ -14,7 +14,6 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
-from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
@@ -74,7 +73,6 @@ async def keep_reporting(
             await asyncio.sleep(HEARTBEAT_S)
         outbox.has_news.clear()
         report = StoreReport(
-            release=SOFTWARE,
             name=node.name,
             boot=boot,
             free_bytes=int(disk.last_free_bytes * node.disk_share),

@@ -20,7 +20,7 @@ from slicefarm.net.front import Front, PassOn
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
-from slicefarm.net.server import checks
+from slicefarm.net.server import checks, greeting_route
 from slicefarm.net.shared import Board
 from slicefarm.net.tls import showing
 from slicefarm.store.measuring.strain import Strain
@@ -74,7 +74,7 @@ class Intake:
         self.urgency, self.tally, self.orders, self.strain = Urgency(), Tally(), StoreOrders([]), Strain()
         self._gate, self._saver = Gate(self.urgency, self.tally, self.strain), Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
-        self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
+        self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of, stores.handshake)
         self._ingest = Ingest(
             ledger, self._saver, self._gate, self.urgency, self.tally, self._packers, stores, bounds.frames
         )
@@ -83,7 +83,7 @@ class Intake:
         self.context = showing(node, keys) if node.uses_tls else None
 
     def front(self, more_routes: Iterable[web.RouteDef], pass_on: PassOn | None = None) -> Front:
-        routes = [*self._ingest.routes(), *self.receiver.routes(), *more_routes]
+        routes = [*self._ingest.routes(), *self.receiver.routes(), greeting_route(), *more_routes]
         return Front(routes, [self.meter.measure, *checks(self._guard)], pass_on, self._crowd)
 
     def obey(self, orders: StoreOrders) -> None:

@@ -28,7 +28,6 @@ class Receiver:
         return [
             route("PUT", "/copies" + BATCH_PATH, self._put_copy),
             route("PUT", "/pairs" + BATCH_PATH, self._put_two_copies),
-            web.post("/greetings", _greet),
         ]
 
     async def _put_copy(self, request: Request) -> web.Response:
@@ -75,7 +74,3 @@ def require_kind(request: web.Request, kind: str) -> None:
     names = request.match_info["label"].split(",")
     if request[ROLE] == "worker" and not all(name.startswith(f"{kind}.") for name in names):
         raise forbidden("worker", f"put anything but {kind} here")
-
-
-async def _greet(_: web.Request) -> web.Response:
-    return message_response(None)

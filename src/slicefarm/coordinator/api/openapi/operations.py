@@ -22,6 +22,7 @@ from slicefarm.model.health import Health, Retirement
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
+from slicefarm.model.versions import Versions
 
 
 class Deleted(msgspec.Struct):
@@ -217,6 +218,8 @@ OPERATIONS = [
     Operation(
         "retire", "POST /v1/cluster/retire", "For the operator: forgets workers", ClusterStatus, "conflict", Retirement
     ),
+    Operation("get_versions", "GET /v1/cluster/versions", "For the operator: the release of each node", Versions),
+    Operation("finalize", "POST /v1/cluster/finalize", "For the operator: finalises an upgrade", Versions, "conflict"),
     Operation("drain", f"PUT {_DRAINING}", "For the operator: drains a node", ClusterStatus, "unknown_node conflict"),
     Operation("undrain", f"DELETE {_DRAINING}", "For the operator: puts it back in use", ClusterStatus, "unknown_node"),
     Operation(

@@ -1,0 +1,57 @@
+"""The cluster version, which says what nodes may write and send.
+
+A release that adds a format, a message or an engine raises `KNOWN.newest`. It uses the new thing only once the cluster
+version has reached that number, and so it can work beside the release before it. The operator raises the cluster
+version by *finalising* the upgrade. Versions are numbered like the formats of folders, which came first:
+
+2   Stores keep their blobs in packs.
+3   Packs describe their own contents.
+4   Slices have their nibbles swapped.
+5   The ledger and its callers' marks have a lineage. This is release 0.8.0.
+6   Nodes shake hands, and the ledger holds the cluster version. This is release 0.9.0.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+
+from slicefarm.model.roles import Role
+
+
+class Span(NamedTuple):
+    """The cluster versions at which a release can work. It reads the data of all earlier ones as well."""
+
+    oldest: int
+    newest: int
+
+    def __str__(self) -> str:
+        return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
+
+
+KNOWN = Span(6, 6)
+
+
+class NodeVersion(msgspec.Struct, frozen=True):
+    name: str
+    role: Role
+    release: str | None = None
+    newest_version: int | None = None
+    """The newest cluster version at which it can work. Both are null if it does not answer."""
+
+
+class Versions(msgspec.Struct, frozen=True):
+    """The answer to `GET /v1/cluster/versions`."""
+
+    version: int
+    """The cluster version. No node writes a format that is newer."""
+    nodes: list[NodeVersion]
+    """Every node of the configuration, and the workers that are running."""
+
+    @property
+    def newest(self) -> int:
+        return max(self.version, *(node.newest_version or 0 for node in self.nodes))
+
+    def obstacles(self) -> list[str]:
+        """What keeps the cluster from the newest version that any of its nodes knows."""
+        behind = [node for node in self.nodes if (node.newest_version or self.version) < self.newest]
+        return [f"{it.name} runs {it.release}" if it.release else f"{it.name} does not answer" for it in behind]

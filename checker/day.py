@@ -9,6 +9,7 @@ import functools
 import gc
 import random
 from dataclasses import replace
+from typing import Any
 
 import aiohttp
 
@@ -22,7 +23,6 @@ from checker.workload.mix import FINISH_WITHIN_S
 from checker.workload.readers import browse, read_frames
 from checker.workload.scans import Scan, noisy_scan, references
 from checker.workload.scientist import Scientist
-from slicefarm.net.calls import NewestFirst
 
 DAY_LAYOUT = Layout(workers=4, gups=0.05, stall_after_s=15, tls=True)
 GROUPS = 14
@@ -38,8 +38,13 @@ READS_PER_S = 100
 SAMPLE_EVERY_S = 2.0
 
 
-class _NewestFirst(NewestFirst, aiohttp.TCPConnector):
-    """As the Python client does."""
+class _NewestFirst(aiohttp.TCPConnector):
+    """As the Python client does. aiohttp lets idle connections take turns, so its pool would keep its peak size."""
+
+    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        super()._release(key, protocol, should_close=should_close)
+        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
+            idle.rotate()
 
 
 async def run_day(cluster: Cluster, seed: int, history: History, periods: int = PERIODS) -> None:

@@ -16,6 +16,7 @@ showed, its cause, its fix and its test.
 - [frame-codec](frame-codec.md): How frames are packed, row by row.
 - [serving-bands](serving-bands.md): A frame's way from a store to the engine.
 - [data-path](data-path.md): Where the CPU went at 839 MB/s.
+- [bulk-path](bulk-path.md): The roofline from sender to worker, and what each step towards it gained.
 - [cpu-of-a-scan](cpu-of-a-scan.md): Where a Kestrel scan's CPU goes with layers and TLS, and what was taken off.
 - [store-overload](store-overload.md): How a busy store puts earlier scans first.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.

@@ -1,14 +1,14 @@
 import asyncio
+import contextlib
 import json
 import uuid
 
-import aiohttp
 import pytest
 from aiohttp import web
 
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.gateway import Gateway, put
-from slicefarm.ledger.etcd.process import _Connector, member_flags, salvage_flags, version_in
+from slicefarm.ledger.etcd.process import member_flags, salvage_flags, version_in
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import TIMEOUT_S, running_rig
 from tests.ledger.test_revisions import lone_etcd
@@ -35,21 +35,20 @@ def test_an_etcd_that_counts_learners_may_open_files_that_list_every_member_as_o
 
 
 async def test_a_call_that_outlives_etcd_is_unavailable():
-    async with aiohttp.ClientSession() as session:
-        gateway = Gateway(session)
+    await (gateway := Gateway("client:0")).aclose()
     with pytest.raises(Problem, match="etcd has stopped"):
         await gateway.seats()
 
 
-async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming():
+async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming(monkeypatch):
     async def answer(_):
         return web.json_response({})
 
     runner = web.ServerRunner(web.Server(answer))
     await runner.setup()
     await web.UnixSite(runner, path := f"\0{uuid.uuid4()}").start()
-    async with aiohttp.ClientSession(connector=_Connector(path, limit=0, keepalive_timeout=1)) as session:
-        gateway = Gateway(session)
+    monkeypatch.setattr("slicefarm.net.pool.KEEP_IDLE_S", 1)
+    async with contextlib.aclosing(Gateway(path)) as gateway:
         await asyncio.gather(*(gateway.seats() for _ in range(10)))
         assert len(runner.server.connections) == 10
         async with asyncio.timeout(15):

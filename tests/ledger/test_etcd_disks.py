@@ -8,7 +8,6 @@ import re
 import signal
 import struct
 
-import aiohttp
 import pytest
 
 from slicefarm.ledger.checksums import DamagedError
@@ -283,9 +282,9 @@ async def test_a_voter_that_is_sent_a_copy_with_as_many_keys_but_others_answers_
         rig.start(*ALL)
         await rig.serving()
         rig.signal(signal.SIGSTOP, 2)
-        connector = aiohttp.UnixConnector(f"/proc/{rig.children(0)[0].pid}/cwd/client:0")
-        async with aiohttp.ClientSession(connector=connector) as session, rig.caller(through=0) as ledger:
-            await asyncio.gather(*(lengthen_the_log(Gateway(session)) for _ in range(32)))
+        gateway = Gateway(f"/proc/{rig.children(0)[0].pid}/cwd/client:0")
+        async with contextlib.aclosing(gateway), rig.caller(through=0) as ledger:
+            await asyncio.gather(*(lengthen_the_log(gateway) for _ in range(32)))
             records = await write_records(ledger, "fone", 1)
             await write_records(ledger, "gone", 1)
             await eventually(lambda: ledger.transact(delete_prefixes=["gone"]))

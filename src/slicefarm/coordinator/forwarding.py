@@ -5,7 +5,7 @@ All requests share one connection, which outlives those that are given up.
 """
 
 import logging
-from typing import NoReturn
+from typing import Any, NoReturn, cast
 
 import aiohttp
 import msgspec
@@ -45,6 +45,17 @@ class _Answer(msgspec.Struct, array_like=True):
     body: bytes
 
 
+class _PassedOn(dict[Any, Any]):
+    """Stands in for the client's request. aiohttp can clone a request, but cannot give the clone another route."""
+
+    def __init__(self, clone: web.Request, match_info: web.UrlMappingMatchInfo) -> None:
+        super().__init__(clone)
+        self._clone, self.match_info = clone, match_info
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._clone, name)
+
+
 class Forwarder:
     def __init__(self, config: ClusterConfig, session: aiohttp.ClientSession, standby: Standby) -> None:
         self._standby = standby
@@ -81,9 +92,9 @@ async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResp
 
     async def handle(asked: _Asked) -> _Answer:
         url = URL.build(path=asked.path.decode(errors=_RAW), query_string=asked.query.decode(errors=_RAW), encoded=True)
-        request = connection.clone(method=asked.method, rel_url=url)
+        clone = connection.clone(method=asked.method, rel_url=url)
+        request = cast(web.Request, _PassedOn(clone, await connection.app.router.resolve(clone)))
         request[BODY] = asked.body
-        request._match_info = await connection.app.router.resolve(request)
         try:
             response = await connection[GUARD].admit(asked.holder, request, request.match_info.handler)
         except Problem as problem:

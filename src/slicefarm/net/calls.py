@@ -24,15 +24,6 @@ _SEND_BUFFER_BYTES = 1 << 19
 """Behind the link, a connection may have little in flight, since heartbeats wait in the link's queue behind it."""
 
 
-class NewestFirst(aiohttp.BaseConnector):
-    """aiohttp lets idle connections take turns, so under steady traffic its pool keeps its peak size for ever."""
-
-    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
-        super()._release(key, protocol, should_close=should_close)
-        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
-            idle.rotate()
-
-
 class _NodePool(Pool):
     """It shakes hands with every request."""
 

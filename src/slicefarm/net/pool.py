@@ -178,7 +178,7 @@ class _Head:
         self.headers = CIMultiDict[str]()
         (parser := httptools.HttpResponseParser(self)).feed_data(text)
         self.status = parser.get_status_code()
-        is_delimited = "Content-Length" in self.headers or self.status == 204
+        is_delimited = "Content-Length" in self.headers or "Transfer-Encoding" in self.headers or self.status == 204
         self.keeps_alive = is_delimited and self.headers.get("Connection", "").lower() != "close"
 
     def on_header(self, name: bytes, value: bytes) -> None:

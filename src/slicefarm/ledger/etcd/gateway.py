@@ -5,15 +5,15 @@ therefore spelt once, here. In its answers, numbers are strings and fields that 
 """
 
 import re
+import socket
 from collections.abc import Sequence
 from typing import Any, Literal, TypeVar
 
-import aiohttp
 import msgspec
 
 from slicefarm.ledger.protocol import Seat
 from slicefarm.model.errors import unavailable
-from slicefarm.net.pool import no_answer
+from slicefarm.net.pool import Pool
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -124,8 +124,13 @@ def _bounds(span: Span) -> Json:
 
 
 class Gateway:
-    def __init__(self, session: aiohttp.ClientSession) -> None:
-        self._session = session
+    def __init__(self, socket_path: str) -> None:
+        self._socket_path, self._is_closed = socket_path, False
+        self._pool = Pool(lambda _: "", dial=self._dial)
+
+    async def aclose(self) -> None:
+        self._is_closed = True
+        await self._pool.aclose()
 
     async def commit(self, steps: Sequence[Json]) -> Committed:
         return await self._post("kv/txn", nest([], steps)["request_txn"], Committed)
@@ -176,14 +181,18 @@ class Gateway:
         return msgspec.json.decode(body, type=answer, strict=False)
 
     async def _request(self, method: str, path: str, content: bytes = b"") -> bytes:
-        if self._session.closed:  # aiohttp would raise a bare RuntimeError.
+        if self._is_closed:  # The next etcd has the same socket.
             raise unavailable("etcd has stopped.")
-        url, timeout = f"http://localhost/{path}", aiohttp.ClientTimeout(_TIMEOUT_S)
-        try:
-            async with self._session.request(method, url, data=content, timeout=timeout) as response:
-                body = await response.read()
-        except (aiohttp.ClientError, TimeoutError) as error:
-            raise no_answer("etcd", error) from error
-        if response.status != 200:
+        answer = await self._pool.exchange(
+            method, "//etcd", f"/{path}", content, {"Authorization": ""}, timeout_s=_TIMEOUT_S, silence_s=_TIMEOUT_S
+        )
+        body = bytes(answer.body)
+        if answer.status != 200:
             raise unavailable(f"etcd refused {path}: {body[:300].decode(errors='replace')}")
         return body
+
+    def _dial(self, _: str) -> socket.socket:
+        with socket.socket(socket.AF_UNIX) as dialled:
+            dialled.setblocking(False)
+            dialled.connect(self._socket_path)
+            return dialled.dup()

@@ -14,15 +14,12 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-import aiohttp
-
 from slicefarm.ledger.etcd.gateway import Gateway, only
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Version
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
-from slicefarm.net.calls import NewestFirst
 from slicefarm.net.tls import memory_file
 
 log = logging.getLogger(__name__)
@@ -84,10 +81,6 @@ def member_flags(version: Version) -> tuple[str, ...]:
 def salvage_flags(version: Version) -> tuple[str, ...]:
     """Before 3.5.20, a promoted member stayed a learner on disk. From 3.6 on, etcd opens files with only one."""
     return *_SALVAGE_FLAGS, *["--max-learners=5"] * (version >= (3, 6))
-
-
-class _Connector(NewestFirst, aiohttp.UnixConnector):
-    """Each connection costs a file and memory, here and in etcd."""
 
 
 @dataclass(frozen=True)
@@ -165,9 +158,8 @@ class Spawner:
             )
             relay = asyncio.create_task(_log_output(process))
             try:
-                connector = _Connector(socket_path, limit=0)
-                async with aiohttp.ClientSession(connector=connector) as session:
-                    yield Child(Gateway(session), process)
+                async with contextlib.aclosing(Gateway(socket_path)) as gateway:
+                    yield Child(gateway, process)
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()

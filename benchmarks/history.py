@@ -28,10 +28,11 @@ from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import summary_of
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import operator_access
-from slicefarm.coordinator.core.catalog import FORMAT_MARK, compacted_values
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.coordinator.core.upkeep.repair import layout_of
+from slicefarm.coordinator.core.writes import FORMAT_MARK
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.local.plan import LocalPlan
 from slicefarm.model.api import ClusterStatus

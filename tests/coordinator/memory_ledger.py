@@ -1,6 +1,6 @@
 """A ledger in a dictionary, which records its transactions."""
 
-from slicefarm.coordinator.core.catalog import Write
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.ledger.client import Outcome
 from slicefarm.model.errors import unavailable
 from tests.coordinator.stage import apply, under

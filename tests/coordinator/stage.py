@@ -1,8 +1,10 @@
 """A farm with a dictionary for a ledger, on which tests play out stories with no sockets and no sleeps."""
 
 from slicefarm.blobs.manifests import pack_manifest
-from slicefarm.coordinator.core.catalog import Catalog, compacted_values, take_batch
+from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.core.scan_values import compacted_values
+from slicefarm.coordinator.core.writes import take_batch
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
@@ -126,11 +128,11 @@ class Stage:
         return sorted(row for task in self.tasks(name) for row in task.rows)
 
     def accept(self, name, scan_settings):
-        self.farm.scan_requested(name, scan_settings, scan_id := name.encode().hex().ljust(16, "0"))
+        self.farm.accepting.scan_requested(name, scan_settings, scan_id := name.encode().hex().ljust(16, "0"))
         return self.farm.catalog.open[scan_id]
 
     def rerun(self, name, source, **asked):
-        self.farm.rerun_requested(name, source, Rerun(**asked), scan_id := name.encode().hex().ljust(16, "0"))
+        self.farm.accepting.rerun_requested(name, source, Rerun(**asked), scan_id := name.encode().hex().ljust(16, "0"))
         return self.farm.catalog.open[scan_id]
 
     def finish(self, scan):
@@ -140,17 +142,17 @@ class Stage:
 
     def save(self, scan, slots=None):
         slots = list(scan.unsaved) if slots is None else slots
-        self.farm.frames_looked_for(scan, {}, 0)
-        self.farm.frames_seen(scan, {slot: Record(slot.encode().hex(), HOLDERS) for slot in slots})
+        self.farm.frames.looked_for(scan, {}, 0)
+        self.farm.frames.seen(scan, {slot: Record(slot.encode().hex(), HOLDERS) for slot in slots})
 
     def result(self, name, scan, row, digest="d1", holders=HOLDERS, **fields):
         fields = {"inputs": scan.inputs or "", "engine": ENGINE} | fields
-        self.farm.result_stored(scan, Result(name, scan.id, row, record=Record(digest, holders), **fields))
+        self.farm.publishing.result_stored(scan, Result(name, scan.id, row, record=Record(digest, holders), **fields))
 
     def settle(self):
         self.farm.tails.endings_settled(self.farm.tails.ending.copy())
         self.land_writes()
-        self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
+        self.farm.accepting.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
     def land_writes(self):
         while self.farm.catalog.writes:

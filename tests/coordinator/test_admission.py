@@ -268,7 +268,7 @@ def test_a_series_of_ten_kestrel_scans_is_accepted(shared):
     for number in range(10):  # Each is declared before the one before has returned a slice.
         stage.save(scan := stage.accept(f"g/{number}", kestrel()))
         for earlier in stage.farm.catalog.active()[:-1]:
-            stage.farm.scan_cancelled(earlier)
+            stage.farm.lifecycle.scan_cancelled(earlier)
         stage.progress = dict.fromkeys(stage.workers, 3000)
         stage.wait(0.2)
         assert scan.state == "reconstructing"

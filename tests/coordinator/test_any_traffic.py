@@ -63,7 +63,7 @@ def test_a_leader_whose_scheduler_and_forecast_fail_raises_an_alarm_and_serves_s
     scans = [stage.stream(f"g/{n}", settings(rows=50)) for n in range(2)]
     monkeypatch.setattr(Forecast, "then", lambda *_: 1 / 0)
     stage.wait(0.1)
-    assert stage.farm.status(scans[0]).time_left_s is None
+    assert stage.farm.statuses.of(scans[0]).time_left_s is None
     stage.run(30)
     assert stage.tails_s["g/0"] < stage.tails_s["g/1"]
     assert "scheduling_failed" in {note.event for note in stage.farm.notes}

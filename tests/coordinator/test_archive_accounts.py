@@ -13,15 +13,15 @@ from tests.coordinator.test_upkeep import ended
 
 async def archived():
     stage = await ended(archive_dir="/archive")
-    stage.farm.archiving_requested(stage.scan)
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.archiving_requested(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
     stage.farm.catalog.moved_out(stage.scan, Record("d", ()))
     return stage
 
 
 async def test_health_tells_of_an_erasure_that_keeps_failing_and_not_of_one_that_fails_in_passing():
     stage = await archived()
-    stage.farm.scan_deleted(stage.scan)
+    stage.farm.lifecycle.scan_deleted(stage.scan)
     stage.term.history.named = AsyncMock(return_value={"g/a": stage.scan.header})
 
     async def warning_after(seconds):
@@ -65,4 +65,4 @@ async def test_a_copy_of_the_manifest_that_may_not_be_read_gets_a_warning():
 
     stage.disks.check_archive = check_archive
     assert await stage.auditor._scrubber._try("g/a")
-    assert stage.farm.archive_troubles.get(stage.scan.id) == "Cannot read it."
+    assert stage.farm.upkeep.archive_troubles.get(stage.scan.id) == "Cannot read it."

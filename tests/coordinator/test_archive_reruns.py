@@ -11,7 +11,7 @@ def rerunning(**asked):
     stage = Stage()
     stage.finish(source := stage.accept("g/a", settings()))
     stage.farm.catalog.compact(source)
-    stage.farm.scan_archived(source)
+    stage.farm.upkeep.scan_archived(source)
     rerun = stage.rerun("g/first", source, **asked)
     stage.settle()
     return stage, source, rerun
@@ -28,7 +28,7 @@ def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
     stage, source, slow = rerunning()
     read_slowly(stage)
     assert slow.reads_archive and stage.farm.tails.overdue_scans() == ["g/first"]
-    stage.farm.scan_cancelled(slow)
+    stage.farm.lifecycle.scan_cancelled(slow)
     with pytest.raises(Problem, match="archive") as raised:
         stage.rerun("g/same", source)
     assert raised.value.status == 429 and not stage.farm.catalog.entry("g/same")
@@ -39,7 +39,7 @@ def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
 def test_an_archive_that_was_slow_is_tried_again_in_time():
     stage, source, slow = rerunning()
     read_slowly(stage)
-    stage.farm.scan_cancelled(slow)
+    stage.farm.lifecycle.scan_cancelled(slow)
     stage.wait(800)
     assert stage.rerun("g/same", source)
 
@@ -47,7 +47,7 @@ def test_an_archive_that_was_slow_is_tried_again_in_time():
 def test_the_archive_is_not_blamed_for_workers_that_have_frames_to_add():
     stage, source, slow = rerunning()
     play(stage, 40, lambda _, __, now_s: {"projections": int(now_s / 2), "fetched": int(now_s / 2) + 20})
-    stage.farm.scan_cancelled(slow)
+    stage.farm.lifecycle.scan_cancelled(slow)
     assert stage.rerun("g/same", source)
 
 
@@ -73,18 +73,18 @@ def test_an_archive_that_takes_some_seconds_to_wake_is_not_taken_for_a_slow_one(
     for projections in (1, 50, 100):
         stage.progress = dict.fromkeys(stage.workers, projections)
         stage.wait(0.2)
-    stage.farm.scan_cancelled(first)
+    stage.farm.lifecycle.scan_cancelled(first)
     assert stage.rerun("g/same", source)
 
 
 def test_a_quick_rerun_shows_that_the_archive_has_recovered():
     stage, source, slow = rerunning()
     read_slowly(stage)
-    stage.farm.scan_cancelled(slow)
+    stage.farm.lifecycle.scan_cancelled(slow)
     patient = stage.rerun("g/patient", source, deadline_s=400)
     stage.settle()
     for projections in range(0, 101, 10):
         stage.progress = dict.fromkeys(stage.workers, projections)
         stage.wait(0.2)
-    stage.farm.scan_cancelled(patient)
+    stage.farm.lifecycle.scan_cancelled(patient)
     assert stage.rerun("g/same", source)

@@ -43,7 +43,7 @@ class SlowArchive:
 async def test_only_what_is_missing_or_damaged_is_written_again():
     stage = Stage(archive_dir="/archive")
     stage.finish(scan := stage.accept("g/a", settings(rows=8, columns=64, angles=40)))
-    stage.farm.archiving_requested(scan)
+    stage.farm.upkeep.archiving_requested(scan)
     blobs = [blob_name(slot, record.digest) for slot, record in scan.records.items()]
     damaged, missing = {blobs[3], blobs[20]}, set(blobs[40:])
     archive = SlowArchive(stage.config, set(blobs) - damaged - missing, damaged)

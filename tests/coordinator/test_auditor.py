@@ -70,7 +70,7 @@ class StoresThatCannotDrop(Stores):
 async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
     stage = Stage()
     stage.save(scan := stage.accept("g/a", settings()), ["flats/0"])
-    stage.farm.scan_cancelled(scan)
+    stage.farm.lifecycle.scan_cancelled(scan)
     saved = blob_name("flats/0", scan.records["flats/0"].digest)
     stores = StoresThatCannotDrop(stage.config, {"s0": {saved}, "s1": set(), "s2": {"projections.0.bad"}})
     auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm, stores), stores).keep_auditing())
@@ -85,7 +85,7 @@ async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_t
     stage = Stage()
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.change_header(scan, archive=archive)
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     stores, held, store = StoresThatCannotDrop(stage.config, {}), [scan.id], stage.farm.fleet.stores["s0"]
 
     async def list_scans(_):
@@ -130,7 +130,7 @@ async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with
         pack.parent.mkdir()
         pack.write_bytes(left := bytes(4096) + b"the second page of an append")
     disk.write(whole.id, {"flats.0.abc": b"a copy"})
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     term, stores = SettledTerm(stage.farm), StoresWithOneDisk(stage.config, disk)
     reconciler, audits = Reconciler(term, stores), stage.farm.audits
 
@@ -155,7 +155,7 @@ async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with
 
 async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_takeover():
     stage = Stage(archive_dir="/archive")
-    stage.farm.scan_deleted(scan := stage.accept("g/a", settings()))
+    stage.farm.lifecycle.scan_deleted(scan := stage.accept("g/a", settings()))
     term, stores, audits = SettledTerm(stage.farm), StoresThatCannotDrop(stage.config, {}), stage.farm.audits
     answers = [unavailable("The archive is not mounted."), [scan.id], []]
 

@@ -40,7 +40,7 @@ def test_a_frame_that_is_committed_after_its_holder_was_drained_gets_an_audit():
     scan = stage.accept("g/a", settings())
     stage.save(scan, ["flats/0"])
     assert stage.farm.audits.begin_next(0) is None
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     stage.save(scan, ["projections/0"])
     assert stage.farm.audits.begin_next(0) == scan.id
 

@@ -34,8 +34,8 @@ def with_frames_in_the_ledger(stage, name, **fields):
 @pytest.mark.parametrize("center", [-3.02, 2047.5, math.nan])
 def test_a_centre_beside_the_detector_fails_the_scan_and_never_reaches_the_ledger(stage, center):
     scan = with_frames_in_the_ledger(stage, "g/a", center=None)
-    stage.farm.search_ended(scan, CenterSearch(center=center, spread=0))
-    stage.farm.search_settled(scan)
+    stage.farm.lifecycle.search_ended(scan, CenterSearch(center=center, spread=0))
+    stage.farm.lifecycle.search_settled(scan)
     stage.settle()
     assert scan.state == "failed"
     assert f"center is {center}" in scan.status().warnings[0]
@@ -46,7 +46,7 @@ def test_a_centre_beside_the_detector_fails_the_scan_and_never_reaches_the_ledge
 def test_such_a_centre_in_the_ledger_is_not_used(stage, cancelled):
     scan = with_frames_in_the_ledger(stage, "g/a", center=None)
     if cancelled:
-        stage.farm.scan_cancelled(scan)
+        stage.farm.lifecycle.scan_cancelled(scan)
     stage.settle()
     stage.ledger[ScanKeys(scan.id).search] = msgspec.msgpack.encode(CenterSearch(center=-3.02, spread=0))
     stage.fail_over()
@@ -71,7 +71,7 @@ async def test_a_scan_that_cannot_be_loaded_costs_only_itself_and_its_reruns(sta
         found = await listed(term)
         assert [found[name]["state"] for name in ("g/good", "g/again")] == ["reconstructing", "failed"]
         assert "cannot be loaded" in found["g/bad"]["warnings"][0]
-        stage.farm.scan_deleted(await term.entry("g/bad"))
+        stage.farm.lifecycle.scan_deleted(await term.entry("g/bad"))
         await term.settle()
         assert ScanKeys(bad.id).settings not in stage.ledger
 
@@ -126,7 +126,7 @@ async def test_a_slice_on_a_store_that_the_leader_does_not_know_waits_and_blames
         assert await hear_results(term, results) == [0]
         assert [each.row for each in (await term.scan("g/a")).publications] == [1]
         assert not stage.farm.fleet.workers["w0"].set_aside
-        assert "s0 and new wait" in stage.farm.status(await term.scan("g/a")).warnings[0]
+        assert "s0 and new wait" in stage.farm.statuses.of(await term.scan("g/a")).warnings[0]
 
 
 def test_a_store_that_the_leader_does_not_know_is_avoided(stage):
@@ -142,7 +142,7 @@ def test_a_slice_on_a_store_that_has_gone_meanwhile_is_repaired(trouble):
     if trouble == "silent":
         stage.farm.fleet.stores["s1"].heard_s -= 100
     elif trouble:
-        stage.farm.draining_requested("s1", True)
+        stage.farm.upkeep.draining_requested("s1", True)
     stage.result("w0", scan, 5)
     assert stage.farm.audits.is_pending(scan.id) == bool(trouble)
 

@@ -18,7 +18,7 @@ from tests.coordinator.test_upkeep import Term, Upkeep, ended
 
 
 def seal(stage, store):
-    stage.farm.draining_requested(store, True)
+    stage.farm.upkeep.draining_requested(store, True)
     stage.farm.catalog.seal(store)
 
 
@@ -33,19 +33,19 @@ def test_a_slice_on_a_sealed_store_is_not_published_under_any_leader_until_the_d
     stage.result("w0", scan, 5, holders=("s0", "s1"))
     assert not scan.published(5)
     stage.result("w0", scan, 5, holders=("s1", "s2"))
-    stage.farm.draining_requested("s0", False)
+    stage.farm.upkeep.draining_requested("s0", False)
     stage.result("w0", scan, 6, holders=("s0", "s1"))
     assert scan.published(5) and scan.published(6)
 
 
 async def test_an_audit_does_not_move_records_to_a_store_that_was_sealed_since_its_plan():
     stage = await ended()
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     stage.disks.blobs["s2"] |= stage.disks.blobs["s0"]
     verify = stage.disks.verify
 
     async def verify_slowly(*asked):
-        stage.farm.draining_requested("s0", False)
+        stage.farm.upkeep.draining_requested("s0", False)
         seal(stage, "s2")
         return await verify(*asked)
 
@@ -73,13 +73,13 @@ async def test_audits_end_after_a_rescue_that_kept_the_seals_and_lost_the_drains
 async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_the_ledger(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
     stage, settled, looks = Upkeep(), [], []
-    stage.farm.draining_requested("s2", True)
+    stage.farm.upkeep.draining_requested("s2", True)
 
     async def settle():
         settled.append(set(stage.farm.catalog.sealed))
         if len(settled) == 2:
             for draining in (False, True):
-                stage.farm.draining_requested("s2", draining)
+                stage.farm.upkeep.draining_requested("s2", draining)
 
     async def list_scans(_):
         looks.append(len(settled))
@@ -98,7 +98,7 @@ async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_mo
     monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
     async with asyncio.timeout(20):
         for expected in ["blobs/f0f0 (unknown to the ledger)"], []:
@@ -113,7 +113,7 @@ async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypa
     monkeypatch.setattr("slicefarm.coordinator.reconciler.Reliance.scans", relying := AsyncMock(return_value={}))
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"], store = "f0f0", {"flats.0.abc"}, stage.farm.fleet.stores["s0"]
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
     async with asyncio.timeout(20):
         while not store.scans_to_move:
@@ -130,7 +130,7 @@ async def test_a_store_outside_the_tier_is_sealed_before_it_is_empty(monkeypatch
     stage = await ended()
     store = stage.farm.fleet.stores["s0"]
     store.node = replace(store.node, zone="nodes")
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     assert await Reconciler(stage.term, stage.disks)._count("s0")
     assert stage.farm.catalog.sealed == {"s0"}
 
@@ -143,7 +143,7 @@ async def left_on_a_dead_store(stage, monkeypatch):
     stage.farm = Farm(stage.config, await Loader(MemoryLedger(stage.ledger)).begin(), ENGINE, "second")
     stage.wait(1)
     stage.give_up_on("s0")
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     draining = asyncio.create_task(Reconciler(Term(stage.farm, stage.disks), stage.disks)._keep_draining())
     async with asyncio.timeout(60):
         while (left := stage.farm.fleet.stores["s0"].scans_to_move) is None:
@@ -194,7 +194,7 @@ def test_the_ledger_keeps_only_some_of_very_many_forgotten_folders_and_only_news
 async def test_a_drain_waits_for_a_moved_scans_audit_only_if_it_has_a_manifest(monkeypatch, manifest, left):
     monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
     stage = await ended()
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     if manifest != "sound":
         stage.farm.losses.manifest_missing("g/a", manifest == "lost", ())
     reconciler = Reconciler(stage.term, stage.disks)

@@ -79,7 +79,7 @@ class Shift:
         for slot in slots:
             record = Record(slot.encode().hex(), HOLDERS)
             self.stage.ledger[ScanKeys(scan_id).records + slot] = msgspec.msgpack.encode(record)
-            self.stage.farm.frames_seen(scan, {slot: record})
+            self.stage.farm.frames.seen(scan, {slot: record})
 
     def work(self, name):
         farm, worker = self.stage.farm, self.workers[name]

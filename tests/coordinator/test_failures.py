@@ -32,7 +32,7 @@ def test_a_scan_fails_after_three_tries_on_three_workers_and_keeps_what_it_has()
     assert len(tried) == len(set(tried)) == 3
     stage.settle()
     stage.fail_over()
-    status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
+    status = stage.farm.statuses.of(stage.farm.catalog.in_memory(scan.id))
     assert (status.state, status.final_slices) == ("failed", 1)
     assert "MemoryError: no room" in status.warnings[0]
     assert other.id in stage.farm.catalog.open
@@ -42,7 +42,7 @@ def test_a_scan_that_cannot_be_finished_still_takes_the_rest_of_its_frames():
     stage = Stage(workers=3)
     scan = stage.accept("g/bad", settings(columns=64))
     fail_row(stage, scan, 3, seconds=2)
-    status = stage.farm.status(scan)
+    status = stage.farm.statuses.of(scan)
     assert status.state == "acquiring" and "MemoryError" in status.warnings[0]
     assert not any(map(stage.tasks, stage.workers))
     stage.save(scan)
@@ -91,7 +91,7 @@ def test_a_scan_that_nobody_can_work_on_says_so(workers, warning):
     stage.save(scan := stage.accept("g/a", settings()))
     stage.workers = workers
     stage.wait(3)
-    assert stage.farm.status(scan).warnings[0].startswith(warning)
+    assert stage.farm.statuses.of(scan).warnings[0].startswith(warning)
 
 
 def small_and_large():
@@ -106,11 +106,11 @@ def test_a_scan_that_fits_none_of_the_workers_that_are_left_says_so_and_goes_on_
     stage, scan = small_and_large()
     del stage.workers["w0"]
     stage.wait(3)
-    status = stage.farm.status(scan)
+    status = stage.farm.statuses.of(scan)
     assert (status.waiting_for_workers, status.time_left_s) == (True, None) and "MB" in status.warnings[0]
     stage.workers["w2"] = {}
     stage.wait(0.2)
-    assert stage.rows("w2") and not stage.farm.status(scan).waiting_for_workers
+    assert stage.rows("w2") and not stage.farm.statuses.of(scan).waiting_for_workers
 
 
 def test_a_worker_that_is_too_small_for_a_scan_does_not_hold_up_its_tries():

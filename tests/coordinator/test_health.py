@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from slicefarm.coordinator.api import public
 from slicefarm.coordinator.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.core.health.logbook import KEPT_S
-from slicefarm.coordinator.core.health.verdict import RollCall, judge
+from slicefarm.coordinator.core.health.overview import cluster_status
+from slicefarm.coordinator.core.health.roll import RollCall
+from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
@@ -35,7 +37,7 @@ class Watched(Stage):
         return {role.role: role.can_lose for role in judge(self.farm, "coordinator").roles}
 
     def workers_listed(self):
-        return [(worker.name, worker.healthy) for worker in self.farm.cluster_status("coordinator").workers]
+        return [(worker.name, worker.healthy) for worker in cluster_status(self.farm, "coordinator").workers]
 
     def fail_over(self):
         self.settle()
@@ -59,22 +61,22 @@ def test_a_worker_is_missed_once_through_restarts_and_takeovers_until_it_is_reti
     assert stage.codes() == ["worker_down"]
     assert stage.workers_listed() == [("w0", True), ("w1", False)]
     with pytest.raises(Problem, match="'w0' is running"):
-        stage.farm.retirement_requested(["w1", "w0"])
-    stage.farm.retirement_requested(["w1", "unknown"])
+        stage.farm.upkeep.retirement_requested(["w1", "w0"])
+    stage.farm.upkeep.retirement_requested(["w1", "unknown"])
     stage.fail_over()
     assert (stage.codes(), stage.workers_listed(), stage.margins()["worker"]) == ([], [("w0", True)], 0)
 
 
 def test_a_drained_worker_is_not_missed_but_cannot_be_counted_on():
     stage = Watched()
-    stage.farm.draining_requested("w1", True)
+    stage.farm.upkeep.draining_requested("w1", True)
     del stage.workers["w1"]
     assert stage.codes() == []
     scan = stage.accept("g/a", settings())
-    stage.farm.draining_requested("w0", True)
-    assert not stage.farm.status(scan).waiting_for_workers
+    stage.farm.upkeep.draining_requested("w0", True)
+    assert not stage.farm.statuses.of(scan).waiting_for_workers
     stage.farm.fleet.workers["w0"].leases.clear()
-    assert stage.codes() == ["no_workers"] and stage.farm.status(scan).waiting_for_workers
+    assert stage.codes() == ["no_workers"] and stage.farm.statuses.of(scan).waiting_for_workers
 
 
 @pytest.mark.parametrize(
@@ -102,7 +104,7 @@ def test_a_store_that_the_others_cannot_reach_is_no_spare_and_nor_is_a_worker_th
     assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 0)
     stage.stores, stage.workers["w0"] = stage.workers["w0"], {}
     assert stage.codes() == ["out_of_reach"] and (stage.margins()["store"], stage.margins()["worker"]) == (0, 1)
-    stage.farm.draining_requested("s2", True)
+    stage.farm.upkeep.draining_requested("s2", True)
     assert not stage.codes()
 
 
@@ -119,7 +121,7 @@ async def test_a_store_that_cannot_read_the_archive_while_others_can_is_in_troub
     stage = Watched(archive_dir="/archive")
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.archive_claimed("identity-1")
-    stage.farm.scan_archived(scan)
+    stage.farm.upkeep.scan_archived(scan)
     stage.farm.audits.finished(stage.farm.audits.begin_next(0), Outcome(), 0)
 
     async def list_archived_blobs(store, _):
@@ -139,7 +141,7 @@ async def test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble
     stage, listed = Watched(archive_dir="/archive"), []
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.archive_claimed("identity-1")
-    stage.farm.scan_archived(scan)
+    stage.farm.upkeep.scan_archived(scan)
 
     async def list_archived_blobs(_, scan_id):
         listed.append(scan_id)
@@ -163,7 +165,7 @@ async def test_a_folder_that_no_store_can_list_blames_no_sound_store_and_hides_n
     stage, bad_folders = Watched(archive_dir="/archive"), []
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.archive_claimed("identity-1")
-    stage.farm.scan_archived(scan)
+    stage.farm.upkeep.scan_archived(scan)
 
     async def list_archived_blobs(store, scan_id):
         if store in unmounted or scan_id in bad_folders:
@@ -303,7 +305,7 @@ async def test_only_real_refusals_are_listed_and_those_of_a_burst_are_answered_t
 
 def test_no_store_can_be_lost_just_after_a_draining_one_has_fallen_silent():
     stage = Watched(stores=4)
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     assert (stage.codes(), stage.margins()["store"]) == ([], 1)
     stage.farm.fleet.stores["s0"].heard_s -= 2
     assert stage.margins()["store"] == 0
@@ -337,18 +339,18 @@ def test_a_worker_that_is_away_can_be_drained_after_a_takeover():
     stage = Watched()
     stage.wait(2)
     stage.fail_over()
-    stage.farm.draining_requested("w1", True)
+    stage.farm.upkeep.draining_requested("w1", True)
     assert stage.farm.fleet.draining == {"w1"}
 
 
 def test_a_drain_that_is_asked_for_anew_does_not_go_by_the_last_ones_count():
     stage = Watched()
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     stage.farm.fleet.stores["s0"].scans_to_move = []
     counts = []
     for draining in (True, False, True):
-        stage.farm.draining_requested("s0", draining)
-        counts.append(stage.farm.cluster_status("coordinator").stores[0].scans_to_move)
+        stage.farm.upkeep.draining_requested("s0", draining)
+        counts.append(cluster_status(stage.farm, "coordinator").stores[0].scans_to_move)
     assert counts == [0, None, None]
 
 
@@ -357,7 +359,7 @@ def test_the_drain_of_a_running_store_that_the_leader_does_not_know_yet_is_not_r
     with pytest.raises(Problem):
         stage.farm.store_reported(StoreReport(name="new", boot="1", free_bytes=1))
     with pytest.raises(Problem) as raised:
-        stage.farm.draining_requested("new", True)
+        stage.farm.upkeep.draining_requested("new", True)
     assert raised.value.status == 503
 
 

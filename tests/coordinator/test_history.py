@@ -109,7 +109,7 @@ async def test_lists_page_through_the_ledger_and_leave_out_deleted_scans():
 async def test_a_reconciliation_passes_over_archived_scans_without_reading_them():
     stage = with_history(complete=20)
     for number in range(1, 19):
-        stage.farm.scan_archived(
+        stage.farm.upkeep.scan_archived(
             stage.farm.catalog.in_memory(stage.farm.catalog.header(f"{'abc'[number % 3]}/{number}").id)
         )
     stage.settle()
@@ -139,7 +139,7 @@ def test_a_group_with_too_many_stalled_scans_is_refused_until_it_ends_one(monkey
     with pytest.raises(Problem, match="'a' has 2 stalled scans"):
         stage.accept("a/more", TINY)
     stage.accept("b/more", TINY)
-    stage.farm.scan_cancelled(stage.farm.catalog.in_memory(stage.farm.catalog.header("a/0").id))
+    stage.farm.lifecycle.scan_cancelled(stage.farm.catalog.in_memory(stage.farm.catalog.header("a/0").id))
     stage.accept("a/more", TINY)
 
 

@@ -10,7 +10,7 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from slicefarm.coordinator.api.public import get_scan
-from slicefarm.coordinator.core.catalog import Write, take_batch
+from slicefarm.coordinator.core.writes import Write, take_batch
 from slicefarm.coordinator.history import read_keys
 from slicefarm.ledger.protocol import Txn
 from slicefarm.model import selection
@@ -31,7 +31,7 @@ def flaws_without(frames):
 
 def publish(stage, scan, row, flaws):
     record = Record(digest_of(b"%d" % row), HOLDERS, flaws=flaws)
-    stage.farm.result_stored(scan, Result("w0", scan.id, row, scan.inputs, ENGINE, record))
+    stage.farm.publishing.result_stored(scan, Result("w0", scan.id, row, scan.inputs, ENGINE, record))
 
 
 def settle_within_limits(stage):
@@ -47,7 +47,7 @@ def test_the_largest_scan_with_every_other_frame_bad_fits_the_ledger_and_keeps_i
     stage, references = Stage(), {"flats": MAX_REFERENCE_FRAMES, "darks": MAX_REFERENCE_FRAMES}
     notes = tuple(chr(0x1F600 + k) * MAX_NOTE_LENGTH for k in range(MAX_NOTES))
     scan = stage.accept("g/a", settings(MAX_SIDE, 16, MAX_ANGLES, notes=notes, deadline_s=86_400, **references))
-    stage.farm.frames_seen(scan, {slot: Record(digest_of(slot.encode()), HOLDERS) for slot in scan.unsaved})
+    stage.farm.frames.seen(scan, {slot: Record(digest_of(slot.encode()), HOLDERS) for slot in scan.unsaved})
     flicker = flaws_without(range(0, MAX_ANGLES, 2))
     for row in range(MAX_SIDE):
         publish(stage, scan, row, flicker)

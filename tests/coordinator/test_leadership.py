@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from slicefarm.coordinator.core.catalog import Write
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.node import _Coordinator
 from slicefarm.ledger.protocol import rolled_back
@@ -108,7 +108,7 @@ async def test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by():
     async def read_prefix(prefix):
         if prefix.startswith("data/"):  # Another coordinator has taken over by now, and deleted the scan.
             ledger.values[LEADER_KEY] = b"another"
-            stage.farm.scan_deleted(scan)
+            stage.farm.lifecycle.scan_deleted(scan)
             stage.settle()
         return under(stage.ledger, prefix)
 

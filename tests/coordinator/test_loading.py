@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.node import _Coordinator

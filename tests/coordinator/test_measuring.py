@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.measuring.probes import joint_rate
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import Probed
@@ -90,10 +91,10 @@ def test_the_link_is_not_blamed_for_busy_stores():
 def test_a_disk_is_judged_only_while_frames_wait_for_it_and_traffic_raises_it_again():
     stage, fast = Stage(workers=8), settings(rows=256, columns=256, angles=6000, fps=400)
     stores_work(stage, 15, disk_busy_s=1, disk_bytes=5e6)
-    stage.farm.scan_cancelled(stage.accept("g/a", fast))
+    stage.farm.lifecycle.scan_cancelled(stage.accept("g/a", fast))
     stores_work(stage, 15, disk_busy_s=1, disk_bytes=5e6, held_back_s=1)
     assert refusal(stage, "g/b", fast)["resource"] == "disk"
-    status = stage.farm.cluster_status("leader")
+    status = cluster_status(stage.farm, "leader")
     assert (status.limit, status.resources["disk"].used) == ("disk", pytest.approx(15, rel=0.05))
     stores_work(stage, 10, disk_bytes=100e6)
     assert stage.accept("g/b", fast)
@@ -102,9 +103,9 @@ def test_a_disk_is_judged_only_while_frames_wait_for_it_and_traffic_raises_it_ag
 @pytest.mark.parametrize("signs", [{"cpu_s": 1}, {"cpu_s": 0.1, "held_back_s": 1}], ids=["slow", "short of cores"])
 def test_stores_take_only_so_many_small_frames_a_second(signs):
     stage, flood = Stage(workers=8, store_speed=1), settings(rows=8, columns=64, angles=30_000, fps=10_000)
-    stage.farm.scan_cancelled(stage.accept("g/a", flood))
+    stage.farm.lifecycle.scan_cancelled(stage.accept("g/a", flood))
     stores_work(stage, 15, frames=400, **signs)
-    assert stage.farm.cluster_status("leader").limit == "stores"
+    assert cluster_status(stage.farm, "leader").limit == "stores"
     assert refusal(stage, "g/b", flood)["resource"] == "stores"
 
 
@@ -157,7 +158,7 @@ def test_a_scan_whose_frames_busy_stores_may_be_holding_back_stalls_later():
 
 
 def test_an_idle_cluster_has_no_limit():
-    status = Stage().farm.cluster_status("leader")
+    status = cluster_status(Stage().farm, "leader")
     assert (status.limit, set(status.resources)) == (None, {"compute", "memory", "link", "disk", "stores"})
 
 
@@ -170,7 +171,7 @@ def test_forecasts_go_by_the_packing_that_stores_have_seen():
             packed = [(scan.id, are_slices, 8, int(8 * share * most)) for are_slices, most in sizes]
             stage.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=10**13, packed=packed))
         stage.wait(0.2)
-        return stage.farm.status(scan).time_left_s
+        return stage.farm.statuses.of(scan).time_left_s
 
     assert time_left_s(0.25) == pytest.approx(time_left_s(1) / 4, rel=0.2)
 
@@ -181,7 +182,7 @@ def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubt
 
     def probed():
         done = []
-        while stage.farm.is_idle and (due := probes.next()):
+        while stage.farm.staffing.is_idle and (due := probes.next()):
             probes.begun(due[0])
             probes.ended(*due)
             done.append((due[0], due[1].seconds))
@@ -216,8 +217,8 @@ def test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers():
     stage.save(scan := stage.accept("g/a", settings()))
     stage.workers = {}
     stores_work(stage, 20, cpu_s=0.04)
-    assert stage.farm.status(scan).waiting_for_workers
-    assert stage.farm.cluster_status("leader").limit == "compute"
+    assert stage.farm.statuses.of(scan).waiting_for_workers
+    assert cluster_status(stage.farm, "leader").limit == "compute"
 
 
 @pytest.mark.parametrize("reads", [0, 50])
@@ -311,4 +312,4 @@ def test_frames_queue_for_the_stores_cpu_beside_a_live_scan_only_if_all_is_soon_
 def test_starved_stores_that_rest_now_and_then_are_not_credited_with_more_than_they_got():
     stage = Stage(workers=8, store_speed=1)
     stores_work(stage, 10, **STARVED | {"runnable_s": 0.6})
-    assert stage.farm.cluster_status("leader").resources["stores"].capacity == pytest.approx(0.15, abs=0.01)
+    assert cluster_status(stage.farm, "leader").resources["stores"].capacity == pytest.approx(0.15, abs=0.01)

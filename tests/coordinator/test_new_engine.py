@@ -23,6 +23,6 @@ def test_it_is_finished_if_the_new_engine_makes_the_same_bytes():
 def test_it_fails_with_the_reason_if_a_fix_changes_its_slices():
     stage, scan = after_an_upgrade(remove_rings=True)
     assert (scan.state, scan.header.engine, len(scan.publications)) == ("failed", PREVIOUS, 1)
-    assert all(words in stage.farm.status(scan).warnings[0] for words in (PREVIOUS, "re-run"))
+    assert all(words in stage.farm.statuses.of(scan).warnings[0] for words in (PREVIOUS, "re-run"))
     assert not stage.rows("w0") + stage.rows("w1")
     assert stage.rerun("g/again", scan).header.engine == ENGINE

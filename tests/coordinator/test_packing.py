@@ -40,7 +40,7 @@ def test_packed_orders_say_the_same_from_any_cursor_as_the_feed_grows(stage, fra
 def test_a_packed_rerun_hears_only_of_its_own_frames_and_of_their_moves(stage, frames_heard):
     source = stage.accept("g/a", settings())
     stage.save(source, [place for place in source.unsaved if place != "projections/3"])
-    stage.farm.scan_cancelled(source)
+    stage.farm.lifecycle.scan_cancelled(source)
     rerun = stage.rerun("g/b", source, incomplete=True)
     stage.settle()
     assert frames_heard(rerun, None) == 100

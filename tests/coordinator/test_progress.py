@@ -41,19 +41,19 @@ def test_a_scan_that_waits_its_turn_or_is_busy_with_flats_keeps_its_place_and_it
     held = stage.tasks("w0")
     play(stage, 40, lambda _, __, now_s: {"fetched": int(frames_per_s * now_s)})
     assert stage.tasks("w0") == held and held[0].scan_id == first.id
-    assert (stage.farm.catalog.active(), stage.farm.status(first).warnings) == ([first, later], [])
+    assert (stage.farm.catalog.active(), stage.farm.statuses.of(first).warnings) == ([first, later], [])
 
 
 def test_a_scan_whose_frames_cannot_be_read_says_so_and_lets_later_ones_pass():
     stage, blocked, later = two_scans()
     play(stage, 7.5, fails := failing(blocked, stage))
-    assert stage.farm.status(blocked).warnings == []
+    assert stage.farm.statuses.of(blocked).warnings == []
     play(stage, 1.5, fails)
     assert stage.tasks("w0")[0].scan_id == later.id
-    assert "nowhere" in stage.farm.status(blocked).warnings[0]
+    assert "nowhere" in stage.farm.statuses.of(blocked).warnings[0]
     assert stage.accept("g/c", settings(deadline_s=3))
     stage.result("w0", blocked, 0)
-    assert stage.farm.status(blocked).warnings == []
+    assert stage.farm.statuses.of(blocked).warnings == []
     assert stage.report("w0", []).tasks[0].scan_id == blocked.id
 
 

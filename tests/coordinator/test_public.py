@@ -46,9 +46,9 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
 async def test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_or_says_that_it_cannot(is_in_reach):
     stage = Stage()
     stage.save(scan := stage.accept("g/a", settings()), ["projections/0"])
-    stage.farm.scan_cancelled(scan)
+    stage.farm.lifecycle.scan_cancelled(scan)
     stored = replace(scan.status(listing_frames=False), unreachable={"projections": [0]})
-    term = AsyncMock(farm=Mock(stored_status=lambda _: stored, status=stage.farm.status))
+    term = AsyncMock(farm=Mock(statuses=Mock(stored=lambda _: stored, of=stage.farm.statuses.of)))
     term.scan.side_effect, term.with_sources.side_effect = (
         [scan if is_in_reach else unavailable("Gone.")],
         lambda it: [it],
@@ -63,9 +63,9 @@ async def test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_o
 async def test_a_cancelled_scan_with_unreachable_data_has_a_status_while_the_archive_hangs(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.api.public._MANIFEST_WAIT_S", 0)
     stage = Stage()
-    stage.farm.scan_cancelled(scan := stage.accept("g/a", settings()))
+    stage.farm.lifecycle.scan_cancelled(scan := stage.accept("g/a", settings()))
     stored = replace(scan.status(listing_frames=False), unreachable={"projections": [0]})
-    term = AsyncMock(farm=Mock(stored_status=lambda _: stored), scan=lambda _: asyncio.Event().wait())
+    term = AsyncMock(farm=Mock(statuses=Mock(stored=lambda _: stored)), scan=lambda _: asyncio.Event().wait())
     term.with_sources.side_effect = lambda it: [it]
     request = make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"})
     assert json.loads((await asyncio.wait_for(get_scan(term, request), 20)).body)["unreachable"] == stored.unreachable

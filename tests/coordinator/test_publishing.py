@@ -61,7 +61,7 @@ def test_the_order_of_publications_survives_compaction_and_takeover(stage):
 
 
 def test_a_deleted_name_is_gone_for_ever(stage):
-    stage.farm.scan_deleted(scan := stage.accept("g/a", settings()))
+    stage.farm.lifecycle.scan_deleted(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.compact(scan)
     stage.settle()
     stage.fail_over()

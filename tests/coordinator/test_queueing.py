@@ -278,7 +278,7 @@ def test_a_burst_of_reruns_that_pass_a_backlog_forecasts_it_only_once_and_makes_
         for number in range(40):
             stage.rerun(f"g/more{number}", source, deadline_s=600)
     stage.wait(5)
-    assert stage.farm.status(backlog[-1]).time_left_s < 1100
+    assert stage.farm.statuses.of(backlog[-1]).time_left_s < 1100
 
 
 def test_a_fast_sender_keeps_its_place_for_what_it_declared_and_only_its_surplus_waits():

@@ -9,7 +9,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator import leadership
 from slicefarm.coordinator.api.reading import get_packed, get_slice
-from slicefarm.coordinator.core.catalog import Write
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.coordinator.leadership import READ_LEASE_S, DeposedError, Standby
 from slicefarm.coordinator.node import _Coordinator
 from slicefarm.coordinator.term import _SETTLE_S, Term
@@ -90,7 +90,7 @@ async def test_polls_that_come_together_are_gathered_but_a_change_or_a_lone_call
 
 
 async def test_a_deletion_ends_it_at_once(leader):
-    leader.term.farm.scan_deleted(leader.scan)
+    leader.term.farm.lifecycle.scan_deleted(leader.scan)
     assert await leader.status("0") == 503
 
 

@@ -35,8 +35,8 @@ def test_no_worker_hears_of_a_centre_that_a_crash_could_lose_and_the_first_one_l
     stage = Stage()
     stage.save(scan := stage.accept("g/a", settings(center=None)))
     stage.settle()
-    stage.farm.search_ended(scan, CenterSearch(center=7, spread=0))
-    stage.farm.search_ended(scan, CenterSearch(center=8, spread=0))
+    stage.farm.lifecycle.search_ended(scan, CenterSearch(center=7, spread=0))
+    stage.farm.lifecycle.search_ended(scan, CenterSearch(center=8, spread=0))
     assert news(stage, "w0").center is None
     stage.settle()
     stage.fail_over()
@@ -67,9 +67,9 @@ def test_a_rerun_keeps_its_source_and_follows_its_repairs_across_a_takeover(monk
     assert again.inputs == inputs == source.inputs
 
     with pytest.raises(Problem, match="in use by g/b"):
-        stage.farm.scan_deleted(source)
+        stage.farm.lifecycle.scan_deleted(source)
     stage.finish(again)
-    stage.farm.scan_deleted(source)
+    stage.farm.lifecycle.scan_deleted(source)
 
 
 def test_frames_that_come_late_do_not_enter_an_incomplete_rerun():
@@ -106,7 +106,7 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
     stage.fail_over()
     scan = stage.farm.catalog.open["0a"]
     stage.wait(1.2)
-    status = stage.farm.status(scan)
+    status = stage.farm.statuses.of(scan)
     assert (status.state == "failed") == published
     assert (status.saved_frames, status.final_slices) == (3, published)
     assert bool(stage.rows("w0")) != published
@@ -116,7 +116,7 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
 def test_a_rerun_from_the_archive_only_keeps_its_like_waiting():
     stage = Stage()
     stage.finish(source := stage.accept("g/a", settings(angles=3000, deadline_s=600)))
-    stage.farm.scan_archived(source)
+    stage.farm.upkeep.scan_archived(source)
     first, _ = (stage.rerun(name, source, deadline_s=600) for name in ("g/b", "g/c"))
     stage.settle()
     stage.finish(other := stage.accept("g/d", settings(deadline_s=600)))

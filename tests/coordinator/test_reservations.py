@@ -57,9 +57,9 @@ def test_a_stalled_scan_gives_up_its_room_when_it_ends(end):
     stage, scan = stalled()
     refusal(stage)
     if end == "cancelled":
-        stage.farm.scan_cancelled(scan)
+        stage.farm.lifecycle.scan_cancelled(scan)
     else:
-        stage.farm.scan_deleted(scan if end == "deleted" else stage.farm.catalog.entry("g/a"))
+        stage.farm.lifecycle.scan_deleted(scan if end == "deleted" else stage.farm.catalog.entry("g/a"))
     stage.accept("g/b", settings())
 
 
@@ -84,7 +84,7 @@ def test_a_running_scan_that_no_worker_can_take_keeps_its_room():
         stage.report(name, [])
     stage.free_gb = scan.unwritten_bytes / 1e9
     stage.stores_report()
-    assert stage.farm.too_large([scan])
+    assert stage.farm.staffing.too_large([scan])
     with pytest.raises(Problem, match="The stores have room for"):
         stage.accept("g/b", settings(2, 16, 10))
 

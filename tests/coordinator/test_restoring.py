@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CenterSearch, Rerun
 from tests.coordinator.stage import ENGINE, Stage, settings
@@ -22,7 +23,7 @@ def test_only_the_row_of_a_lost_slice_is_leased_and_the_scan_stays_complete():
     stage = Stage()
     scan = scan_that_lost(stage, "slices/9")
     assert leased(stage) == [9]
-    assert (stage.farm.status(scan).state, stage.farm.status(scan).final_slices) == ("complete", 64)
+    assert (stage.farm.statuses.of(scan).state, stage.farm.statuses.of(scan).final_slices) == ("complete", 64)
     stage.settle()
     stage.result("w0", scan, 9)
     assert not leased(stage) and not stage.farm.catalog.writes
@@ -32,7 +33,7 @@ def test_slices_are_not_leased_while_a_frame_is_lost():
     stage = Stage()
     scan = scan_that_lost(stage, "slices/9", "flats/0")
     assert not leased(stage)
-    assert "without all the frames" in stage.farm.status(scan).warnings[0]
+    assert "without all the frames" in stage.farm.statuses.of(scan).warnings[0]
 
 
 def borrow_flats(lost, unreachable):
@@ -40,8 +41,8 @@ def borrow_flats(lost, unreachable):
     stage.finish(lender := stage.accept("g/lender", settings()))
     stage.finish(source := stage.accept("g/source", settings()))
     stage.farm.losses.found(lender, lost, unreachable)
-    stage.farm.rerun_requested("g/again", source, Rerun(flats_from=lender.name), "ab" * 8, lender=lender)
-    return stage.farm.status(stage.farm.catalog.in_memory("ab" * 8))
+    stage.farm.accepting.rerun_requested("g/again", source, Rerun(flats_from=lender.name), "ab" * 8, lender=lender)
+    return stage.farm.statuses.of(stage.farm.catalog.in_memory("ab" * 8))
 
 
 @pytest.mark.parametrize(("lost", "unreachable"), [([], ["projections/1", "flats/0"]), (["projections/1"], [])])
@@ -65,32 +66,32 @@ def test_other_bytes_from_a_newer_engine_leave_the_slice_lost_and_blame_no_worke
     assert scan.published(9).digest == "d1"
     stage.settle()
     stage.fail_over()
-    warning = stage.farm.status(stage.farm.catalog.in_memory(scan.id)).warnings[0]
+    warning = stage.farm.statuses.of(stage.farm.catalog.in_memory(scan.id)).warnings[0]
     assert all(words in warning for words in ("LOST", "slices/9", ENGINE, "Re-run 'g/a'"))
 
 
 def test_deleting_the_scan_ends_its_leases_and_its_alarm():
     stage = Stage()
-    stage.farm.scan_deleted(scan_that_lost(stage, "slices/9"))
+    stage.farm.lifecycle.scan_deleted(scan_that_lost(stage, "slices/9"))
     stage.wait(0.3)
     assert not leased(stage)
     stage.settle()
     stage.fail_over()
-    assert stage.farm.cluster_status("c").lost_scans == 0
+    assert cluster_status(stage.farm, "c").lost_scans == 0
 
 
 @pytest.mark.parametrize("center", [300, None], ids=["given", "found"])
 def test_an_off_centre_turn_of_release_0_4_keeps_its_width_and_only_a_rerun_is_stitched(center):
     stage, declared = Stage(), settings(8, 1024, angles_deg=tuple(range(0, 360, 4)), center=center)
     stage.save(scan := stage.accept("g/a", declared))
-    stage.farm.search_ended(scan, CenterSearch(center=300, spread=0))
-    stage.farm.search_settled(scan)
-    assert stage.farm.status(scan).slice_columns == 1448
+    stage.farm.lifecycle.search_ended(scan, CenterSearch(center=300, spread=0))
+    stage.farm.lifecycle.search_settled(scan)
+    assert stage.farm.statuses.of(scan).slice_columns == 1448
     stage.farm.catalog.change_header(scan, predates_rounding=True)
     stage.settle()
     stage.fail_over()
     stage.finish(scan := stage.farm.catalog.in_memory(scan.id))
-    assert (stage.farm.status(scan).slice_columns, scan.was_declared_as(declared)) == (1024, True)
+    assert (stage.farm.statuses.of(scan).slice_columns, scan.was_declared_as(declared)) == (1024, True)
 
     assert stage.farm.restoring.audited(scan, scan, ["slices/3"], ())
     assert stage.farm.catalog.restoring[scan.id].declared.slice_columns == 1024
@@ -111,7 +112,7 @@ def test_a_lost_frame_stays_lost_and_is_not_also_unreachable_while_its_holder_is
         stage.fail_over()
     for _ in range(2):
         stage.farm.losses.found(scan, slots[:answered], slots[answered:])
-        status = stage.farm.status(scan)
+        status = stage.farm.statuses.of(scan)
         assert (status.lost.frames, status.lost.some) == (lost, slots[: min(lost, 10)])
         assert (status.unreachable.frames if status.unreachable else 0) == out_of_reach
         assert not status.unreachable or set(status.unreachable.some).isdisjoint(status.lost.some)
@@ -123,6 +124,6 @@ def test_a_scan_that_cannot_be_read_at_all_does_not_count_its_lost_frames_as_unr
     scan = scan_that_lost(stage := Stage(), "flats/0")
     stage.farm.catalog.compact(scan)
     stage.farm.losses.unreadable("g/a", False, "flats/0", "The archive hangs.")
-    status = stage.farm.status(scan)
+    status = stage.farm.statuses.of(scan)
     assert (status.lost.frames, status.unreachable.frames) == (1, scan.settings.frames - 1)
     assert "flats/0" not in status.unreachable.some

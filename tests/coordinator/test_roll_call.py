@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from slicefarm.coordinator.core.health.verdict import RollCall
+from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.model.config import Node

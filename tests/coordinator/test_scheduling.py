@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.model.messages.work import Task
 from slicefarm.model.speed import Speed
 from tests.coordinator.busy_stage import BusyStage
@@ -102,7 +103,7 @@ def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle()
     stage.settle()
     first = stage.rows("w0")
     assert 80 in first and max(first) - min(first) < 32
-    stage.farm.reader_waits(scan, 3, wait_s=60)
+    stage.farm.publishing.reader_waits(scan, 3, wait_s=60)
     stage.wait(0.1)
     assert stage.rows("w0") == first, "it has work in hand"
     stage.run(0.7)
@@ -199,7 +200,7 @@ def test_a_worker_with_another_engine_gets_nothing():
 
 def test_a_row_stays_awaited_between_a_readers_short_waits():
     stage = Stage(workers=1)
-    stage.farm.reader_waits(stage.accept("g/a", settings()), 3, wait_s=0.5)
+    stage.farm.publishing.reader_waits(stage.accept("g/a", settings()), 3, wait_s=0.5)
     stage.wait(0.7)
     assert stage.report("w0", []).scans[0].awaited == [3]
     stage.wait(1)
@@ -215,7 +216,7 @@ def test_a_restarted_worker_frees_the_rows_of_its_last_run_at_once():
     stage.wait(0.1)
     assert lost and not stage.rows("w0")
     assert sorted(stage.rows("again") + stage.rows("w1")) == list(range(64))
-    assert [worker.name for worker in stage.farm.cluster_status("leader").workers] == ["w0", "w1"]
+    assert [worker.name for worker in cluster_status(stage.farm, "leader").workers] == ["w0", "w1"]
 
 
 def test_two_running_workers_of_one_name_both_keep_their_rows():

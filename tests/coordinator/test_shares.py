@@ -52,7 +52,7 @@ def test_a_group_keeps_at_most_its_share_of_the_disks_until_it_archives_or_delet
     stage.free_gb = 101
     stage.wait(0.1)
     assert refusal(stage, "hog/b", kestrel())["resource"] == "share"
-    stage.farm.scan_archived(first)
+    stage.farm.upkeep.scan_archived(first)
     assert stage.accept("hog/b", kestrel())
 
 
@@ -65,9 +65,9 @@ def test_a_link_whose_directions_share_one_rate_carries_less():
 
 def test_the_time_left_counts_the_frames_to_come_and_the_link():
     stage = Stage(workers=64, link_mb_s=1000)
-    assert 53 < stage.farm.status(stage.accept("g/a", kestrel(tolerance=0))).time_left_s < 56
+    assert 53 < stage.farm.statuses.of(stage.accept("g/a", kestrel(tolerance=0))).time_left_s < 56
     stage = Stage(workers=64, link_mb_s=1000)
-    assert 39 < stage.farm.status(stage.accept("g/a", kestrel())).time_left_s < 43
+    assert 39 < stage.farm.statuses.of(stage.accept("g/a", kestrel())).time_left_s < 43
 
 
 def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_its_deadline():
@@ -75,7 +75,7 @@ def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_it
     stage.save(job := stage.accept("hog/long", kestrel(deadline_s=310)))  # 258 s of computing
     assert refusal(stage, "hog/live", live)["resource"] == "compute"
     assert refusal(stage, "other/live", live)["resource"] == "compute"
-    stage.farm.scan_cancelled(job)
+    stage.farm.lifecycle.scan_cancelled(job)
 
     stage.save(job := stage.accept("hog/longer", kestrel(deadline_s=86_400)))
     passing = stage.accept("other/live", live)

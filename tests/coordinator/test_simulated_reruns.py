@@ -12,8 +12,8 @@ from hypothesis import settings as hypothesis_settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
 
-from slicefarm.coordinator.core.catalog import take_batch
 from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.core.writes import take_batch
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import StoreReport
@@ -96,13 +96,13 @@ class Cluster(RuleBasedStateMachine):
         return scans[which % len(scans)] if scans else None
 
     def look_for_frames(self, scan):
-        self.farm.frames_seen(scan, self.records(scan.id))
+        self.farm.frames.seen(scan, self.records(scan.id))
 
     @rule()
     def settle(self):
         while self.farm.catalog.writes:
             self.write_a_little(500)
-        self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
+        self.farm.accepting.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
     @rule(puts=st.integers(1, 5))
     def write_a_little(self, puts):
@@ -112,14 +112,14 @@ class Cluster(RuleBasedStateMachine):
     def accept(self, center):
         with contextlib.suppress(Problem):
             declared = settings(ROWS, 64, angles=3, darks=1, center=center)
-            self.farm.scan_requested(f"g/{self.fresh()}", declared, self.fresh())
+            self.farm.accepting.scan_requested(f"g/{self.fresh()}", declared, self.fresh())
 
     @rule(which=any_index, asked=st.sampled_from(RERUNS), settled=st.booleans())
     def rerun(self, which, asked, settled):
         if source := self.pick(which):
             self.look_for_frames(source)
             with contextlib.suppress(Problem):
-                self.farm.rerun_requested(f"g/{self.fresh()}", source, asked, self.fresh())
+                self.farm.accepting.rerun_requested(f"g/{self.fresh()}", source, asked, self.fresh())
             if settled:
                 self.settle()
 
@@ -156,11 +156,11 @@ class Cluster(RuleBasedStateMachine):
         if scan := known and self.farm.catalog.open.get(known.id):
             assert len(known.frames) == known.settings.frames
             found = CenterSearch(center=10 + int(self.fresh(), 16) / 100, spread=0)
-            self.farm.search_ended(scan, "It is a half acquisition." if refused else found)
+            self.farm.lifecycle.search_ended(scan, "It is a half acquisition." if refused else found)
             if fate != "heard":
                 self.settle()
             if fate == "answered":
-                self.farm.search_settled(scan)
+                self.farm.lifecycle.search_settled(scan)
         self.everyone_reports()
 
     @rule(which=any_worker, steps=st.sampled_from([3, 9, 30]))
@@ -175,7 +175,7 @@ class Cluster(RuleBasedStateMachine):
         for result in self.workers[which].results:
             if scan := self.farm.catalog.in_memory(result.scan_id):
                 self.look_for_frames(scan)
-                self.farm.result_stored(scan, result)
+                self.farm.publishing.result_stored(scan, result)
         if answered:
             self.settle()
             self.workers[which].results = []
@@ -203,16 +203,16 @@ class Cluster(RuleBasedStateMachine):
     def ask(self, which, event):
         if scan := self.pick(which):
             with contextlib.suppress(Problem):
-                getattr(self.farm, event)(scan)
+                getattr(self.farm.upkeep if event == "archiving_requested" else self.farm.lifecycle, event)(scan)
 
     @rule(which=any_index, asked=st.booleans())
     def audit(self, which, asked):
         """As the auditor does it: a scan is compacted in one turn, and archived in a later one."""
         if (scan := self.pick(which)) and scan.header.ended and scan.header.on_stores:
             if asked:
-                self.farm.archiving_requested(scan)
+                self.farm.upkeep.archiving_requested(scan)
             if scan.compacted and scan.header.archive:
-                self.farm.scan_archived(scan)
+                self.farm.upkeep.scan_archived(scan)
             else:
                 self.settle()
                 self.look_for_frames(scan)

@@ -10,7 +10,7 @@ from hypothesis import settings as hypothesis_settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
 
-from slicefarm.coordinator.core.catalog import take_batch
+from slicefarm.coordinator.core.writes import take_batch
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames, StoreReport
@@ -83,7 +83,9 @@ class Cluster(RuleBasedStateMachine):
     def accept(self, rows, angles, name, settled):
         if not self.farm.catalog.entry(name) and HEADERS_PREFIX + name not in self.ledger:
             try:
-                self.farm.scan_requested(name, scan_settings := settings(rows, angles=angles, darks=1), self.fresh())
+                self.farm.accepting.scan_requested(
+                    name, scan_settings := settings(rows, angles=angles, darks=1), self.fresh()
+                )
             except Problem:
                 return
             self.accepted[self.farm.catalog.header(name).id] = scan_settings
@@ -118,7 +120,7 @@ class Cluster(RuleBasedStateMachine):
     def look_for_frames(self):
         for scan in filter(None, map(self.farm.catalog.in_memory, self.accepted)):
             if not scan.header.ended:
-                self.farm.frames_seen(scan, self.records(scan.id))
+                self.farm.frames.seen(scan, self.records(scan.id))
 
     @rule(seconds=st.sampled_from([0.1, 1, 3, 16]))
     def pass_time(self, seconds):
@@ -142,8 +144,8 @@ class Cluster(RuleBasedStateMachine):
     def report_results(self, which, answered):
         for result in self.workers[which].results:
             if scan := self.farm.catalog.in_memory(result.scan_id):
-                self.farm.frames_seen(scan, self.records(scan.id))
-                self.farm.result_stored(scan, result)
+                self.farm.frames.seen(scan, self.records(scan.id))
+                self.farm.publishing.result_stored(scan, result)
         if answered:
             self.settle()
             self.workers[which].results = []
@@ -176,10 +178,10 @@ class Cluster(RuleBasedStateMachine):
         entry = self.farm.catalog.entry(name)
         if scan := entry and self.farm.catalog.in_memory(entry.header.id):
             if action != "compact":
-                (self.farm.scan_cancelled if action == "cancel" else self.farm.scan_deleted)(scan)
+                (self.farm.lifecycle.scan_cancelled if action == "cancel" else self.farm.lifecycle.scan_deleted)(scan)
             elif scan.header.ended:
                 self.settle()
-                self.farm.frames_seen(scan, self.records(scan.id))
+                self.farm.frames.seen(scan, self.records(scan.id))
                 self.farm.catalog.compact(scan)
 
     @invariant()

@@ -28,7 +28,7 @@ def test_the_tail_runs_from_the_last_frame_and_is_logged_and_counted(tail_s, mis
 
 
 def told_of(stage, scan):
-    status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
+    status = stage.farm.statuses.of(stage.farm.catalog.in_memory(scan.id))
     assert status.state == "complete" and not stage.farm.tails.ending
     return status.tail_s, status.missed_deadline
 
@@ -87,7 +87,7 @@ def test_a_tail_runs_until_the_last_slice_is_in_the_ledger(before_s, write_s, ta
     )
     stage.settle()
     stage.fail_over()
-    status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
+    status = stage.farm.statuses.of(stage.farm.catalog.in_memory(scan.id))
     assert (status.tail_s, status.missed_deadline) == (tail_s, tail_s > 5)
 
 
@@ -145,7 +145,7 @@ def test_a_tail_starts_while_the_leader_is_paused(heard_by, told):
     saved_s = stage.farm.unix_s + 2
     stage.farm.clock_advanced(15)
     if "look" in heard_by:
-        stage.farm.frames_looked_for(scan, {last: Record("00", HOLDERS)}, 0.01)
+        stage.farm.frames.looked_for(scan, {last: Record("00", HOLDERS)}, 0.01)
     if "report" in heard_by:
         report_saved(stage, scan, [last], saved_s)
     stage.wait(1)
@@ -163,9 +163,9 @@ def test_two_looks_time_a_last_frame_that_no_store_reports():
     stage = Stage()
     scan = stage.accept("g/a", settings(rows=2))
     stage.wait(5)
-    stage.farm.frames_looked_for(scan, {}, 0.01)
+    stage.farm.frames.looked_for(scan, {}, 0.01)
     stage.wait(0.3)
-    stage.farm.frames_looked_for(scan, {slot: Record("00", HOLDERS) for slot in scan.unsaved}, 0.01)
+    stage.farm.frames.looked_for(scan, {slot: Record("00", HOLDERS) for slot in scan.unsaved}, 0.01)
     stage.wait(1)
     stage.finish(scan)
     stage.settle()
@@ -186,17 +186,17 @@ def test_a_reruns_tail_runs_from_its_acceptance():
 
 def test_a_dry_run_forecasts_behind_the_accepted_scans_and_leaves_nothing():
     stage = Stage(workers=16)
-    alone_s = stage.farm.dry_run_requested("g/b", kestrel(deadline_s=600))
+    alone_s = stage.farm.accepting.dry_run_requested("g/b", kestrel(deadline_s=600))
     stage.accept("g/a", kestrel(deadline_s=600))
     stage.settle()
-    assert stage.farm.dry_run_requested("g/b", kestrel(deadline_s=600)) > alone_s + 30
+    assert stage.farm.accepting.dry_run_requested("g/b", kestrel(deadline_s=600)) > alone_s + 30
     assert (len(stage.farm.catalog.open), list(stage.farm.catalog.writes)) == (1, [])
 
 
 def test_a_dry_run_gets_the_real_refusal_and_does_not_count_as_one():
     stage = Stage()
     with pytest.raises(Problem) as dry:
-        stage.farm.dry_run_requested("g/a", kestrel())
+        stage.farm.accepting.dry_run_requested("g/a", kestrel())
     assert (stage.farm.admission.waiting, stage.farm.counters["refused_scans"]) == ({}, 0)
     with pytest.raises(Problem) as real:
         stage.accept("g/a", kestrel())

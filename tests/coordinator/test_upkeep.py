@@ -20,7 +20,7 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.copier import Copier
-from slicefarm.coordinator.core.catalog import compacted_values
+from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.coordinator.core.upkeep.archiving import described
 from slicefarm.coordinator.core.upkeep.repair import Copy
 from slicefarm.coordinator.history import History
@@ -148,7 +148,7 @@ async def test_a_frame_that_is_committed_on_a_store_that_was_given_up_on_is_a_re
     (stage := Upkeep()).give_up_on("s0")
     stage.save(stage.scan, ["flats/0"])
     stage.write()
-    assert stage.farm.repairs_pending == 1
+    assert stage.farm.upkeep.repairs_pending == 1
     await stage.audit(asked=False)
     assert set(stage.scan.records["flats/0"].holders) == {"s1", "s2"}
 
@@ -161,7 +161,7 @@ async def test_a_running_scan_that_lacks_a_copy_is_repaired_with_no_event():
     assert not stage.farm.audits.pending
     stage.disks.blobs["s1"].clear()
     await stage.auditor._watcher.look()
-    assert stage.farm.repairs_pending == 1
+    assert stage.farm.upkeep.repairs_pending == 1
     await stage.audit(asked=False)
     assert len(stage.holders("flats")) == 2
 
@@ -173,7 +173,7 @@ async def test_a_store_that_reports_but_cannot_be_asked_is_excused_only_for_a_mo
     stage.disks.silent.add("s0")
     for pending in (0, 1):
         await stage.auditor._watcher.look()
-        assert stage.farm.repairs_pending == pending
+        assert stage.farm.upkeep.repairs_pending == pending
         stage.wait(4)
 
 
@@ -194,8 +194,8 @@ async def test_a_resend_mends_a_running_scan_whose_holders_are_gone():
 async def test_a_repair_that_waits_for_a_store_is_still_pending_when_that_is_drained():
     (stage := await ended()).give_up_on("s0")
     await stage.audit()
-    stage.farm.draining_requested("s0", True)
-    assert stage.farm.repairs_pending
+    stage.farm.upkeep.draining_requested("s0", True)
+    assert stage.farm.upkeep.repairs_pending
 
 
 async def test_copies_that_are_marked_as_damaged_are_read_before_they_are_called_lost():
@@ -209,11 +209,11 @@ async def test_copies_that_are_marked_as_damaged_are_read_before_they_are_called
 async def test_a_folder_that_cannot_be_read_is_repaired_and_then_holds_up_no_drain():
     stage = await ended()
     stage.disks.unreadable.add("s0")
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     assert list(await stage.auditor._reconciler._scans_to_move("s0")) == ["g/a"]
     await stage.audit()
     assert set(stage.scan.records["flats/0"].holders) == {"s1", "s2"}
-    assert not await stage.auditor._reconciler._scans_to_move("s0") and not stage.farm.repairs_pending
+    assert not await stage.auditor._reconciler._scans_to_move("s0") and not stage.farm.upkeep.repairs_pending
 
 
 async def test_folders_that_cannot_be_read_make_data_unreachable_and_not_lost():
@@ -234,7 +234,7 @@ async def test_the_stores_keep_a_manifest_during_a_rerun_and_its_drain(had_a_man
     holders = stage.holders("manifest")
     assert not stage.scan.header.manifest and len(holders) == 2
     (spare,) = (blob for blob in stage.disks.blobs[holders[0]] if blob.startswith("manifest"))
-    stage.farm.draining_requested(holders[0], True)
+    stage.farm.upkeep.draining_requested(holders[0], True)
     await stage.audit()
     assert stage.holders(spare) == sorted({"s0", "s1", "s2"} - {holders[0]})
     stage.farm.catalog.change_phase(rerun, "cancelled")
@@ -302,7 +302,7 @@ async def test_a_scan_that_the_ledger_has_forgotten_is_kept_and_named_once(caplo
 
 async def test_full_stores_are_freed_of_an_archived_scan_before_its_manifest_needs_room_on_one():
     stage = await ended(archive_dir="/archive")
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
     stage.auditor._scrubber.vouches_for = AsyncMock(return_value=True)
     stage.disks.put_copy = AsyncMock(side_effect=unavailable("It is full."))
     stage.farm.audits.add(stage.scan.id)
@@ -332,12 +332,12 @@ async def test_an_error_in_one_audit_ends_no_term_and_the_repair_stays_pending(c
     stage.scan.records["flats/0"] = "no record"
     stage.farm.audits.add(stage.scan.id, repair=True)
     await stage.turn()
-    assert stage.farm.repairs_pending == 1 and "Traceback" in caplog.text
+    assert stage.farm.upkeep.repairs_pending == 1 and "Traceback" in caplog.text
 
 
 async def test_archived_scans_are_unreachable_while_the_configuration_names_no_archive():
     stage = await ended()
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
 
     async def shuffled(_):
         yield "g/a", stage.scan.header
@@ -411,7 +411,7 @@ async def take_turns_until_archived(stage):
 async def test_a_scan_that_was_running_in_the_ledgers_backup_is_taken_whole_from_the_archive(ending):
     stage, archived = restored_while_running(2, complete=ending != "cancelled before")
     if ending == "cancelled after the restore":
-        stage.farm.scan_cancelled(stage.scan)
+        stage.farm.lifecycle.scan_cancelled(stage.scan)
     await take_turns_until_archived(stage)
     assert stage.scan.header.in_archive and stage.scan.state == ending.split()[0]
     assert described(stage.scan) == described(archived) and stage.scan.publications == archived.publications
@@ -429,17 +429,17 @@ async def test_a_scan_with_no_frame_in_the_ledgers_backup_is_found_by_the_search
 async def test_a_scan_that_cannot_be_taken_from_the_archive_is_not_lost_and_the_archive_stays_as_it_is(trouble):
     stage, _ = restored_while_running(2)
     if trouble == "other bytes":
-        stage.farm.frames_seen(stage.scan, {"projections/3": Record("0bad", ("s0", "s1"))})
+        stage.farm.frames.seen(stage.scan, {"projections/3": Record("0bad", ("s0", "s1"))})
     else:
         stage.disks.manifests = {}
-    stage.farm.scan_cancelled(stage.scan)
+    stage.farm.lifecycle.scan_cancelled(stage.scan)
     await take_turns_until_archived(stage)
     assert not stage.scan.header.archive and "g/a" in stage.farm.losses.unreachable
 
 
 async def test_archiving_never_replaces_a_description_that_names_more_than_the_ledger_knows():
     stage, _ = restored_while_running(0)
-    stage.farm.scan_cancelled(stage.scan)
+    stage.farm.lifecycle.scan_cancelled(stage.scan)
     stage.disks.check_archive = AsyncMock(return_value=Mock(trouble=""))
     assert not await stage.auditor._archiver.take_a_round(stage.scan)
     stage.disks.check_archive.assert_not_awaited()
@@ -448,7 +448,7 @@ async def test_archiving_never_replaces_a_description_that_names_more_than_the_l
 async def test_archiving_gives_way_to_a_deletion_that_was_turned_back(monkeypatch):
     stage = await ended(archive_dir="/archive")
     monkeypatch.setattr("slicefarm.coordinator.auditor.time", clock := Mock(monotonic=Mock(return_value=100)))
-    stage.farm.archiving_requested(stage.scan)
+    stage.farm.upkeep.archiving_requested(stage.scan)
     stage.auditor._archiver.take_a_round = rounds = AsyncMock(return_value=True)
     stage.auditor._erase = AsyncMock(return_value=True)
     async with stage.auditor._archiving, stage.auditor._archiving:
@@ -506,7 +506,7 @@ async def test_a_slice_that_a_silent_store_may_have_is_recomputed_but_not_called
 async def test_an_audit_counts_as_a_repair_while_it_makes_its_first_copies():
     stage, pending = await ended(), []
     copy = stage.disks.copy
-    stage.disks.copy = lambda *asked: pending.append(stage.farm.repairs_pending) or copy(*asked)
+    stage.disks.copy = lambda *asked: pending.append(stage.farm.upkeep.repairs_pending) or copy(*asked)
     stage.disks.blobs["s0"].clear()
     await stage.audit()
     assert pending and all(pending)
@@ -538,7 +538,7 @@ async def test_archiving_gives_way_to_an_archived_scan_that_has_long_waited_to_l
     monkeypatch.setattr("slicefarm.coordinator.auditor._FREEING_WAITS_S", 0)
     monkeypatch.setattr("slicefarm.coordinator.auditor._GIVE_WAY_S", 1e6)
     stage = await ended(archive_dir="/archive")
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
     auditor, stage.auditor._scrubber.vouches_for = stage.auditor, AsyncMock(return_value=True)
     auditor._move_out = AsyncMock(return_value=False)
     async with auditor._archiving, auditor._archiving:
@@ -551,12 +551,12 @@ async def test_archiving_gives_way_to_an_archived_scan_that_has_long_waited_to_l
 async def test_a_drain_does_not_wait_for_the_archiving_of_a_scan_that_has_left_the_store(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
     stage = await ended(archive_dir="/archive")
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     store, draining = stage.farm.fleet.stores["s0"], asyncio.create_task(stage.auditor._reconciler._keep_draining())
     async with asyncio.timeout(30):
         while not store.scans_to_move:
             await asyncio.sleep(0)
-        stage.farm.archiving_requested(stage.scan)
+        stage.farm.upkeep.archiving_requested(stage.scan)
         stage.disks.blobs["s0"].clear()
         while store.scans_to_move:
             await asyncio.sleep(0)
@@ -575,7 +575,7 @@ async def test_a_manifest_of_another_history_does_not_stand_in_for_a_missing_one
 async def test_a_torn_write_of_a_running_scan_holds_up_no_drain():
     stage = Upkeep()
     stage.disks.blobs["s0"], stage.disks.marked["s0"] = {"flats.0.ab"}, {"flats.0.ab"}
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     await stage.audit()
     assert stage.holders("flats") == ["s0", "s1", "s2"] and not stage.farm.losses.lost
     assert not await stage.auditor._reconciler._scans_to_move("s0")
@@ -588,7 +588,7 @@ async def test_new_trouble_at_a_store_is_a_pending_repair_until_its_copies_have_
         stage.stores, audits.reconciliation_due = stage.stores | fields, False
         stage.stores_report()
         await reconciler._until_due(0.05)
-        assert bool(stage.farm.repairs_pending) == is_due
+        assert bool(stage.farm.upkeep.repairs_pending) == is_due
 
 
 async def test_an_old_scan_is_archived_although_a_failing_store_makes_every_reconciliation_thorough():
@@ -605,7 +605,7 @@ async def test_an_old_scan_is_archived_although_a_failing_store_makes_every_reco
 async def test_an_archive_that_has_gone_is_noticed_between_passes_with_no_reader(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.scrubber._TRY_ARCHIVE_S", 0.001)
     stage = await ended(archive_dir="/archive")
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
     stage.farm.catalog.moved_out(stage.scan, Record("d", ()))
     stage.settle()
     stage.term.history = History(stage.farm.catalog, MemoryLedger(stage.ledger))
@@ -623,11 +623,11 @@ async def test_an_archive_that_has_gone_is_noticed_between_passes_with_no_reader
 
 async def test_a_drain_takes_along_the_leftovers_of_an_archived_scan_that_has_lost_a_frame():
     stage = await ended(archive_dir="/archive")
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
     stage.farm.losses.found(stage.scan, ["flats/0"], [])
     stage.disks.blobs["s1"].clear()
     leftovers = set(stage.disks.blobs["s0"])
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     assert list(await stage.auditor._reconciler._scans_to_move("s0")) == ["g/a"]
     for _ in range(3):
         await stage.audit()
@@ -672,17 +672,17 @@ async def test_a_scrub_that_has_waited_for_an_hour_does_not_rest_from_that(monke
 
 async def test_a_scan_that_has_left_memory_still_says_that_its_archiving_is_held_up():
     stage = await ended()
-    stage.farm.archiving_tried(stage.scan.id, "It is full.")
+    stage.farm.upkeep.archiving_tried(stage.scan.id, "It is full.")
     stage.farm.catalog.in_memory = lambda _: None
-    assert "Archiving is held up. It is full." in stage.farm.stored_status(stage.scan.header).warnings
+    assert "Archiving is held up. It is full." in stage.farm.statuses.stored(stage.scan.header).warnings
 
 
 @pytest.mark.parametrize("absent", [(["flats/0"], []), ([], ["flats/0"])])
 async def test_a_dead_store_may_have_the_last_copy_of_what_an_archived_scan_lacks(absent):
     stage = await ended(archive_dir="/archive")
-    stage.farm.scan_archived(stage.scan)
+    stage.farm.upkeep.scan_archived(stage.scan)
     stage.give_up_on("s0")
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     for slots, relying in ((([], []), []), (absent, ["g/a"]), (([], []), [])):
         stage.farm.losses.found(stage.scan, *slots)
         assert list(await stage.auditor._reconciler._relying_on("s0")) == relying

@@ -16,7 +16,7 @@ def oom_kills():
     (here / "watching").touch()
     return count
 slicefarm.net.memory_limit.oom_kills = oom_kills
-testify = lambda words, scan_id, slices, cause: (here / "said").write_text(f"{scan_id} {cause}")
+testify = lambda words, scan_id, slices, cause, **_: (here / "said").write_text(f"{scan_id} {cause}")
 sys.modules["slicefarm.worker.testimony"] = types.SimpleNamespace(testify=testify)
 """
 WORKER = """

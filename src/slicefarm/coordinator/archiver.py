@@ -37,11 +37,11 @@ class Archiver:
             else:
                 await self._finish(scan, checked)
         except Problem as problem:
-            if self._farm.archive_troubles.get(scan.id) != problem.detail:
+            if self._farm.upkeep.archive_troubles.get(scan.id) != problem.detail:
                 log.warning("Cannot archive %r yet. %s", scan.name, problem, extra={"event": "archive_failing"})
-            self._farm.archiving_tried(scan.id, problem.detail)
+            self._farm.upkeep.archiving_tried(scan.id, problem.detail)
             return False
-        self._farm.archiving_tried(scan.id)
+        self._farm.upkeep.archiving_tried(scan.id)
         return True
 
     def has_checked(self, header: Header) -> bool:
@@ -53,7 +53,7 @@ class Archiver:
         self._checked.pop(header.id, None)
         self._inherited.pop(header.id, None)
         if header.phase == "deleted":
-            self._farm.archiving_tried(header.id)
+            self._farm.upkeep.archiving_tried(header.id)
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
@@ -106,5 +106,5 @@ class Archiver:
             )
         await self._term.manifests.write_for_archive(scan)
         if scan.header.phase != "deleted":
-            self._farm.catalog.change_header(scan, archived_twice=True)
-        self._farm.scan_archived(scan)
+            self._farm.upkeep.scan_archived_twice(scan)
+        self._farm.upkeep.scan_archived(scan)

@@ -28,9 +28,9 @@ from slicefarm.blobs.protocol import (
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.copier import Copier
-from slicefarm.coordinator.core.catalog import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
@@ -89,7 +89,7 @@ class Auditor:
         self._erasing_since: dict[str, float] = {}
 
     async def keep_auditing(self) -> None:
-        while not self._farm.admitting:  # Stores are still reporting in.
+        while not self._farm.staffing.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
         turns = [self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE)] + [self._keep_taking_tiny_turns()]
         await run_together(self._reconciler.run(), self._watcher.run(), self._scrubber.run(), *turns)
@@ -210,7 +210,7 @@ class Auditor:
         if found.kept and (manifest := scan.header.manifest):
             for store in manifest.holders:
                 found.kept.setdefault(store, set()).add(blob_name(MANIFEST_SLOT, manifest.digest))
-            self._farm.catalog.change_header(scan, layout=self._layout(found.kept, ended=True))
+            self._farm.upkeep.layout_found(scan, self._layout(found.kept, ended=True))
         return outcome
 
     async def _keep_a_spare(self, scan: Scan, found: _Found) -> None:
@@ -355,10 +355,10 @@ class Auditor:
                 return not unarchived.isdisjoint(await self._archived(scan.header) or ())
             self._archiver.forget(scan.header)
             self._reconciler.ended_in_archive.discard(scan.id)
-            self._farm.scan_found_in_archive(scan, ended)
+            self._farm.upkeep.scan_found_in_archive(scan, ended)
             self._scrubber.suspect(scan.name)
         else:
-            self._farm.scan_cancelled(scan)  # The next round knows of every frame that was saved meanwhile.
+            self._farm.lifecycle.scan_cancelled(scan)  # The next round knows of every frame that was saved meanwhile.
         self._term.act()
         return True
 
@@ -452,12 +452,12 @@ class Auditor:
         found.has_manifest = MANIFEST_SLOT in records and not is_absent
         manifest_too = (bool(repairs.holders.pop(MANIFEST_SLOT, None)) or is_absent) and is_named
         moved = {slot: replace(records[slot], holders=holders) for slot, holders in repairs.holders.items()}
-        self._farm.copies_moved(scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting and awaited - silent))
+        self._farm.upkeep.copies_moved(
+            scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting and awaited - silent)
+        )
+        self._farm.upkeep.holders_found(scan, repairs.holders, knows_all=began.ended)
         if began.ended:
-            self._farm.catalog.compact(scan)
             found.first_manifest = self._manifests.take_first(scan.id, records.get(MANIFEST_SLOT))
-        else:
-            self._farm.catalog.save_records(scan, repairs.holders)
         if repairs.whole:
             found.kept = {s: listed.sound.difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
         self._note_layout(scan, began, repairs, found.kept)
@@ -491,7 +491,7 @@ class Auditor:
         elif repairs.whole:
             layout = self._layout(kept, began.ended)
         if layout != scan.header.layout:
-            self._farm.catalog.change_header(scan, layout=layout)
+            self._farm.upkeep.layout_found(scan, layout)
 
     def _layout(self, kept: dict[str, set[str]], ended: bool) -> str:
         return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.nodes, ended)

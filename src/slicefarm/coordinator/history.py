@@ -7,7 +7,7 @@ import asyncio
 import random
 from collections.abc import AsyncIterator, Iterable
 
-from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.catalog_view import CatalogView
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.pager import Pager
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, headers_in, list_prefix
@@ -21,7 +21,7 @@ _SEARCHED_CHARACTERS = 32_000_000
 
 
 class History:
-    def __init__(self, catalog: Catalog, ledger: Ledger) -> None:
+    def __init__(self, catalog: CatalogView, ledger: Ledger) -> None:
         self._catalog, self._ledger = catalog, ledger
         self._searched: dict[tuple[int, str | None], tuple[int, str]] = {}
 

@@ -19,7 +19,7 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from slicefarm.coordinator.core.catalog import Write
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import LEADER_KEY

@@ -13,7 +13,9 @@ import time
 
 import msgspec
 
-from slicefarm.coordinator.core.catalog import Catalog, Write, build_scan, link_rerun
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.scan_values import build_scan, link_rerun
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.coordinator.history import read_keys, read_values
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import build_indexes

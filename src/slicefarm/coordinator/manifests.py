@@ -20,9 +20,9 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import ArchiveRequest
-from slicefarm.coordinator.core.catalog import compacted_values
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import FORMAT, Record
 from slicefarm.net.complaints import Complaints
@@ -98,7 +98,7 @@ class ManifestWriter:
             async with asyncio.timeout(_FIRST_WITHIN_S):
                 return await self._write_to_stores(scan)
         with self._complaints.noting("Cannot keep a copy of a scan's manifest", Exception):
-            self._farm.catalog.keep_spare(scan, compacted_values(scan))
+            self._farm.upkeep.manifest_spared(scan, compacted_values(scan))
         return None
 
     async def write_for_archive(self, scan: Scan) -> None:
@@ -107,7 +107,7 @@ class ManifestWriter:
         with self._complaints.noting(_KEPT_IN_LEDGER):  # Archiving must work on full stores.
             await self._write_to_archive(scan, values)
             return
-        self._farm.catalog.keep_spare(scan, values)
+        self._farm.upkeep.manifest_spared(scan, values)
 
     async def move_out(self, scan: Scan, first: Written | None = None) -> None:
         """Does nothing if the scan's values are out already, or must stay. After a 503 they are still in the ledger."""
@@ -120,7 +120,7 @@ class ManifestWriter:
             return
         if scan.header is not header or not catalog.draining.isdisjoint(manifest.holders):
             raise unavailable("The scan or its stores have changed meanwhile.")
-        catalog.moved_out(scan, manifest)
+        self._farm.upkeep.manifest_written(scan, manifest)
         await self._term.settle()
 
     async def write_spare(self, scan: Scan) -> None:

@@ -11,8 +11,8 @@ from typing import get_args
 import msgspec
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.catalog import FORMAT_MARK, Write, take_batch
 from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.core.writes import FORMAT_MARK, Write, take_batch
 from slicefarm.coordinator.history import read_keys
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.ledger.client import Ledger

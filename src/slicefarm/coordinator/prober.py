@@ -32,7 +32,7 @@ class Prober:
         ways = {"disk": self._probe_disks, "link": self._probe_link, "cores": self._probe_cores}
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
-            while (due := probes.next()) and self._farm.is_idle:
+            while (due := probes.next()) and self._farm.staffing.is_idle:
                 subject, probe = due
                 probes.begun(subject)
                 with complaints.noting(f"Cannot measure the {subject}"):
@@ -44,7 +44,7 @@ class Prober:
         answers = await asyncio.gather(*(self._stores.probe_disk(s, probe) for s in names), return_exceptions=True)
         if not (results := [answer for answer in answers if isinstance(answer, Probed)]):
             raise unavailable(str(answers[0]))
-        if not self._farm.is_idle:
+        if not self._farm.staffing.is_idle:
             return self._farm.probes.interrupted("disk")
         self._farm.fleet.meters.disks_probed((rate := joint_rate(results)) / len(results))
         return log.info(
@@ -57,7 +57,7 @@ class Prober:
         answers = await asyncio.gather(*calls, return_exceptions=True)
         if not (shares := [answer for answer in answers if isinstance(answer, float)]):
             raise unavailable(str(answers[0]))
-        if not self._farm.is_idle:
+        if not self._farm.staffing.is_idle:
             return self._farm.probes.interrupted("cores")
         fleet.meters.cores_probed(each := statistics.fmean(shares), statistics.fmean(fleet.store_cores() or [1]))
         return log.info("A store's thread gets %.2f of a core.", each, extra={"event": "cores_measured"})
@@ -66,7 +66,7 @@ class Prober:
         rates, each_way = [], replace(probe, most_bytes=probe.most_bytes // 2)
         for fetching, returning in (True, False), (False, True), (True, True):
             rates.append(await self._link_rate(each_way, fetching, returning))
-            if not self._farm.is_idle:
+            if not self._farm.staffing.is_idle:
                 return self._farm.probes.interrupted("link")
         self._farm.fleet.meters.link_probed(*rates)
         text = "The link carries %.0f MB/s to the workers, %.0f from them, and %.0f both ways at once."

@@ -135,7 +135,7 @@ class Reconciler:
             is_old = time.time() - (header.accepted_at or 0) > (self._farm.config.archive_after_s or math.inf)
             if is_old and header.ended and not header.archive and archives:
                 with self._complaints.noting("Cannot begin to archive an old scan", Exception):
-                    self._farm.archiving_requested(await self._term.scan(name))
+                    self._farm.upkeep.archiving_requested(await self._term.scan(name))
         return None
 
     async def is_in_order(self, name: str, header: Header) -> bool:
@@ -248,7 +248,7 @@ class Reconciler:
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
             is_still_wanted = name in catalog.draining and store.drain_changes == drain_changes
             if is_still_wanted and not is_needed_for_frames(name, self._farm.fleet):
-                catalog.seal(name)
+                self._farm.upkeep.store_emptied(name)
                 await self._term.settle()
                 await asyncio.sleep(_LOOK_AT_DRAINS_S)
         await self._term.settle()

@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.health.verdict import RollCall
+from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members
 from slicefarm.model.config import ClusterConfig, Node, StoreNode, node_named

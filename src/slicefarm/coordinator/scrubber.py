@@ -10,7 +10,7 @@ import time
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest, archive_identity
-from slicefarm.coordinator.core.catalog import Entry
+from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import batch_size, described
 from slicefarm.coordinator.term import Term
@@ -54,7 +54,7 @@ class Scrubber:
         """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
         entry = await self._term.entry(name)
         checked = await self._try(name, blobs) and name not in self._troubled
-        return bool(checked and entry and entry.header.id not in self._farm.archive_troubles)
+        return bool(checked and entry and entry.header.id not in self._farm.upkeep.archive_troubles)
 
     async def _report_archive_missing(self) -> None:
         """The ledger may have archived scans, although the configuration names no archive."""
@@ -83,7 +83,7 @@ class Scrubber:
             await self._stores.claim_archive(first, archived)
             for store in others:
                 await self._stores.list_archived_blobs(store, "0")
-            self._farm.catalog.archive_claimed(self._stores.archive_identity)
+            self._farm.upkeep.archive_claimed(self._stores.archive_identity)
 
     async def _keep_scrubbing(self) -> None:
         """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""
@@ -147,7 +147,7 @@ class Scrubber:
         if all((check := await self._ask(entry, [blob_name(MANIFEST_SLOT, manifest.digest)])).copies.values()):
             return check.trouble
         try:
-            self._farm.catalog.recall(await self._term.scan(entry.name))
+            self._farm.upkeep.manifest_doubted(await self._term.scan(entry.name))
         except Problem as problem:
             if problem.code != MANIFEST_MISSING:
                 raise
@@ -187,11 +187,11 @@ class Scrubber:
             return
         if trouble:
             self._complaints.add("Cannot keep two copies in the archive", trouble)
-            farm.archiving_tried(scan.id, trouble)
+            farm.upkeep.archiving_tried(scan.id, trouble)
         elif not only:
-            farm.archiving_tried(scan.id)
+            farm.upkeep.archiving_tried(scan.id)
             if not scan.header.archived_twice:
-                farm.catalog.change_header(scan, archived_twice=True)
+                farm.upkeep.scan_archived_twice(scan)
         if not lost and scan.name in farm.losses.lost:
             farm.audits.add(scan.id)  # The stores can let go of the recomputed slices.
         farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], (), lender)

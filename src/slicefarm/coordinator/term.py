@@ -6,16 +6,19 @@ import contextvars
 import logging
 import random
 import time
-from collections.abc import Callable, Iterator, Set
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence, Set
 from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
-from slicefarm.coordinator.core.catalog import UNLOADABLE, Entry, Write, build_scan, take_batch
+from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
+from slicefarm.coordinator.core.writes import Write, take_batch
 from slicefarm.coordinator.history import History, read_keys, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.manifests import ManifestWriter
@@ -39,7 +42,6 @@ _LEAST_WRITE_GAP_S = 0.003
 _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
 """Polls that come together are gathered for longer, to share a write. A change, or a lone caller, never waits."""
 _SETTLE_S = 2.0
-_MOST_FREE_NAMES = 1000
 _LOADS_AT_ONCE = 8
 _BUILDS_AT_ONCE = 2
 """Each thread takes its turns at the interpreter from the event loop."""
@@ -69,7 +71,7 @@ class Term:
         self._change_due = asyncio.Event()
         self._settling = 0
         self._next_write = asyncio.Event()
-        self._being_written: list[Write] = []
+        self._being_written: Sequence[Write] = []
         self._waiters = Waiters()
         self._sought: set[str] = set()
         self._finding: asyncio.Task[list[Entry] | Problem] | None = None
@@ -146,10 +148,7 @@ class Term:
             headers = await self.history.headers(names)
         except Problem as problem:
             return problem
-        for oldest in list(catalog.free_names)[:-_MOST_FREE_NAMES]:
-            del catalog.free_names[oldest]
-        catalog.free_names.update(dict.fromkeys(name for name in names if name not in headers))
-        return [catalog.enter(name, header) for name, header in headers.items()]
+        return self.farm.names_looked_up(names, headers)
 
     async def scan(self, name: str) -> Scan:
         """Raises 404 or 410. A scan that is not in memory is read, which raises a 503 if that fails."""
@@ -168,7 +167,6 @@ class Term:
 
     async def _load(self, entry: Entry) -> Scan | Problem:
         """A failure is returned, since nobody may be left to hear of it."""
-        catalog = self.farm.catalog
         try:
             values, is_salvaged = await self._values(entry)
             try:
@@ -178,15 +176,11 @@ class Term:
                 if not may_have_spare or not (spare := await self.salvage.other_manifest(entry.header)):
                     raise
                 built, is_salvaged = await self._build(entry, spare), True
-            scan = catalog.take_in(entry, built)
-            if is_salvaged:
-                (catalog.mark_archived if entry.header.in_archive else catalog.recall)(scan)
-                self.farm.audits.add(scan.id, repair=True)
+            scan = self.farm.scan_loaded(entry, built, is_salvaged)
         except Problem as problem:
             return problem
         finally:
             del self._loading[entry.name]
-        self.farm.scan_loaded(scan)
         self.act()
         return scan
 
@@ -227,7 +221,7 @@ class Term:
         """It waits for the first manifest and the tail of a scan that has just ended."""
         while (owed := self.manifests.owes_first(scan := await self.scan(name))) or scan in self.farm.tails.ending:
             await (self.manifests.require_first(scan) if owed else self.settle())
-        return self.farm.status(scan, listing_frames)
+        return self.farm.statuses.of(scan, listing_frames)
 
     async def with_sources(self, *statuses: ScanStatus) -> list[ScanStatus]:
         """Each re-run's status then says what has become of its frames."""
@@ -259,32 +253,30 @@ class Term:
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
-            self.farm.frames_looked_for(scan, keys.records_in(values, only=scan.unsaved), time.monotonic() - began)
+            self.farm.frames.looked_for(scan, keys.records_in(values, only=scan.unsaved), time.monotonic() - began)
             self._looked_at[scan] = began
             self.act()
             return
 
     async def keep_writing(self) -> None:
-        writes = self.farm.catalog.writes
         while True:
             await wait_until_set(self._write_due, _BEAT_S)
             self._write_due.clear()
             self._change_due.clear()
             gap_s, self._settling = min(_GAP_S_A_POLL * (self._settling - 1), _LONGEST_POLL_GAP_S), 0
             written, self._next_write = self._next_write, asyncio.Event()
-            pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
-            self._being_written, ending = list(writes), self.farm.tails.ending.copy()
-            writes.clear()
+            flush = self.farm.take_writes()
+            self._being_written, pending = flush.writes, deque(flush.writes)
             await self.fence.commit(take_batch(pending))
             while pending:
                 await self.fence.commit(take_batch(pending))
             self._being_written = []
             written.set()
             self.read_clock()
-            self.farm.tails.endings_settled(ending)
-            for scan in ending:
+            self.farm.writes_landed(flush)
+            for scan in flush.ending:
                 self.manifests.begin_first(scan)
-            self.farm.reruns_settled(reruns)
+            del flush  # Its writes keep scans in memory.
             self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)
             if gap_s > 0:
@@ -316,7 +308,7 @@ class Term:
 
     async def keep_waking_stalled_scans(self) -> None:
         """Those that a store has reported frames of. Loading one makes it active."""
-        to_load = self.farm.catalog.to_load
+        to_load = self.farm.frames.to_load
         while True:
             await asyncio.sleep(_WAKE_S)
             scan_ids = [to_load.pop() for _ in range(len(to_load))]
@@ -334,7 +326,7 @@ class Term:
         except Exception as error:
             self._complaints.add("Cannot wake stalled scans yet", error)
             if isinstance(error, Problem) and error.status == 503:
-                self.farm.catalog.to_load.update(scan_ids)
+                self.farm.frames.to_load.update(scan_ids)
 
     async def keep_looking_at_stalled_scans(self) -> None:
         """For frames that no store told us of. The first round is quick, since the last leader may have been told."""
@@ -345,7 +337,7 @@ class Term:
                     async for _, header in self.history.indexed(STALLED_PREFIX):
                         saved = await self.ledger.read_prefix(ScanKeys(header.id).records)
                         if not (header.summary and header.reserved_bytes) or len(saved) > header.summary.saved_frames:
-                            self.farm.catalog.to_load.add(header.id)
+                            self.farm.frames.to_load.add(header.id)
                         await asyncio.sleep(pause_s)
                 pause_s = _LOOK_FOR_FEW_S
             await asyncio.sleep(_LOOK_FOR_FEW_S)

@@ -12,7 +12,6 @@ from slicefarm.model.messages.work import Failure, Task
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderClient
-from slicefarm.worker.witness import NO_MEMORY
 
 _TIMEOUT_S = 5.0
 """A takeover is over by then."""
@@ -25,10 +24,10 @@ class LastWords(msgspec.Struct, frozen=True):
     """From its start."""
 
 
-def testify(last_words: bytes, scan_id: str, slices: int, cause: str) -> None:
+def testify(last_words: bytes, scan_id: str, slices: int, cause: str, killed_for_memory: bool) -> None:
     """It counts against all the scan's rows, so that they need not each kill three workers."""
     words = msgspec.msgpack.decode(last_words, type=LastWords)
-    failure = Failure(Task(scan_id, 0, slices), cause, words.report.boot, killed_for_memory=cause == NO_MEMORY)
+    failure = Failure(Task(scan_id, 0, slices), cause, words.report.boot, killed_for_memory)
     with contextlib.suppress(TimeoutError, Problem):
         asyncio.run(_send(words, replace(words.report, failures=[failure], leaving=True)))
 

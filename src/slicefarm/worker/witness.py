@@ -88,7 +88,7 @@ def _main(notes: int) -> None:
     if cause and (suspect := json.loads(noted[:_SUSPECT_BYTES])):
         from slicefarm.worker.testimony import testify  # Until now it needs next to no memory.
 
-        testify(noted[_SUSPECT_BYTES:], suspect[0], suspect[1], cause)
+        testify(noted[_SUSPECT_BYTES:], suspect[0], suspect[1], cause, killed_for_memory=cause == NO_MEMORY)
 
 
 if __name__ == "__main__":

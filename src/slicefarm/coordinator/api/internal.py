@@ -36,11 +36,11 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
         if scan := farm.catalog.in_memory(result.scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
-            if farm.must_put_off(scan, result):
+            if farm.publishing.must_put_off(scan, result):
                 put_off.append(place)
                 continue
             with farm.containing(scan):
-                farm.result_stored(scan, result)
+                farm.publishing.result_stored(scan, result)
     await term.settle()
     return put_off
 
@@ -48,22 +48,21 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
 async def hear_search(term: Term, searched: Searched) -> None:
     if scan := term.farm.catalog.open.get(searched.scan_id):
         with term.farm.containing(scan):
-            term.farm.search_ended(scan, searched.outcome)
+            term.farm.lifecycle.search_ended(scan, searched.outcome)
         await term.settle()
         with term.farm.containing(scan):
-            term.farm.search_settled(scan)
+            term.farm.lifecycle.search_settled(scan)
         term.act()
 
 
 async def hear_checks(term: Term, checks: list[tuple[str, RowCheck]]) -> None:
     for scan_id, check in checks:
-        if scan := term.farm.catalog.open.get(scan_id):
-            term.farm.catalog.record_check(scan, check)
+        term.farm.publishing.row_checked(scan_id, check)
     await term.settle()
 
 
 async def hear_preview(term: Term, preview: Preview) -> None:
-    term.farm.preview_stored(preview)
+    term.farm.previewing.preview_stored(preview)
     term.act()
 
 

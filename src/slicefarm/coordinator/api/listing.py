@@ -6,7 +6,7 @@ from aiohttp import web
 from msgspec.structs import asdict
 
 from slicefarm.coordinator.api.requests import count
-from slicefarm.coordinator.core.catalog import UNLOADABLE
+from slicefarm.coordinator.core.scan_values import UNLOADABLE
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_LISTED_SCANS, Refusal, ScanList, ScanState, ScanStatus
 from slicefarm.model.errors import Problem, invalid
@@ -40,7 +40,7 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
 async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
     statuses = []
     for name, header in headers.items():
-        if status := term.farm.stored_status(header):
+        if status := term.farm.statuses.stored(header):
             statuses.append(shortened(status))
         else:
             try:

@@ -6,6 +6,7 @@ from typing import get_args
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, SummaryMetricFamily
 from prometheus_client.registry import Collector
 
+from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import Phase
 
@@ -44,7 +45,7 @@ class ClusterFigures(Collector):
         yield _metric("leader", "1 on the coordinator that leads. Only it reports on the cluster", [], [([], leads)])
         if not term or not leads:
             return
-        status = term.farm.cluster_status(self._name)
+        status = cluster_status(term.farm, self._name)
         for field, name, text in _OF_THE_CLUSTER:
             yield _metric(name, text, [], [([], getattr(status, field))])
         for label, nodes, figures in (("worker", status.workers, _OF_A_WORKER), ("store", status.stores, _OF_A_STORE)):

@@ -80,14 +80,14 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
         return scan.published(row) or scan.header.phase != "active" or _fitting(term, scan, row, side, since_s)
 
     if (rows := [row for row in rows if not is_ready(row)]) and scan.can_be_sketched and not scan.previews.stand_ins:
-        farm.stand_ins_found(scan, await _stand_ins(term, scan))
-    for row in farm.previews_requested(scan, rows, side):
+        farm.previewing.stand_ins_found(scan, await _stand_ins(term, scan))
+    for row in farm.previewing.previews_requested(scan, rows, side):
         await term.until((scan.id, row), lambda row=row: is_ready(row), deadline - time.monotonic())  # type: ignore[misc]
 
 
 def _fitting(term: Term, scan: Scan, row: int, side: int, since_s: float) -> Preview | None:
     """One that was made larger will do, unless reducing it twice gives another shape than reducing it once."""
-    preview, whole = term.farm.preview(scan, row, side, since_s), scan.settings.slice_columns
+    preview, whole = term.farm.previewing.preview(scan, row, side, since_s), scan.settings.slice_columns
     if preview and scan.settings.knows_slice_columns and preview.columns != whole:
         return None  # It is from before the centre was found.
     return preview if preview and _side(_side(whole, preview.size), side) == _side(whole, side) else None

@@ -16,6 +16,7 @@ from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
 from slicefarm.coordinator.api.upgrades import finalize, get_versions
+from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
@@ -59,9 +60,9 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
     dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
     if new and dry_run:
-        tail_s = farm.dry_run_requested(name, settings)
+        tail_s = farm.accepting.dry_run_requested(name, settings)
     elif new:
-        farm.scan_requested(name, settings, secrets.token_hex(8), time.time())
+        farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time())
     elif (scan := await term.scan(name)).origin or not scan.was_declared_as(settings):
         raise _name_taken(name)
     tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
@@ -100,7 +101,7 @@ async def _accept_rerun(
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.
     if new:
-        term.farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender, centered)
+        term.farm.accepting.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender, centered)
     return new
 
 
@@ -116,7 +117,7 @@ async def _lender(term: Term, request: web.Request, name: str | None) -> Scan:
 
 async def get_scan(term: Term, request: web.Request) -> web.Response:
     entry = await term.entry(requested_scan(request))
-    status = term.farm.stored_status(entry.header) if entry and entry.header.ended else None
+    status = term.farm.statuses.stored(entry.header) if entry and entry.header.ended else None
     whole = entry and status and status.saved_frames == status.frames and not entry.header.has_stale_summary
     if status and (whole or status.lost or status.unreachable):
         return json_response((await term.with_sources(await _in_full(term, status)))[0])  # It needs no store.
@@ -130,7 +131,9 @@ async def _in_full(term: Term, stored: ScanStatus) -> ScanStatus:
     lacks_frames = stored.state != "complete" and stored.saved_frames < stored.frames and not stored.rerun_of
     try:
         async with asyncio.timeout(_MANIFEST_WAIT_S if stored.lost or stored.unreachable else None):
-            return term.farm.status(await term.scan(stored.name)) if lacks_frames or is_shortened(stored) else stored
+            return (
+                term.farm.statuses.of(await term.scan(stored.name)) if lacks_frames or is_shortened(stored) else stored
+            )
     except (Problem, TimeoutError) as error:
         if isinstance(error, Problem) and error.status < 500:
             raise
@@ -151,7 +154,7 @@ async def get_publications(term: Term, request: web.Request) -> web.Response:
 
 
 async def cancel_scan(term: Term, request: web.Request) -> web.Response:
-    term.farm.scan_cancelled(await scan_of(term, request))
+    term.farm.lifecycle.scan_cancelled(await scan_of(term, request))
     return await _status(term, request, frames_lag_s=0)
 
 
@@ -160,22 +163,22 @@ async def delete_scan(term: Term, request: web.Request) -> web.Response:
     entry = await term.entry(name)
     scan = term.farm.catalog.in_memory(term.farm.catalog.header(name).id)
     assert entry
-    term.farm.scan_deleted(scan or entry)
+    term.farm.lifecycle.scan_deleted(scan or entry)
     return json_response({"state": "deleted"})
 
 
 async def archive_scan(term: Term, request: web.Request) -> web.Response:
-    term.farm.archiving_requested(await scan_of(term, request))
+    term.farm.upkeep.archiving_requested(await scan_of(term, request))
     return await _status(term, request)
 
 
 async def change_draining(term: Term, request: web.Request) -> web.Response:
-    term.farm.draining_requested(request.match_info["node"], request.method == "PUT")
+    term.farm.upkeep.draining_requested(request.match_info["node"], request.method == "PUT")
     return await get_cluster(term, request)
 
 
 async def get_cluster(term: Term, _: web.Request) -> web.Response:
-    return json_response(term.farm.cluster_status(term.fence.coordinator))
+    return json_response(cluster_status(term.farm, term.fence.coordinator))
 
 
 async def get_health(term: Term, _: web.Request) -> web.Response:
@@ -183,7 +186,7 @@ async def get_health(term: Term, _: web.Request) -> web.Response:
 
 
 async def retire_workers(term: Term, request: web.Request) -> web.Response:
-    term.farm.retirement_requested((await read_json(request, Retirement)).workers)
+    term.farm.upkeep.retirement_requested((await read_json(request, Retirement)).workers)
     return await get_cluster(term, request)
 
 

@@ -12,7 +12,7 @@ from slicefarm.blobs.batches import blobs_a_read
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ALSO_AT_HEADER, Link
 from slicefarm.coordinator.api.requests import TermHandler, scan_of, wait_s
-from slicefarm.coordinator.core.catalog import Entry
+from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.credentials import Credentials
@@ -75,7 +75,7 @@ async def get_frame(term: Term, request: web.Request) -> web.Response:
 async def _with_slice(term: Term, request: web.Request, scan: Scan, row: int) -> Scan:
     """The scan, once this slice is published."""
     if wait_s(request) and not scan.published(row):
-        term.farm.reader_waits(scan, row, wait_s(request))
+        term.farm.publishing.reader_waits(scan, row, wait_s(request))
         await term.until((scan.id, row), lambda: scan.published(row) or scan.header.ended, wait_s(request))
         scan = await scan_of(term, request)
     if not scan.published(row):

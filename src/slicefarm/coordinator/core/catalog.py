@@ -10,25 +10,30 @@ landed. So the ledger has the latest word on every scan that is not here.
 import math
 from collections import OrderedDict, deque
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
-from typing import TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import msgspec
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.checks import Checks
+from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import (
+    build_scan,
+    compacted_values,
+    decoded,
+    description,
+    link_rerun,
+)
+from slicefarm.coordinator.core.writes import FORMAT_MARK, Write
 from slicefarm.model.api import Absent
-from slicefarm.model.errors import Problem, deleted_scan, unknown_scan
-from slicefarm.model.recipe import CenterSearch, Origin
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
     FORGOTTEN_KEY,
     FORMAT,
-    FORMAT_KEY,
     INCIDENTS_KEY,
     LOST_PREFIX,
     OPEN,
@@ -42,52 +47,30 @@ from slicefarm.model.records import (
     ScanKeys,
     blob_name,
     contents_of,
-    encode_manifest,
 )
 from slicefarm.model.report import RowCheck
-from slicefarm.model.scan import ScanSettings, slot
+from slicefarm.model.scan import slot
 from slicefarm.model.summaries import shortened
 
-T = TypeVar("T")
-
-UNLOADABLE = "unloadable"
+_MOST_FREE_NAMES = 1000
 _IDLE_SCANS_IN_MEMORY = 48
 _IDLE_RECORDS_IN_MEMORY = 250_000
 """As many Kestrel scans, and about 120 MB."""
 _MOST_COMPACTED_BYTES = 6 << 20
 """The rest of a transaction's 8 MiB is for the header, which is written twice."""
-FORMAT_MARK = {FORMAT_KEY: msgspec.msgpack.encode(FORMAT)}
 
 
-@dataclass(frozen=True)
-class Write:
-    """Lands whole or not at all."""
-
-    put: dict[str, bytes]
-    delete_prefixes: list[str] = field(default_factory=list)
-    keeps: list[object] = field(default_factory=list, compare=False)
-    """What must stay in memory until then."""
-
-
-@dataclass(eq=False)
-class Entry:
-    """A scan's header as it was last written. It stays current for as long as anybody holds it."""
-
-    name: str
-    header: Header
-
-
-class Catalog:
+class Catalog(CatalogView):
     def __init__(self, values: Mapping[str, bytes]) -> None:
         """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
-        self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
-        self.sealed = _decoded(values.get(SEALED_KEY), set[str]) or set()
+        self.draining: set[str] = decoded(values.get(DRAINING_KEY), set[str]) or set()
+        self.sealed: set[str] = decoded(values.get(SEALED_KEY), set[str]) or set()
         """The draining stores that no new record of a frame or a slice may name."""
         self.draining |= self.sealed  # A rescued ledger may have kept only that record.
-        self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
-        self.silences_s = _decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
-        self.forgotten = _decoded(values.get(FORGOTTEN_KEY), dict[str, tuple[list[str], str]]) or {}
+        self.archive_identity = decoded(values.get(ARCHIVE_KEY), str)
+        self.silences_s = decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
+        self.forgotten = decoded(values.get(FORGOTTEN_KEY), dict[str, tuple[list[str], str]]) or {}
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
         self.open: dict[str, Scan] = {}
@@ -102,8 +85,6 @@ class Catalog:
         self.writes: deque[Write] = deque()
         self.unsettled_reruns: set[str] = set()
         """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
-        self.to_load: set[str] = set()
-        """The ids of scans that are not in memory and have got frames."""
         self.free_names: dict[str, None] = {}
         """Some that the ledger was found to lack, the oldest first. Only this leader can take one."""
         self._entries: WeakValueDictionary[str, Entry] = WeakValueDictionary()
@@ -113,42 +94,14 @@ class Catalog:
         """Stalled and ended scans that were used last."""
         self._last_order = max((totals.last_order for totals in self.indexes.totals.values()), default=0)
 
-    def entry(self, name: str) -> Entry | None:
-        """None says only that it is not in memory."""
-        return self._entries.get(name)
-
     def enter(self, name: str, stored: Header) -> Entry:
         """Takes in a header that was read from the ledger while the scan was not in memory."""
         return self._entries.setdefault(name, Entry(name, stored))
 
-    @property
-    def leasable(self) -> dict[str, Scan]:
-        return self.open | self.restoring if self.restoring else self.open
-
-    def header(self, name: str) -> Header:
-        """For a scan that was looked up, if it exists."""
-        if not (entry := self.entry(name)):
-            raise unknown_scan(name)
-        if entry.header.phase == "deleted":
-            raise deleted_scan(name)
-        return entry.header
-
-    def in_memory(self, scan_id: str) -> Scan | None:
-        if scan_id in self._idle:
-            self._idle.move_to_end(scan_id)
-        return self._loaded.get(scan_id)
-
-    def active(self) -> list[Scan]:
-        """Earliest accepted first."""
-        return sorted((s for s in self.open.values() if s.header.phase == "active"), key=lambda s: s.header.order)
-
-    def users_of(self, scan: Scan) -> list[Scan]:
-        """The active re-runs of its frames."""
-        return [other for other in self.open.values() if scan in other.sources]
-
-    def stored_bytes(self) -> dict[str, float]:
-        """What each group that has any scan keeps on the stores."""
-        return {group: totals.size_bytes for group, totals in self.indexes.totals.items() if totals.pages}
+    def note_free(self, names: Iterable[str]) -> None:
+        for oldest in list(self.free_names)[:-_MOST_FREE_NAMES]:
+            del self.free_names[oldest]
+        self.free_names.update(dict.fromkeys(names))
 
     def load_open(self, headers: Mapping[str, Header], values_by_name: Mapping[str, Mapping[str, bytes]]) -> None:
         """Takes the active scans and the sources of those that are re-runs."""
@@ -190,7 +143,7 @@ class Catalog:
             if source.header.manifest:  # A takeover finds all that it needs in the ledger.
                 self.recall(source)
         frames = {} if scan.origin else {ScanKeys(scan.id).open: OPEN}
-        self._save_header(scan, put=_description(scan) | frames | FORMAT_MARK)
+        self._save_header(scan, put=description(scan) | frames | FORMAT_MARK)
 
     def record_search(self, scan: Scan, search: CenterSearch) -> None:
         scan.search = search
@@ -258,12 +211,6 @@ class Catalog:
         """Brings a compacted scan's values back into the ledger. An audit then writes a new manifest."""
         scan.compacted = False
         self.compact(scan)
-
-    def may_move_out(self, scan: Scan) -> bool:
-        """Whether its values are in the ledger, and need not stay there."""
-        return (
-            scan.compacted and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)
-        )
 
     def moved_out(self, scan: Scan, manifest: Record) -> None:
         """That blob is safe, and holds the scan's present `compacted_values`."""
@@ -335,95 +282,5 @@ class Catalog:
         return self._last_order
 
 
-def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings: ScanSettings | None = None) -> Scan:
-    """From its values, and its `settings` if they are decoded already. It shares nothing, so a thread may do this."""
-    keys = ScanKeys(header.id)
-    try:
-        settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
-        search = _decoded(values.get(keys.search), CenterSearch)
-        settings = settings.as_wide_as_in_0_7() if header.skips_keep_width else settings
-        settings = _as_released(settings, search, header) if header.predates_rounding else settings
-        scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
-        scan.compacted = header.ended and header.summary is not None
-        scan.checks = Checks(_decoded(values.get(keys.checks), list[RowCheck]) or ())
-        if search and (objection := scan.objection_to(search)):  # Up to release 0.7.0 any centre was recorded.
-            scan.failures.verdict = None if header.ended else objection
-        else:
-            scan.search = search
-            scan.use_found_center()
-        _require_whole(scan, keys.manifest in values, bool(search))
-    except Exception as error:
-        detail = f"The records of {name!r} cannot be loaded ({error!r:.300}). Its data is kept. Please report this."
-        raise Problem(500, UNLOADABLE, detail) from error
-    return scan
-
-
-def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
-    """The rescue of a damaged ledger leaves values out. Without its records, all of a scan's blobs would be orphans."""
-    lacks_center = scan.publications and scan.declared.center is None and not (has_search or scan.origin)
-    if (scan.compacted and (not has_records or lacks_center)) or (scan.header.rerun_of and not scan.origin):
-        raise LookupError("Some of them are missing.")
-
-
-def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:
-    """Gives an active re-run its frames. It must fail if its sources are not among these."""
-    if scan.header.rerun_of and not scan.header.ended:
-        try:
-            scan.borrow_frames(*(by_name[name] for name in (scan.header.rerun_of, scan.header.flats_from) if name))
-        except KeyError as lacking:
-            scan.failures.verdict = f"Its frames cannot be found, since {lacking} cannot be loaded."
-
-
-def compacted_values(scan: Scan, records: Mapping[str, Record] | None = None) -> dict[str, bytes]:
-    """All that `Catalog.load` needs of a compacted scan."""
-    return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(records or scan.records)}
-
-
-def _as_released(settings: ScanSettings, search: CenterSearch | None, header: Header) -> ScanSettings:
-    """Release 0.4.0 neither rounded slices nor made any wider than the detector.
-
-    The result is stored again later, so applying this twice must change nothing.
-    """
-    last = settings.columns - 1
-    centered = replace(settings, center=search.center) if search and 0 <= search.center <= last else settings
-    never_sliced = header.ended and centered.center is None
-    narrowed = centered.slice_columns > settings.columns and not never_sliced
-    return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else settings.slice_width)
-
-
-def _description(scan: Scan) -> dict[str, bytes]:
-    keys = ScanKeys(scan.id)
-    parts = {
-        keys.settings: scan.declared,
-        keys.origin: scan.origin,
-        keys.search: scan.search,
-        keys.checks: scan.checks.stored,
-    }
-    return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part}
-
-
 def _records(scan: Scan) -> int:
     return scan.settings.frames + scan.settings.slices
-
-
-def _decoded(value: bytes | None, kind: type[T]) -> T | None:
-    return None if value is None else msgspec.msgpack.decode(value, type=kind)
-
-
-def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000_000) -> Write:
-    """Merges the oldest writes into one with the same effect."""
-    batch, size_bytes = Write({}), 0
-    while writes and len(batch.put) + len(batch.delete_prefixes) < max_puts:
-        size_bytes += (next_bytes := sum(map(len, writes[0].put.values())))
-        if size_bytes > max(max_bytes, next_bytes):
-            break  # A large write goes alone.
-        if any(key.startswith(tuple(batch.delete_prefixes)) for key in writes[0].put):
-            break  # One transaction cannot put a key that it deletes.
-        write = writes.popleft()
-        if write.delete_prefixes:
-            for key in [key for key in batch.put if key.startswith(tuple(write.delete_prefixes))]:
-                del batch.put[key]
-        batch.put.update(write.put)
-        batch.delete_prefixes.extend(write.delete_prefixes)
-        batch.keeps.extend(write.keeps)
-    return batch

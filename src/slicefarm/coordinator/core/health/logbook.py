@@ -12,7 +12,8 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from slicefarm.coordinator.core.catalog import Catalog, Write
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
 from slicefarm.model.scan import group_of
 

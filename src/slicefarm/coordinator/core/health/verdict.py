@@ -1,24 +1,19 @@
 """The one judgement of the cluster, which the page, the commands and the metrics all show."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Set
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable
 from itertools import islice
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import LEASE_S, Fleet
-from slicefarm.coordinator.core.health.alarms import Names, alarms_for
+from slicefarm.coordinator.core.health.alarms import alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
-from slicefarm.model.config import ClusterConfig
+from slicefarm.coordinator.core.health.roll import role_health
 from slicefarm.model.health import Alarm, Health, RoleHealth
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.workers import WorkerReport
-from slicefarm.model.roles import Role
-
-if TYPE_CHECKING:
-    from slicefarm.coordinator.core.farm import Farm
 
 _NEARLY_FULL = 0.1
 """Of a store's space is free."""
@@ -26,57 +21,7 @@ _GREETED_AFTER_S = 2.5
 """A store that has been up for so long has been tried again by all that could not reach it before."""
 
 
-@dataclass(frozen=True)
-class RollCall:
-    """What one coordinator last found of the nodes that do not report to the leader."""
-
-    caller: str = ""
-    """Empty until the first roll call has ended."""
-    coordinators: Collection[str] = ()
-    """Those that could lead, itself included."""
-    ledgers: Collection[str] = ()
-    """Those that serve and vote."""
-    voters: int = 0
-    """The ledger's members that count towards a majority, whether or not they run."""
-    asked_standbys: bool = True
-    """Only a leader does."""
-    greeted: Collection[str] = ()
-    """The standbys that have been up for so long that every node has tried them."""
-    answering: Collection[str] = ()
-    """The ledger's members that answered, whether or not they serve."""
-
-    @property
-    def has_a_better_leader(self) -> bool:
-        """No client can call the caller, and a standby could lead."""
-        return bool(self.coordinators) and self.caller not in self.coordinators
-
-    def roles(self, config: ClusterConfig, out_of_reach: Set[str] = frozenset()) -> tuple[RoleHealth, RoleHealth]:
-        coordinators, ledgers = (
-            [node.name for node in nodes if node.name not in up]
-            for nodes, up in ((config.coordinators, self.coordinators), (config.ledgers, self.ledgers))
-        )
-        spare = len(self.ledgers) - (self.voters // 2 + 1)
-        return (
-            _role("coordinator", len(self.coordinators), coordinators, len({*self.coordinators} - out_of_reach) - 1),
-            _role("ledger", len(self.ledgers), ledgers, spare),
-        )
-
-    def obstacle(self, config: ClusterConfig) -> str | None:
-        """Why no coordinator can lead, if this one can tell."""
-        if self.caller and len(self.ledgers) <= self.voters // 2:
-            down = Names(lacking := self.roles(config)[1].down)
-            silent = Names([name for name in lacking if name not in self.answering])
-            waiting = Names([name for name in lacking if name in self.answering])
-            return (
-                f"The cluster has stopped, because the ledger lacks {down['member']}, unless only {self.caller} is "
-                f"cut off from {down['them']}."
-                + (f" Start {silent['names']} again, or ask another coordinator." if silent["names"] else "")
-                + (f" Running, but not serving: {waiting['names']}. Each logs why." if waiting["names"] else "")
-            )
-        return None
-
-
-def judge(farm: "Farm", leader: str) -> Health:
+def judge(farm: Farm, leader: str) -> Health:
     """Its cost is a few passes over the workers' names."""
     fleet, called = farm.fleet, farm.roll_call
     running = [worker for worker in fleet.workers.values() if fleet.is_running(worker)]
@@ -88,7 +33,7 @@ def judge(farm: "Farm", leader: str) -> Health:
     at_work = [worker.report for worker in running if worker.report.name in working]
     cut_workers = _out_of_reach(needed, at_work)
     cut_from_stores = {name for name, lacked in cut_workers.items() if not lacked.isdisjoint(fleet.stores)}
-    workers = _role("worker", len(working), sorted(set(expected) - working), len(able - cut_from_stores) - 1)
+    workers = role_health("worker", len(working), sorted(set(expected) - working), len(able - cut_from_stores) - 1)
 
     in_use = {name: store for name, store in fleet.stores.items() if name not in fleet.draining}
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
@@ -108,19 +53,19 @@ def judge(farm: "Farm", leader: str) -> Health:
     sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in unsound})
     silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
-    has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
-    stores = _role("store", len(up), silent, min(sound_machines - 2, has_two_copies))
+    has_two_copies = not farm.upkeep.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
+    stores = role_health("store", len(up), silent, min(sound_machines - 2, has_two_copies))
     coordinators, ledgers = called.roles(farm.config, unproven.union(*(cut := cut_stores | cut_workers).values()))
 
     found: dict[str, Collection[str]] = {
         "data_lost": farm.losses.lost,
         "data_unreachable": farm.losses.unreachable,
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
-        "scan_too_large": [scan.name for scan in farm.too_large(farm.catalog.active())],
+        "scan_too_large": [scan.name for scan in farm.staffing.too_large(farm.catalog.active())],
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
-        "archiving_held_up": list(farm.archive_troubles.values())[:1],
+        "archiving_held_up": list(farm.upkeep.archive_troubles.values())[:1],
         "deletions_held_up": list(islice(farm.audits.kept_in_archive.values(), 1)),
         "unknown_scans": sorted(set[str]().union(*farm.audits.unknown_scans.values())),
         "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.is_overload],
@@ -139,7 +84,7 @@ def judge(farm: "Farm", leader: str) -> Health:
         found |= {
             "cannot_save": [leader] * (machines < 2),
             "no_workers": [leader] * (not able),
-            "repairing": [leader] * bool(farm.repairs_pending and not silent),
+            "repairing": [leader] * bool(farm.upkeep.repairs_pending and not silent),
             "ledger_down": ledgers.down,
             "store_down": stores.down,
             "standby_down": coordinators.down,
@@ -166,7 +111,3 @@ def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:
     needed = " or ".join(role.role for role in roles if not role.can_lose)
     margin = f"It has no {needed} to spare." if needed else "Any one node may fail."
     return Health("ok", f"All is well. {margin}", [], roles, can_lose)
-
-
-def _role(role: Role, up: int, down: list[str], can_lose: int) -> RoleHealth:
-    return RoleHealth(role, up, up + len(down), max(0, int(can_lose)), down)

@@ -8,7 +8,8 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from slicefarm.coordinator.core.catalog import Catalog, Write
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.model.records import FORGOTTEN_KEY
 
 _SAVED_A_STORE = 50

@@ -5,8 +5,9 @@ The ledger has seconds and no dates, since the time for which the whole cluster 
 
 import msgspec
 
-from slicefarm.coordinator.core.catalog import Catalog, Write
+from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.writes import Write
 from slicefarm.model.records import SILENCES_KEY
 
 _SAVE_EVERY_S = 1.0

@@ -1,0 +1,124 @@
+"""Taking new scans and re-runs into the queue, at the places that admission finds for them."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from slicefarm.coordinator.core.admitting.admission import Admission
+from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
+from slicefarm.coordinator.core.admitting.reservations import reserved_in
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.leases.staffing import Staffing
+from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.reruns import plan_rerun
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.recipe import Rerun
+from slicefarm.model.records import Header
+from slicefarm.model.scan import ScanSettings
+
+_SHORT_QUEUE = 32
+"""A longer one takes long to schedule, so new re-runs wait for the next tick."""
+
+
+@dataclass
+class Accepting:
+    _catalog: Catalog
+    _fleet: Fleet
+    _leasing: Leasing
+    _admission: Admission
+    _losses: Losses
+    _staffing: Staffing
+    _logbook: Logbook
+    _notes: Notes
+    _counters: Counter[str]
+    _engine: str
+    _unix_s: Callable[[], float]
+
+    def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
+        """For a name that is not taken."""
+        self._accept(Scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings, {}))
+
+    def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
+        """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
+        scan = Scan(name, Header("", "active", 0, self._engine, accepted_at=self._unix_s()), settings, {})
+        return self._admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
+
+    def rerun_requested(
+        self,
+        name: str,
+        source: Scan,
+        asked: Rerun,
+        new_id: str,
+        unix_s: float = 0,
+        lender: Scan | None = None,
+        centered: Scan | None = None,
+    ) -> None:
+        """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
+        if lender:
+            self._losses.require_references(lender.name)
+        lost = self._losses.to_do_without(source.name, asked.incomplete)
+        settings, origin = plan_rerun(source, asked, lost, lender, centered)
+        header = Header(
+            new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name, flats_from=origin.lender
+        )
+        scan = Scan(name, header, settings, {}, origin)
+        scan.borrow_frames(source, lender)
+        scan.last_frame.all_known_by(self._unix_s())
+        self._accept(scan)
+
+    def reruns_settled(self, scan_ids: set[str]) -> None:
+        """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
+        if scan_ids:
+            self._catalog.unsettled_reruns -= scan_ids
+            if len(self._catalog.open) <= _SHORT_QUEUE:
+                self.grant()
+
+    def grant(self) -> None:
+        with self._notes.surviving("granting leases"):
+            self._leasing.grant()
+
+    def reorder(self) -> None:
+        if not any(scan.needs_a_place for scan in self._catalog.active()):
+            return
+        queue = self._staffing.moving_scans()
+        if moved := take_order(queue, self._admission.reordered(queue), self._catalog):
+            text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
+            self._notes.add("scan_overtaken", text, scan=moved[0].name)
+
+    def _admit(self, scan: Scan, dry_run: bool = False) -> Place:
+        if not self._staffing.admitting:
+            raise unavailable("This coordinator has just taken over.")
+        stored_bytes, unix_s = self._catalog.stored_bytes(), scan.header.accepted_at or 0
+        stalled = self._catalog.indexes.count("stalled", scan.group)
+        reserved = reserved_in(self._catalog)
+        return self._admission.admit(
+            scan, self._staffing.moving_scans(), reserved, stored_bytes, unix_s, stalled, dry_run
+        )
+
+    def _accept(self, scan: Scan) -> None:
+        try:
+            place = self._admit(scan)
+        except Problem as refusal:
+            if self._staffing.admitting:
+                text = f"Scan {scan.name!r} is refused. {refusal}"
+                self._notes.add("scan_refused", text, scan=scan.name, **refusal.extra)
+                self._counters["refused_scans"] += 1
+            raise
+        scan.silent_since_s = self._fleet.now_s
+        scan.last_frame.not_before(self._unix_s())
+        for other in take_place(scan, place, self._catalog):
+            self._let_pass(other, scan)
+        self._logbook.scan_accepted(scan.name)
+        self._notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
+        if not scan.origin:  # A re-run gets no rows until it is settled.
+            self.grant()
+
+    def _let_pass(self, scan: Scan, quicker: Scan) -> None:
+        """It has been moved back, and gives up the memory of the tasks that it has not begun."""
+        self._leasing.revoke(scan, sparing=lambda lease: lease.fetched)
+        self._notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)

@@ -1,0 +1,77 @@
+"""The catalog as a shell sees it, with no way to change it. mypy and the import rules hold the shells to that."""
+
+from collections import OrderedDict
+from collections.abc import Mapping, Sequence, Set
+from dataclasses import dataclass
+from weakref import WeakValueDictionary
+
+from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.writes import Write
+from slicefarm.model.errors import deleted_scan, unknown_scan
+from slicefarm.model.records import (
+    Header,
+)
+
+
+@dataclass(eq=False)
+class Entry:
+    """A scan's header as it was last written. It stays current for as long as anybody holds it."""
+
+    name: str
+    header: Header
+
+
+class CatalogView:
+    """`Catalog` fills in these fields, and explains them."""
+
+    indexes: Indexes
+    draining: Set[str]
+    sealed: Set[str]
+    archive_identity: str | None
+    open: Mapping[str, Scan]
+    restoring: Mapping[str, Scan]
+    writes: Sequence[Write]
+    free_names: Mapping[str, None]
+    _entries: WeakValueDictionary[str, Entry]
+    _loaded: WeakValueDictionary[str, Scan]
+    _idle: OrderedDict[str, Scan]
+
+    def entry(self, name: str) -> Entry | None:
+        """None says only that it is not in memory."""
+        return self._entries.get(name)
+
+    @property
+    def leasable(self) -> Mapping[str, Scan]:
+        return {**self.open, **self.restoring} if self.restoring else self.open
+
+    def header(self, name: str) -> Header:
+        """For a scan that was looked up, if it exists."""
+        if not (entry := self.entry(name)):
+            raise unknown_scan(name)
+        if entry.header.phase == "deleted":
+            raise deleted_scan(name)
+        return entry.header
+
+    def in_memory(self, scan_id: str) -> Scan | None:
+        if scan_id in self._idle:
+            self._idle.move_to_end(scan_id)
+        return self._loaded.get(scan_id)
+
+    def active(self) -> list[Scan]:
+        """Earliest accepted first."""
+        return sorted((s for s in self.open.values() if s.header.phase == "active"), key=lambda s: s.header.order)
+
+    def users_of(self, scan: Scan) -> list[Scan]:
+        """The active re-runs of its frames."""
+        return [other for other in self.open.values() if scan in other.sources]
+
+    def stored_bytes(self) -> dict[str, float]:
+        """What each group that has any scan keeps on the stores."""
+        return {group: totals.size_bytes for group, totals in self.indexes.totals.items() if totals.pages}
+
+    def may_move_out(self, scan: Scan) -> bool:
+        """Whether its values are in the ledger, and need not stay there."""
+        return (
+            scan.compacted and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)
+        )

@@ -1,0 +1,65 @@
+"""The roll of the coordinators and the ledger's members."""
+
+from collections.abc import Collection, Set
+from dataclasses import dataclass
+
+from slicefarm.coordinator.core.health.alarms import Names
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.health import RoleHealth
+from slicefarm.model.roles import Role
+
+
+@dataclass(frozen=True)
+class RollCall:
+    """What one coordinator last found of the nodes that do not report to the leader."""
+
+    caller: str = ""
+    """Empty until the first roll call has ended."""
+    coordinators: Collection[str] = ()
+    """Those that could lead, itself included."""
+    ledgers: Collection[str] = ()
+    """Those that serve and vote."""
+    voters: int = 0
+    """The ledger's members that count towards a majority, whether or not they run."""
+    asked_standbys: bool = True
+    """Only a leader does."""
+    greeted: Collection[str] = ()
+    """The standbys that have been up for so long that every node has tried them."""
+    answering: Collection[str] = ()
+    """The ledger's members that answered, whether or not they serve."""
+
+    @property
+    def has_a_better_leader(self) -> bool:
+        """No client can call the caller, and a standby could lead."""
+        return bool(self.coordinators) and self.caller not in self.coordinators
+
+    def roles(self, config: ClusterConfig, out_of_reach: Set[str] = frozenset()) -> tuple[RoleHealth, RoleHealth]:
+        coordinators, ledgers = (
+            [node.name for node in nodes if node.name not in up]
+            for nodes, up in ((config.coordinators, self.coordinators), (config.ledgers, self.ledgers))
+        )
+        spare = len(self.ledgers) - (self.voters // 2 + 1)
+        return (
+            role_health(
+                "coordinator", len(self.coordinators), coordinators, len({*self.coordinators} - out_of_reach) - 1
+            ),
+            role_health("ledger", len(self.ledgers), ledgers, spare),
+        )
+
+    def obstacle(self, config: ClusterConfig) -> str | None:
+        """Why no coordinator can lead, if this one can tell."""
+        if self.caller and len(self.ledgers) <= self.voters // 2:
+            down = Names(lacking := self.roles(config)[1].down)
+            silent = Names([name for name in lacking if name not in self.answering])
+            waiting = Names([name for name in lacking if name in self.answering])
+            return (
+                f"The cluster has stopped, because the ledger lacks {down['member']}, unless only {self.caller} is "
+                f"cut off from {down['them']}."
+                + (f" Start {silent['names']} again, or ask another coordinator." if silent["names"] else "")
+                + (f" Running, but not serving: {waiting['names']}. Each logs why." if waiting["names"] else "")
+            )
+        return None
+
+
+def role_health(role: Role, up: int, down: list[str], can_lose: int) -> RoleHealth:
+    return RoleHealth(role, up, up + len(down), max(0, int(can_lose)), down)

@@ -1,0 +1,125 @@
+"""How an accepted scan gets its centre, stalls and ends."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.catalog_view import Entry
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.leases.staffing import Staffing
+from slicefarm.coordinator.core.notes import Notes, Topic
+from slicefarm.coordinator.core.previews import Previews
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.tails import Tails
+from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.coordinator.core.upkeep.restoring import Restoring
+from slicefarm.engine.probe import keeps_bytes
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import CenterSearch
+
+_BUSY_STORES_FACTOR = 4
+"""They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
+
+
+@dataclass
+class Lifecycle:
+    _config: ClusterConfig
+    _catalog: Catalog
+    _fleet: Fleet
+    _leasing: Leasing
+    _audits: Audits
+    _losses: Losses
+    _restoring: Restoring
+    _tails: Tails
+    _staffing: Staffing
+    _logbook: Logbook
+    _notes: Notes
+    _changed: set[Topic]
+    _engine: str
+
+    def look_after(self, scan: Scan) -> None:
+        now_s, silence_s = self._fleet.now_s, max(self._config.stall_after_s, 3 / scan.settings.fps)
+        silence_s *= _BUSY_STORES_FACTOR if self._fleet.meters.stores_are_busy else 1
+        if scan.unsaved and now_s - scan.silent_since_s > silence_s:
+            self._catalog.change_phase(scan, "stalled")
+            self.release(scan)
+        elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
+            self._fail(scan, scan.failures.verdict)
+        elif scan.blocked and (loss := self._losses.loss_to(scan)):
+            self._fail(scan, loss)
+        scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
+        scan.previews.time_passed(now_s)
+        self._adopt_new_engine(scan)
+
+    def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
+        """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
+        if scan.header.ended or scan.search or scan.declared.center is not None:
+            return
+        if isinstance(outcome, str):
+            self._fail(scan, outcome)
+        elif objection := scan.objection_to(outcome):
+            self._fail(scan, objection)
+        else:
+            self._catalog.record_search(scan, outcome)
+            self._notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
+
+    def search_settled(self, scan: Scan) -> None:
+        """Whatever `search_ended` recorded is in the ledger."""
+        scan.use_found_center()
+        self._leasing.wake_holders(scan)
+
+    def scan_cancelled(self, scan: Scan) -> None:
+        if not scan.header.ended:
+            self._catalog.change_phase(scan, "cancelled")
+            self.release(scan)
+
+    def scan_deleted(self, scan: Scan | Entry) -> None:
+        """An entry stands for a scan that is not in memory."""
+        if isinstance(scan, Entry):
+            self._catalog.delete(scan)
+            self._losses.forget(scan.name)
+            self._audits.scan_left(scan.header.id, scan.header.size_bytes)
+            self._notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
+            return
+        if users := [other.name for other in self._catalog.users_of(scan)]:
+            detail = f"The frames of {scan.name!r} are in use by {', '.join(users)}. Cancel those first, or wait."
+            raise Problem(409, "in_use", detail)
+        self._catalog.change_phase(scan, "deleted")
+        self._restoring.scan_deleted(scan)
+        self.release(scan)
+
+    def _fail(self, scan: Scan, reason: str) -> None:
+        scan.header = replace(scan.header, reason=reason)
+        self._catalog.change_phase(scan, "failed")
+        self._logbook.add("scan_failed", scan.name)
+        self.release(scan)
+
+    def release(self, scan: Scan) -> None:
+        """The scan is no longer active."""
+        self._leasing.revoke(scan)
+        self._fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
+        for source in scan.sources:
+            self._audits.add(source.id)  # Its values may leave the ledger again.
+        scan.previews, scan.source, scan.lender = Previews(), None, None
+        self._changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
+        self._audits.scan_left(scan.id, scan.size_bytes)
+        if (phase := scan.header.phase) == "complete":
+            self._tails.ending.add(scan)
+        else:
+            self._notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name)
+
+    def _adopt_new_engine(self, scan: Scan) -> None:
+        """One scan never mixes versions. So once it has a slice, it goes on only if both make the same bytes of it."""
+        if scan.header.ended or not self._staffing.lacks_workers(scan):
+            return
+        sweep = scan.origin.asked.sweep if scan.origin else None
+        if not scan.publications or keeps_bytes(scan.header.engine, scan.settings, sweep):
+            self._catalog.change_header(scan, engine=self._engine)
+        else:
+            other = f"Its first slices were made by the engine {scan.header.engine}, and {self._engine} makes others."
+            self._fail(scan, f"{other} Its frames are kept, so re-run it.")

@@ -1,0 +1,55 @@
+"""Finding workers to make the previews that readers ask for."""
+
+from dataclasses import dataclass, field
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.notes import Topic
+from slicefarm.coordinator.core.previews import Allowance
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages.work import Preview
+from slicefarm.model.messages.workers import StandIns
+
+
+@dataclass
+class Previewing:
+    _catalog: Catalog
+    _fleet: Fleet
+    _leasing: Leasing
+    _changed: set[Topic]
+    _allowance: Allowance = field(default_factory=Allowance)
+
+    def time_passed(self, elapsed_s: float) -> None:
+        self._allowance.time_passed(elapsed_s, self._fleet.meters.returning.rate, self._fleet.meters.link_flows()[1])
+
+    def preview(self, scan: Scan, row: int, size: int, since_s: float) -> Preview | None:
+        preview = scan.previews.latest(row, size, since_s)
+        return preview if preview and self._fleet.is_up(preview.store) else None
+
+    def previews_requested(self, scan: Scan, rows: list[int], size: int) -> list[int]:
+        """Returns the rows for which one may come soon. Those that nobody holds are spread over all workers."""
+        leases, coming = self._fleet.leases_by_scan()[scan.id] if rows else [], []
+        helpers = (
+            list(self._fleet.workers_in_use())
+            if rows and scan.can_be_sketched and scan.id in self._catalog.open
+            else []
+        )
+        for row in rows:
+            makers = [worker for worker, lease in leases if row in lease.rows and (lease.projections or helpers)]
+            helper = helpers[hash((row,)) % len(helpers)] if helpers and not makers else None
+            makers += [helper] if helper else []
+            if makers and not scan.previews.is_wanted(row, size) and not self._allowance.take(size):
+                continue
+            if scan.previews.want(row, size, self._fleet.now_s, helper.report.boot if helper else None):
+                self._leasing.wake(makers)
+            coming += [row] if makers else []
+        return coming
+
+    def stand_ins_found(self, scan: Scan, stand_ins: StandIns | None) -> None:
+        scan.previews.stand_ins = stand_ins
+
+    def preview_stored(self, preview: Preview) -> None:
+        if scan := self._catalog.open.get(preview.scan_id):
+            scan.previews.stored(preview, self._fleet.now_s)
+            self._changed.add((scan.id, preview.row))

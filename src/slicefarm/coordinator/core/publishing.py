@@ -1,0 +1,130 @@
+"""Judging workers' results, and publishing the first one for each row."""
+
+import logging
+from collections import Counter
+from dataclasses import dataclass
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.lifecycle import Lifecycle
+from slicefarm.coordinator.core.notes import Notes, Topic
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.coordinator.core.upkeep.restoring import Restoring
+from slicefarm.model.messages.work import Result
+from slicefarm.model.records import Record
+from slicefarm.model.report import RowCheck
+
+_READER_RETURNS_S = 1.0
+
+
+@dataclass
+class Publishing:
+    _catalog: Catalog
+    _fleet: Fleet
+    _leasing: Leasing
+    _audits: Audits
+    _restoring: Restoring
+    _lifecycle: Lifecycle
+    _logbook: Logbook
+    _notes: Notes
+    _counters: Counter[str]
+    _changed: set[Topic]
+    _unknown_stores: set[str]
+
+    def must_put_off(self, scan: Scan, result: Result) -> bool:
+        """Whether it is on two stores that this leader does not know as two machines. That is no worker's fault."""
+        holders = result.record.holders
+        if scan.header.ended or scan.published(result.row) or len(set(holders)) < 2 or self._is_safe(result.record):
+            return False
+        if not scan.put_off:
+            self._notes.add(
+                "results_put_off", f"In {scan.name!r}: {why_put_off(holders)}", logging.ERROR, scan=scan.name
+            )
+        scan.put_off[result.row] = holders
+        self._unknown_stores.update(store for store in holders if store not in self._fleet.stores)
+        return True
+
+    def result_stored(self, scan: Scan, result: Result) -> None:
+        """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
+        if self._logbook.is_set_aside(result.boot):
+            return
+        if worker := self._fleet.workers.get(result.boot):
+            self._leasing.lateness.slice_returned(worker, scan)
+        if self._restoring.took(scan, result):
+            return
+        is_asked_for = (result.inputs, result.engine) == (
+            scan.inputs,
+            scan.header.engine,
+        ) and result.row in scan.unpublished
+        if first := scan.published(result.row):
+            self._counters["duplicate_results"] += 1
+            if first.digest != result.record.digest:
+                self._slices_differed(scan, result)
+        elif scan.header.ended:
+            return
+        elif not (is_asked_for and self._is_safe(result.record)):
+            self._counters["mismatched_results"] += 1
+            self.set_aside(result.boot, f"the wrong {result}")
+        elif not self._catalog.sealed.isdisjoint(result.record.holders):
+            return  # That store may be gone already. The worker finds the row still wanted, and returns it again.
+        else:
+            if result.check:  # First, so that a complete scan never lacks its report.
+                self._catalog.record_check(scan, result.check)
+            self._catalog.publish(scan, result.row, result.record)
+            scan.publishers[result.row] = result.boot
+            scan.failures.deaths.slice_published()
+            self._changed.add((scan.id, result.row))
+            if not all(self._keeps_copies(store) for store in result.record.holders):
+                self._audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of this slice.
+            if scan.header.ended:
+                self._lifecycle.release(scan)
+
+    def row_checked(self, scan_id: str, check: RowCheck) -> None:
+        if scan := self._catalog.open.get(scan_id):
+            self._catalog.record_check(scan, check)
+
+    def reader_waits(self, scan: Scan, row: int, wait_s: float) -> None:
+        """The row stays awaited a little longer, since a long wait is usually many short ones."""
+        if row not in scan.awaited:
+            self._leasing.wake_holders(scan, row)
+        scan.awaited[row] = max(scan.awaited.get(row, 0), self._fleet.now_s + wait_s + _READER_RETURNS_S)
+
+    def set_aside(self, boot: str, cause: str) -> None:
+        worker = self._fleet.workers.get(boot)
+        name = worker.report.name if worker else boot  # A new leader may not have had its report yet.
+        self._notes.add("wrong_result", f"ALARM: worker {name!r} is set aside for {cause}.", logging.ERROR, worker=name)
+        self._logbook.set_aside(name, boot)
+        if worker:
+            worker.set_aside = True
+            worker.leases.clear()
+
+    def _slices_differed(self, scan: Scan, second: Result) -> None:
+        """Either may be wrong, so neither worker is trusted. But the first stays if no other could do the work."""
+        self._counters["mismatched_results"] += 1
+        first = self._fleet.workers.get(scan.publishers.get(second.row, ""))
+        maker = repr(first.report.name) if first else "an earlier worker"
+        cause = f"two versions of slice {second.row} of {scan.name!r}. The published one is from {maker}"
+        self.set_aside(second.boot, cause)
+        if (
+            first
+            and self._fleet.is_healthy(first)
+            and any(other is not first for other in self._fleet.workers_in_use())
+        ):
+            self.set_aside(first.report.boot, cause)
+
+    def _is_safe(self, record: Record) -> bool:
+        stores = self._fleet.stores
+        return len({stores[name].node.failure_domain for name in record.holders if name in stores}) >= 2
+
+    def _keeps_copies(self, store: str) -> bool:
+        return self._fleet.is_up(store) and store not in self._fleet.draining
+
+
+def why_put_off(holders: tuple[str, ...]) -> str:
+    return (
+        f"Slices on {' and '.join(holders)} wait, since the leading coordinator does not know those as two machines. "
+        "Restart it with the same file as the other nodes."
+    )

@@ -1,0 +1,95 @@
+"""A scan from its values in the ledger or its manifest, and back."""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.checks import Checks
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import CenterSearch, Origin
+from slicefarm.model.records import (
+    Header,
+    Record,
+    ScanKeys,
+    encode_manifest,
+)
+from slicefarm.model.report import RowCheck
+from slicefarm.model.scan import ScanSettings
+
+T = TypeVar("T")
+
+UNLOADABLE = "unloadable"
+
+
+def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings: ScanSettings | None = None) -> Scan:
+    """From its values, and its `settings` if they are decoded already. It shares nothing, so a thread may do this."""
+    keys = ScanKeys(header.id)
+    try:
+        settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
+        search = decoded(values.get(keys.search), CenterSearch)
+        settings = settings.as_wide_as_in_0_7() if header.skips_keep_width else settings
+        settings = _as_released(settings, search, header) if header.predates_rounding else settings
+        scan = Scan(name, header, settings, keys.records_in(values), decoded(values.get(keys.origin), Origin))
+        scan.compacted = header.ended and header.summary is not None
+        scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())
+        if search and (objection := scan.objection_to(search)):  # Up to release 0.7.0 any centre was recorded.
+            scan.failures.verdict = None if header.ended else objection
+        else:
+            scan.search = search
+            scan.use_found_center()
+        _require_whole(scan, keys.manifest in values, bool(search))
+    except Exception as error:
+        detail = f"The records of {name!r} cannot be loaded ({error!r:.300}). Its data is kept. Please report this."
+        raise Problem(500, UNLOADABLE, detail) from error
+    return scan
+
+
+def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
+    """The rescue of a damaged ledger leaves values out. Without its records, all of a scan's blobs would be orphans."""
+    lacks_center = scan.publications and scan.declared.center is None and not (has_search or scan.origin)
+    if (scan.compacted and (not has_records or lacks_center)) or (scan.header.rerun_of and not scan.origin):
+        raise LookupError("Some of them are missing.")
+
+
+def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:
+    """Gives an active re-run its frames. It must fail if its sources are not among these."""
+    if scan.header.rerun_of and not scan.header.ended:
+        try:
+            scan.borrow_frames(*(by_name[name] for name in (scan.header.rerun_of, scan.header.flats_from) if name))
+        except KeyError as lacking:
+            scan.failures.verdict = f"Its frames cannot be found, since {lacking} cannot be loaded."
+
+
+def compacted_values(scan: Scan, records: Mapping[str, Record] | None = None) -> dict[str, bytes]:
+    """All that `Catalog.load` needs of a compacted scan."""
+    return description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(records or scan.records)}
+
+
+def _as_released(settings: ScanSettings, search: CenterSearch | None, header: Header) -> ScanSettings:
+    """Release 0.4.0 neither rounded slices nor made any wider than the detector.
+
+    The result is stored again later, so applying this twice must change nothing.
+    """
+    last = settings.columns - 1
+    centered = replace(settings, center=search.center) if search and 0 <= search.center <= last else settings
+    never_sliced = header.ended and centered.center is None
+    narrowed = centered.slice_columns > settings.columns and not never_sliced
+    return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else settings.slice_width)
+
+
+def description(scan: Scan) -> dict[str, bytes]:
+    keys = ScanKeys(scan.id)
+    parts = {
+        keys.settings: scan.declared,
+        keys.origin: scan.origin,
+        keys.search: scan.search,
+        keys.checks: scan.checks.stored,
+    }
+    return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part}
+
+
+def decoded(value: bytes | None, kind: type[T]) -> T | None:
+    return None if value is None else msgspec.msgpack.decode(value, type=kind)

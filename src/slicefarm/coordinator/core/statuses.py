@@ -1,0 +1,49 @@
+"""A scan's status, with what only the leader knows of it."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.admitting.admission import Admission
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.leases import blockage
+from slicefarm.coordinator.core.leases.staffing import Staffing
+from slicefarm.coordinator.core.publishing import why_put_off
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.events import Upkeep
+from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.model.api import ScanStatus
+from slicefarm.model.records import Header
+
+
+@dataclass
+class Statuses:
+    _catalog: Catalog
+    _admission: Admission
+    _losses: Losses
+    _staffing: Staffing
+    _upkeep: Upkeep
+
+    def of(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
+        status = self._losses.shown_in(scan.status(listing_frames))
+        if scan.id in self._upkeep.archive_troubles:
+            return self._with_archive_trouble(status, scan.id)
+        if scan.header.phase != "active":
+            return status
+        if self._staffing.admitting and (lack := self._staffing.lack_of_workers(scan)):
+            return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
+        if holders := next((on for row, on in scan.put_off.items() if row in scan.unpublished), None):
+            return replace(status, warnings=[why_put_off(holders), *status.warnings])
+        if scan.blocked:
+            return replace(status, warnings=[blockage.WARNING, *status.warnings])
+        return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
+
+    def stored(self, header: Header) -> ScanStatus | None:
+        """Without its missing frames. None if the scan itself must be asked."""
+        if not header.summary or self._catalog.in_memory(header.id):
+            return None
+        return self._with_archive_trouble(self._losses.shown_in(header.summary), header.id)
+
+    def _with_archive_trouble(self, status: ScanStatus, scan_id: str) -> ScanStatus:
+        trouble = self._upkeep.archive_troubles.get(scan_id)
+        return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings]) if trouble else status

@@ -1,0 +1,128 @@
+"""What operators and audits change: scans' copies, manifests and archiving, and the drains of nodes."""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.last_frame import LastFrame
+from slicefarm.coordinator.core.lifecycle import Lifecycle
+from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.coordinator.core.upkeep.draining import check_drain
+from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.coordinator.core.upkeep.restoring import Restoring
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import Record
+
+
+@dataclass
+class Upkeep:
+    _config: ClusterConfig
+    _catalog: Catalog
+    _fleet: Fleet
+    _audits: Audits
+    _losses: Losses
+    _restoring: Restoring
+    _lifecycle: Lifecycle
+    _logbook: Logbook
+    _notes: Notes
+    _unknown_stores: set[str]
+    _unix_s: Callable[[], float]
+    archive_troubles: dict[str, str] = field(default_factory=dict)
+    """Why archiving gets no further, by the scan's id."""
+
+    @property
+    def repairs_pending(self) -> int:
+        return max(self._audits.repairs_pending, self._losses.recomputing) + self._audits.awaits_a_store
+
+    def archiving_requested(self, scan: Scan) -> None:
+        if not self._config.archive_dir:
+            raise Problem(409, "no_archive", "This cluster has no archive. Set archive_dir in its configuration.")
+        if not scan.header.ended:
+            raise Problem(409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Let it complete, or cancel it.")
+        if not scan.header.archive:
+            self._catalog.change_header(scan, archive="asked")
+            self._audits.add(scan.id)
+
+    def archiving_tried(self, scan_id: str, trouble: str | None = None) -> None:
+        if trouble:
+            self.archive_troubles[scan_id] = trouble
+        else:
+            self.archive_troubles.pop(scan_id, None)
+
+    def scan_archived(self, scan: Scan) -> None:
+        """Every blob was checked in the archive."""
+        if scan.header.phase != "deleted":
+            self._catalog.mark_archived(scan)
+            self._audits.archived_id = scan.id
+            self._notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
+
+    def scan_found_in_archive(self, scan: Scan, ended: Scan) -> None:
+        """The ledger is from a backup. `ended` is the scan as archived. If `scan` is running, that is complete."""
+        self._restoring.stop(scan.id)
+        scan.catch_up_with(ended)
+        if not scan.header.ended:
+            scan.last_frame = LastFrame()  # It ended long ago, and nobody has its tail.
+            scan.last_frame.all_known_by(self._unix_s())
+            self._catalog.change_phase(scan, "complete")
+            self._lifecycle.release(scan)
+        self.scan_archived(scan)
+
+    def draining_requested(self, node: str, draining: bool) -> None:
+        """A worker finishes what it holds. A store's copies move to others. Neither gets anything new."""
+        if draining and node in self._unknown_stores:
+            raise unavailable(f"The leader's configuration has no store named {node!r} yet.")
+        if draining and node not in self._fleet.draining:
+            check_drain(node, self._fleet, self._logbook.workers)
+        if (store := self._fleet.stores.get(node)) and draining != (node in self._fleet.draining):
+            store.scans_to_move, store.drain_changes = None, store.drain_changes + 1
+        self._catalog.change_draining(node, draining)
+        self._notes.add("draining", f"{node!r} is {'being drained' if draining else 'in use again'}.")
+
+    def retirement_requested(self, workers: list[str]) -> None:
+        """They are no longer missed, until they next report. A name that is not known needs nothing."""
+        fleet = self._fleet
+        if running := {w.report.name for w in fleet.workers.values() if fleet.is_running(w)}.intersection(workers):
+            raise Problem(409, "conflict", f"{min(running)!r} is running. Drain it and stop it first.")
+        self._logbook.retire(workers)
+
+    def copies_moved(self, scan: Scan, records: Mapping[str, Record], manifest_too: bool, awaits_a_store: bool) -> None:
+        """An audit has found these new holders."""
+        if manifest_too:
+            scan.compacted = False  # It returns to the ledger, and is written anew once all else is repaired.
+        for slot, record in records.items():
+            scan.remember(slot, record)
+        self._audits.awaits_a_store |= awaits_a_store
+
+    def holders_found(self, scan: Scan, slots: Iterable[str], knows_all: bool) -> None:
+        """Saves what `copies_moved` took in. An audit `knows_all` records if the scan had ended before it began."""
+        if knows_all:
+            self._catalog.compact(scan)
+        else:
+            self._catalog.save_records(scan, slots)
+
+    def layout_found(self, scan: Scan, layout: str | None) -> None:
+        self._catalog.change_header(scan, layout=layout)
+
+    def manifest_spared(self, scan: Scan, values: Mapping[str, bytes]) -> None:
+        """It could not be written as a blob, so the ledger keeps a copy."""
+        self._catalog.keep_spare(scan, values)
+
+    def manifest_written(self, scan: Scan, manifest: Record) -> None:
+        self._catalog.moved_out(scan, manifest)
+
+    def manifest_doubted(self, scan: Scan) -> None:
+        self._catalog.recall(scan)
+
+    def archive_claimed(self, identity: str) -> None:
+        self._catalog.archive_claimed(identity)
+
+    def scan_archived_twice(self, scan: Scan) -> None:
+        self._catalog.change_header(scan, archived_twice=True)
+
+    def store_emptied(self, store: str) -> None:
+        self._catalog.seal(store)

@@ -92,6 +92,7 @@ showed, its cause, its fix and its test.
 
 ## Data in and out
 
+- [files-without-guesses](files-without-guesses.md): What a list of angles covers, unwritten angles, and choosing among series.
 - [reading-files](reading-files.md): Reading awkward files, and letting the frames choose among readings.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
 - [synthetic-detector](synthetic-detector.md): How synthetic scans are made and sent.

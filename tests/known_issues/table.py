@@ -29,14 +29,7 @@ OPEN_BUGS = {
         ),
     ],
     "Slices can be wrong with no warning": [
-        Plain("test_files.py::test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flats"),
         Plain("test_science.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
-    ],
-    "An HDF5 file can get wrong angles": [
-        Plain("test_unfinished_files.py::test_a_list_for_all_frames_that_ends_one_off_shifts_no_angle"),
-        Plain("test_unfinished_files.py::test_a_source_of_angles_with_no_storage_is_not_read_as_zeros"),
-        Plain("test_files.py::test_unwritten_angles_that_read_as_zero_are_not_used"),
-        Plain("test_files.py::test_the_fill_value_of_a_source_with_one_written_angle_is_not_used"),
     ],
     "A sound virtual dataset can be refused, or called incomplete": [
         Plain("test_unfinished_files.py::test_whole_retakes_over_modules_with_a_gap_leave_the_other_frames"),

@@ -200,10 +200,10 @@ def test_flats_and_darks_come_from_other_files_in_any_format(h5, tmp_path):
     other, plain = nxtomo(tmp_path / "other.nx"), write_hdf5(tmp_path / "plain.h5", {"a/b": DARKS})
     still = dxchange(tmp_path / "still.h5", data=FLATS, data_white=0 * FLATS[:1], theta=[0, 0])
     assert Read(h5, flats=str(other), darks=f"{other}::/entry0000").is_the_scan()
-    read = Read(h5, flats=str(still), darks=f"{plain}::/a/b")
+    read = Read(h5, flats=f"{still}::/exchange/data", darks=f"{plain}::/a/b")
     assert read.is_the_scan()
-    assert read.notes == "The flats are from still.h5.\nThe darks are /a/b of plain.h5."
-    with pytest.raises(Problem, match=r"bare.h5 has no flats"):
+    assert read.notes == "The flats are /exchange/data of still.h5.\nThe darks are /a/b of plain.h5."
+    with pytest.raises(Problem, match=r"bare.h5 has no frames that are labelled as flats"):
         Read(h5, flats=str(dxchange(tmp_path / "bare.h5", data_white=None)))
     with pytest.raises(Problem, match="neither a file nor a dataset"):
         Read(h5, flats="absent.h5")
@@ -285,3 +285,15 @@ def test_a_recorded_turn_keeps_its_projections_across_a_pause(h5):
     path = dxchange(h5, {"process/slicefarm/settings": '{"turn": 1}'}, theta=(angles, "degrees"))
     assert list(Read(path).settings.used("projections")) == [8, 9, 10, 11]
     assert list(Read(path, turn=1).settings.used("projections")) == [4, 5, 6, 7]
+
+
+@pytest.mark.parametrize(
+    "distance", ["sample_motor_stack/detector_distance", "camera_motor_stack/setup/camera_distance"]
+)
+def test_the_short_names_of_todays_layouts_are_read(h5, distance):
+    settings = {"dark_fields/value": 100, "flat_fields/value": 3500, "rotation/start": 0, "rotation/step": 15}
+    more = {f"process/acquisition/{name}": [float(value)] for name, value in settings.items()}
+    more[f"measurement/instrument/{distance}"] = ([325.0], "mm")
+    read = Read(dxchange(h5, more, theta=None, data_white=FLATS[:1] * 0, data_dark=DARKS[:1] * 0))
+    assert (read.settings.angles_deg, read.settings.flat_value, read.settings.distance_mm) == (tuple(ANGLES), 3500, 325)
+    assert np.unique(read.darks).tolist() == [100]

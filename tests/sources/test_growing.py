@@ -109,5 +109,5 @@ def with_filled_angles(path, written):
 def test_a_stray_fill_value_in_a_series_of_angles_is_none_of_them(h5):
     assert Read(with_filled_angles(h5, 6), angle_units="degrees").is_the_scan()
     (h5.parent / "cut").mkdir()
-    with pytest.raises(Problem, match="gives projection 10 the angle nan"):
+    with pytest.raises(Problem, match="the angle -9999 to projections 10 to 11"):
         Read(with_filled_angles(h5.parent / "cut" / h5.name, 4), angle_units="degrees")

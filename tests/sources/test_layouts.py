@@ -58,7 +58,7 @@ def test_a_flipped_detector_is_flipped_back(h5, fields, rotations, axes):
 
 def test_flats_from_elsewhere_are_flipped_too_unless_they_were_exported(h5, tmp_path):
     nxtomo(h5, data=STACK[:, ::-1], y_flipped=True)
-    assert Read(h5, flats=str(write_hdf5(tmp_path / "raw.h5", {"beam": FLATS[:, ::-1]}))).is_the_scan()
+    assert Read(h5, flats=str(write_hdf5(tmp_path / "flats.h5", {"beam": FLATS[:, ::-1]}))).is_the_scan()
     with open_scan(h5, Choices()) as scan:
         write_dxchange(scan, export := tmp_path / "export.h5")
     assert Read(h5, flats=str(export)).is_the_scan()
@@ -221,7 +221,7 @@ def test_stacks_behind_links_are_listed(h5, tmp_path):
 
 
 def test_a_plain_file_lends_its_only_stack_and_otherwise_asks_which(h5, tmp_path):
-    beam = write_hdf5(tmp_path / "beam.h5", {"entry/data/data": FLATS, "entry/time": [1, 2]})
+    beam = write_hdf5(tmp_path / "flats.h5", {"entry/data/data": FLATS, "entry/time": [1, 2]})
     single = write_hdf5(tmp_path / "single.h5", {"mean": DARKS[0]})
     assert Read(dxchange(h5, data_white=None), flats=str(beam)).is_the_scan()
     assert np.array_equal(Read(h5, flats=str(beam), darks=str(single)).darks, DARKS[:1])

@@ -85,7 +85,7 @@ def test_frames_behind_links_are_found_beside_the_file_or_named(h5, tmp_path, ta
         ({"image_key_control": KEYS[1:]}, "has 15 keys"),
         ({"data": STACK[:-2]}, "--stopped-early"),
         ({"data": None}, "--projections"),
-        ({"angles": STACK_ANGLES[1:]}, "15 angles for 16 frames, of which 12 are projections"),
+        ({"angles": STACK_ANGLES[1:]}, "11 angles for 12 projections"),
         ({"angles": None}, "has no angles"),
     ],
 )

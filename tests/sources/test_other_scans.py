@@ -11,7 +11,18 @@ from experiments.checks.scans import Made
 from slicefarm.model.errors import Problem
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from tests.sources.scan_files import ANGLES, DARKS, FLATS, PROJECTIONS, Read, dxchange, tiff_folder, tiffs
+from tests.sources.scan_files import (
+    ANGLES,
+    DARKS,
+    FLATS,
+    PROJECTIONS,
+    Read,
+    dxchange,
+    nxtomo,
+    tiff_folder,
+    tiffs,
+    write_hdf5,
+)
 
 _SET_TO_TURN = {"process/acquisition/rotation/rotation_start": 0.0, "process/acquisition/rotation/rotation_step": 15.0}
 
@@ -23,36 +34,36 @@ _SET_TO_TURN = {"process/acquisition/rotation/rotation_start": 0.0, "process/acq
     ids=["no angles", "unwritten angles", "radians"],
 )
 def test_the_projections_of_a_file_that_says_that_it_turned_are_refused(tmp_path, kind, theta, more):
-    other = dxchange(tmp_path / "other.h5", more, theta=theta, data_white=None, data_dark=None)
-    with pytest.raises(Problem, match=f"has no {kind}, and its 12 frames seem to be projections"):
+    other = dxchange(tmp_path / f"{kind}.h5", more, theta=theta, data_white=None, data_dark=None)
+    with pytest.raises(Problem, match="its 12 frames may be projections, since its stage turns"):
         Read(dxchange(tmp_path / "scan.h5"), **{kind: str(other)})
 
 
 def test_angles_that_stand_still_count_for_more_than_old_settings(tmp_path):
-    other = dxchange(tmp_path / "other.h5", _SET_TO_TURN, data=FLATS, theta=[0, 0], data_white=None)
+    other = dxchange(tmp_path / "flats.h5", _SET_TO_TURN, data=FLATS, theta=[0, 0], data_white=None)
     assert Read(dxchange(tmp_path / "scan.h5"), flats=str(other)).is_the_scan()
 
 
-def test_without_angles_the_frames_show_whether_a_sample_turns(tmp_path):
-    source = SyntheticScan(synthetic_settings(16, 64, 90, flats=40, darks=40))
-    frames = {
-        k: source.read_band(k, range(source.settings.count(k)), range(16)) for k in ("projections", "flats", "darks")
-    }
-    frames["flats"] = (frames["flats"] * np.linspace(1, 0.7, 40)[:, None, None]).astype("u2")  # The beam fades.
-    for name, some in zip("abc", frames.values(), strict=True):
-        tiffs(tmp_path / name, "img_{}.tif", some)
-    read = Read(tmp_path / "a", flats=str(tmp_path / "b"), darks=str(tmp_path / "c"), angle_range=(0, 178))
-    assert np.array_equal(read.flats, frames["flats"])
-    assert np.array_equal(read.darks, frames["darks"])
-    with pytest.raises(Problem, match="seem to be projections: they change"):
-        Read(tmp_path / "b", flats=str(tmp_path / "a"), angle_range=(0, 178))
-
-
-def test_darks_of_stray_counts_do_not_pass_for_a_sample(tmp_path):
-    darks = np.zeros((16, 5, 7), "u2")
-    darks[:8, :, 0] = darks[8:, :, 1] = 1
-    tiffs(tmp_path / "b", "img_{}.tif", darks)
-    assert np.array_equal(Read(tiff_folder(tmp_path / "a"), darks=str(tmp_path / "b")).darks, darks)
+@pytest.mark.parametrize("kind", ["flats", "darks"])
+@pytest.mark.parametrize(
+    ("name", "write"),
+    [
+        ("{}", lambda path, frames: tiffs(path, "img_{}.tif", frames)),
+        ("{}.tif", tifffile.imwrite),
+        ("{}.h5", lambda path, frames: write_hdf5(path, {"entry/data/data": frames})),
+        ("{}.h5", lambda path, frames: write_hdf5(path, {f"a/{k}": frame for k, frame in enumerate(frames)})),
+        ("{}.h5", lambda path, frames: dxchange(path, data=frames, data_white=None, data_dark=None, theta=[0, 0])),
+        ("{}.nx", lambda path, frames: nxtomo(path, data=frames, image_key=[0, 0], angles=None)),
+    ],
+)
+def test_unlabelled_frames_are_taken_only_by_a_name_a_pattern_or_a_dataset(h5, tmp_path, kind, name, write):
+    (folder := tmp_path / "day [2]").mkdir()
+    for stem in "white_elm", f"scan_{kind}_before":
+        write(folder / name.format(stem), FLATS + 1)
+    with pytest.raises(Problem, match=f"no frames that are labelled as {kind}") as refusal:
+        Read(dxchange(h5), **{kind: str(folder / name.format("white_elm"))})
+    for where in re.findall("name them as '(.*)'", str(refusal.value))[0], str(folder / name.format(stem)):
+        assert np.array_equal(getattr(Read(h5, **{kind: where}), kind), FLATS + 1)
 
 
 def _scan(folder, names, shift=0):
@@ -175,7 +186,7 @@ def test_a_tiff_stack_of_projections_is_refused_too(tmp_path, kind):
     frames = source.read_band("projections", range(90), range(16)) * np.linspace(1, 0.9, 90)[:, None, None]
     tifffile.imwrite(stack := tmp_path / "other.tif", frames.astype("u2"))
     write_dxchange(source, scan := tmp_path / "scan.h5")
-    with pytest.raises(Problem, match=r"seem to be projections.*other\.tif\*'"):
+    with pytest.raises(Problem, match=r"may be projections.*other\.tif\*'"):
         Read(scan, **{kind: str(stack)})
     assert len(getattr(Read(scan, **{kind: f"{stack}*"}), kind)) == 90
 
@@ -303,13 +314,17 @@ def test_flats_that_are_named_for_rod_serve_it_beside_rod2(tmp_path):
         Read(tmp_path, projections="rod2_*", angle_range=(0, 165))
 
 
-def test_a_round_samples_projections_without_angles_do_not_pass_for_flats(tmp_path):
+def test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flats(tmp_path):
     for name, grains in ("scan", 12), ("other", 0):
         made = Made(rows=8, columns=64, off_axis=0, flatness=1, grains=grains)
-        tiffs(tmp_path / name, "img_{}.tif", made.read_band("projections", range(0, 360, 10), range(8)))
-    with pytest.raises(Problem, match="seem to be projections: they are enough for a scan"):
+        tiffs(
+            tmp_path / name,
+            "img_{}.tif",
+            made.read_band("projections", range(0, 360, 10)[: 36 if grains else 3], range(8)),
+        )
+    with pytest.raises(Problem, match="may be projections"):
         Read(tmp_path / "scan", flats=str(tmp_path / "other"), angle_range=(0, 175))
-    assert len(Read(tmp_path / "scan", flats=f"{tmp_path}/other/*", angle_range=(0, 175)).flats) == 36
+    assert len(Read(tmp_path / "scan", flats=f"{tmp_path}/other/*", angle_range=(0, 175)).flats) == 3
 
 
 def test_a_stack_that_is_named_for_flats_may_drift(tmp_path):
@@ -318,7 +333,7 @@ def test_a_stack_that_is_named_for_flats_may_drift(tmp_path):
         tifffile.imwrite(tmp_path / f"{name}.tif", frames)
     scan, angles = tmp_path / "oak.tif", {"angle_range": (0, 178)}
     assert np.array_equal(Read(scan, flats=str(tmp_path / "oak_flats_pre.tif"), **angles).flats, flats)
-    with pytest.raises(Problem, match="seem to be projections"):
+    with pytest.raises(Problem, match="may be projections"):
         Read(scan, flats=str(tmp_path / "white_elm.tif"), **angles)
 
 

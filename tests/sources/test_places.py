@@ -161,9 +161,9 @@ def test_opening_flats_come_before_closing_ones_whatever_the_alphabet(tmp_path, 
 def test_closing_flats_are_refused_if_the_names_do_not_say_which_they_are(tmp_path):
     tiffs(tmp_path, "rock_{}.tif", PROJECTIONS)
     tiffs(tmp_path, "flat_{}_0.tif", FLATS, ["vorher", "nachher"])
-    assert Read(tmp_path, **RANGE).settings.flats == 2
+    assert Read(tmp_path, **RANGE, flats="flat_*").settings.flats == 2
     with pytest.raises(Problem, match="which came last"):
-        Read(tmp_path, **RANGE, closing_flats=1)
+        Read(tmp_path, **RANGE, flats="flat_*", closing_flats=1)
 
 
 @pytest.mark.parametrize(("opening", "closing"), [(400, 400), (100, 450), (700, 30)])

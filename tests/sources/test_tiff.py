@@ -81,8 +81,10 @@ def test_unknown_names_are_ambiguous_until_the_user_names_them(tmp_path):
     tiff_folder(tmp_path, ("a{}.tif", "b{}.tif", "c/{}.tif"))
     with pytest.raises(Problem, match=r"several series.*a\*.tif \(12\), b\*.tif \(2\).*--projections"):
         Read(tmp_path)
-    assert Read(tmp_path, flats="b*", darks="c").is_the_scan()
-    assert Read(tmp_path, projections="a*.tif", flats=str(tmp_path / "b?.tif"), darks=str(tmp_path / "c")).is_the_scan()
+    assert Read(tmp_path, flats="b*", darks="c/*").is_the_scan()
+    assert Read(
+        tmp_path, projections="a*.tif", flats=str(tmp_path / "b?.tif"), darks=str(tmp_path / "c/*")
+    ).is_the_scan()
 
 
 def test_two_scans_in_one_folder_are_not_merged(tmp_path):

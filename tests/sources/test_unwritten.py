@@ -274,30 +274,8 @@ def test_a_fill_value_far_from_the_angles_is_none_of_them(h5, chunks):
         theta = {"data": ANGLES, "chunks": chunks, "fillvalue": fill}
         assert Read(dxchange(h5, theta=theta), angle_units="degrees").is_the_scan()
     dxchange(h5, theta={"data": [*ANGLES[:11], -9999], "chunks": chunks, "fillvalue": -9999})
-    with pytest.raises(Problem, match="gives projection 11 the angle nan"):
+    with pytest.raises(Problem, match="the angle -9999 to projections 11,"):
         Read(h5)
-
-
-def with_spare_room(path, room, written, angles):
-    """Darks and flats lead the stack, unlabelled."""
-    data = {"shape": (room, 5, 7), "dtype": "u2", "chunks": (1, 5, 7)}
-    with h5py.File(dxchange(path, data=data, data_white=None, data_dark=None, theta=(angles, "degrees")), "a") as file:
-        file["exchange/data"][:written] = STACK[:written]
-    return path
-
-
-@pytest.mark.parametrize("room", [18, 20, 24])
-def test_a_list_that_may_cover_the_flats_of_a_stack_with_spare_room_is_refused(h5, room):
-    with_spare_room(h5, room, 16, STACK_ANGLES)
-    with pytest.raises(Problem, match="angles of the first 12 projections with --angles"):
-        Read(h5, darks="0:2", flats="2:4", stopped_early=True)
-    np.savetxt(angles := h5.with_name("list.txt"), ANGLES, header="degrees")
-    assert Read(h5, darks="0:2", flats="2:4", angles=str(angles)).is_the_scan()
-
-
-@pytest.mark.parametrize(("written", "angles"), [(10, ANGLES), (14, ANGLES), (12, STACK_ANGLES)])
-def test_a_list_that_fits_a_stack_with_picked_flats_serves_a_scan_that_stopped(h5, written, angles):
-    assert Read(with_spare_room(h5, 16, written, angles), darks="0:2", flats="2:4").is_the_scan(slice(written - 4))
 
 
 def with_retakes(path, modules, were_written):

@@ -27,7 +27,6 @@ _LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, OTHER.h5::/d
 _File = Annotated[
     Path, typer.Argument(metavar="FILE", help="DXchange, NXtomo or other HDF5, a folder of TIFFs, or a TIFF stack.")
 ]
-_TrustAngles = Annotated[bool, option(_ANGLES, "Go on even if the frames contradict them.", "--trust-angles")]
 
 
 def _file_flags(
@@ -35,13 +34,22 @@ def _file_flags(
         str | None, option(_PARTS, "Which scan of a NeXus file that holds several.", metavar="NAME")
     ] = None,
     projections: Annotated[
-        str | None, option(_PARTS, "A /dataset or /group of FILE, or a 'pattern*' in it.", metavar="WHERE")
+        str | None,
+        option(
+            _PARTS, "A /dataset or /group of FILE, or 'pattern*' in it. Several, in order: 'a*,b*'.", metavar="WHERE"
+        ),
     ] = None,
     image_key: Annotated[
         str | None, option(_PARTS, "Labels its frames: 0 projection, 1 flat, 2 dark.", metavar="/DATASET")
     ] = None,
+    select: Annotated[
+        str | None, option(_PARTS, "Which images of a stack with further axes, as in channel=1.", metavar="AXIS=N")
+    ] = None,
     flats: Annotated[str | None, option(_PARTS, f"Use these flats: {_LOCATOR}.", metavar="WHERE")] = None,
     darks: Annotated[str | None, option(_PARTS, "Use these darks, named as for --flats.", metavar="WHERE")] = None,
+    darks_of_flats: Annotated[
+        str | None, option(_PARTS, "The flats' own darks, if they had another exposure.", metavar="WHERE")
+    ] = None,
     flat_value: Annotated[float | None, option(_PARTS, "Use these counts for the open beam instead of flats.")] = None,
     sinograms: Annotated[
         bool, option(_PARTS, "Each image is one detector row, at every angle.", "--sinograms")
@@ -59,6 +67,13 @@ def _file_flags(
         ),
     ] = None,
     angle_units: Annotated[Literal["degrees", "radians"] | None, option(_ANGLES, "Whatever the file says.")] = None,
+    angles_of: Annotated[
+        Literal["frames", "projections"] | None,
+        option(_ANGLES, "Whether the list covers all frames, with flats and darks, or only the projections."),
+    ] = None,
+    trust_angles: Annotated[
+        bool, option(_ANGLES, "Go on even if the frames contradict them, or some seem unwritten.", "--trust-angles")
+    ] = False,
     stopped_early: Annotated[bool, option(_ANGLES, "The missing frames are the last.", "--stopped-early")] = False,
 ) -> dict[str, Any]:
     """They have the names of the fields of `Choices`."""
@@ -93,7 +108,6 @@ def reconstruct(
     sweep_width: Annotated[float, option(_SWEEP, "How far to go to each side of the centre, in columns.")] = 10,
     sweep_step: Annotated[float, option(_SWEEP, "From one centre to the next.")] = 0.5,
     threads: Annotated[int | None, typer.Option(help="Default: every core. It never changes the result.")] = None,
-    trust_angles: _TrustAngles = False,
 ) -> None:
     """Reconstruct a file on this machine, with the same bytes as a cluster gives.
 
@@ -114,7 +128,7 @@ def reconstruct(
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
         if sweep is None:
-            Reconstruction(file, source, pool, out).rows(rows or ":", trust_angles)
+            Reconstruction(file, source, pool, out).rows(rows or ":", flags["trust_angles"])
         else:
             Reconstruction(file, source, pool, out).sweep(sweep, listed, recipe.get("center"), sweep_width, sweep_step)
 
@@ -131,7 +145,6 @@ def submit(
     center_from: Annotated[str | None, option(_REUSE, "Use that scan's centre.", metavar="GROUP/NAME")] = None,
     flats_from: Annotated[str | None, option(_REUSE, "Use that scan's flats.", metavar="GROUP/NAME")] = None,
     darks_from: Annotated[str | None, option(_REUSE, "Use that scan's darks.", metavar="GROUP/NAME")] = None,
-    trust_angles: _TrustAngles = False,
 ) -> None:
     """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again.
 
@@ -150,7 +163,7 @@ def submit(
     async def send(client: "AsyncClient") -> None:
         warn(source.settings.notes)
         reuse = await reuse_for(client, scan, asked)
-        await vet_frames(client, source, source.packed, reuse, trust_angles)
+        await vet_frames(client, source, source.packed, reuse, flags["trust_angles"])
         if dry_run:
             settings = await declared_settings(client, scan, source, reuse)
             if (tail_s := await client.dry_run(scan, settings)) is None:

@@ -49,18 +49,27 @@ def _misses(arcs: Degrees, unit: float) -> float:
     return float(np.abs(np.mod(arcs + unit / 2, unit) - unit / 2).min())
 
 
+def moves(values: Degrees) -> NDArray[np.bool_]:
+    """Whether the stage moves from each angle to the next, as it may if one of them is not known."""
+    with np.errstate(all="ignore"):
+        steps = np.abs(np.diff(values))
+    known = steps[np.isfinite(steps) & (steps > 0)]
+    return np.asarray(~(steps <= (_STILL * np.percentile(known, 75, method="lower") if known.size else 0)))
+
+
 def while_moving(values: Degrees) -> Indexes:
     """Where a log of the stage has its projections: one wherever it stopped, except where it was only parked."""
     if not are_usable(values) or not np.ptp(values):
         return np.arange(len(values))
     steps = np.abs(np.diff(values))
     step = np.percentile(steps[steps > 0], 75, method="lower")
-    stops = np.split(np.arange(len(values)), np.flatnonzero(steps > _STILL * step) + 1)
-    if len(stops) > 2:
-        if len(stops[0]) > 1 and steps[stops[0][-1]] > 1.5 * step:
-            del stops[0]
-        if len(stops[-1]) > 1 and steps[stops[-1][0] - 1] > 1.5 * step:
-            del stops[-1]
+    stops = np.split(np.arange(len(values)), np.flatnonzero(moves(values)) + 1)
+    if 2 * sum(len(stop) > 1 for stop in stops[1:-1]) > len(stops):  # Each view was exposed several times.
+        return np.arange(len(values))
+    while len(stops) > 2 and len(stops[0]) > 1 and steps[stops[0][-1]] > 1.5 * step:
+        del stops[0]
+    while len(stops) > 2 and len(stops[-1]) > 1 and steps[stops[-1][0] - 1] > 1.5 * step:
+        del stops[-1]
     return np.array([stop[-1] if stop[0] == 0 else stop[0] for stop in stops])
 
 

@@ -18,6 +18,8 @@ from slicefarm.model.selection import runs
 from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, are_usable, is_even, while_moving
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
+from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
+from slicefarm.sources.files.fills import unlikely_fills
 from slicefarm.sources.files.names import may_restart_at
 from slicefarm.sources.files.places import lost_at_the_start, places_in_range, places_of
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
@@ -30,6 +32,7 @@ class Angles:
     """Of the `written` ones among the stored projections. A list that the user has `given` replaces the file's.
 
     `is_projection` is false for those of the file's projections that the user calls flats or darks.
+    `references` counts the scan's flats and darks.
     """
 
     def __init__(
@@ -39,12 +42,14 @@ class Angles:
         written: Indexes,
         is_projection: NDArray[np.bool_],
         choices: Choices,
+        references: Callable[[], int] = lambda: 0,
     ) -> None:
         self._contents, self._given, self._choices, self._written = contents, given, choices, written
         self._is_projection, self._stored = is_projection, int(is_projection.sum())
+        self._references = references
         read_ids = contents.ids_for_a_range if choices.angle_range else contents.frame_ids
         ids = None if choices.sinograms else read_ids()  # The names of sinograms count rows.
-        self._ids = ids and ids.keeping(is_projection)
+        self._all_ids, self._ids = ids, ids and ids.keeping(is_projection)
         self._fields = contents.name_fields() if is_projection.all() and not choices.sinograms else []
 
     def readings(self) -> list[Reading]:
@@ -98,11 +103,7 @@ class Angles:
         return self._to_the_end(plan, places, self._ids).noting(note)
 
     def _of_column(self, column: AngleList) -> list[Reading]:
-        angles = self._contents.for_projections(column)
-        if len(angles.values) == len(self._is_projection):
-            angles = replace(angles, values=angles.values[self._is_projection])
-        else:
-            self._refuse_if_it_may_cover_all_frames(angles)
+        angles, may_be_a_log = self._for_projections(column)
         certain: str | None = self._choices.angle_units or (
             "degrees" if self._contents.recorded() and not self._given else None
         )
@@ -116,31 +117,44 @@ class Angles:
             note = f"{angles.name} ignores the frames that were lost, so it is not used."
             return [self._from_rotation(rotation).noting(note)]
         else:
-            plain, *others = self._around_jump(functools.partial(self._in_turn, angles))
+            plain, *others = self._around_jump(functools.partial(self._in_turn, angles, may_be_a_log))
             found = in_orders(plain, angles, self._fields, confirmed=bool(self._given)) + others
         if not are_usable(values := found[0].degrees):
             bad = (np.abs(values) <= LARGEST_DEG).argmin()
             raise invalid(f"{angles.name} gives projection {self._written[bad]} the angle {values[bad]:g}. {_ADVICE}")
         if len(values) > 1 and not np.ptp(values):
             raise invalid(f"Every angle in {angles.name} is {values[0]:g}. {_ADVICE}")
+        self._refuse_fills(angles, found[0])
         return [
             reading for one in found for reading in in_units(one.taken(angles.column, angles.doubt), angles, certain)
         ]
 
-    def _refuse_if_it_may_cover_all_frames(self, angles: AngleList) -> None:
-        """In a stack with spare room, a list for all frames is as long as one for more projections than were taken."""
-        count, picked = len(angles.values), np.flatnonzero(~self._is_projection)
-        last = np.flatnonzero(self._is_projection)[self._written[-1]]
-        if not picked.size or picked[0] > last:  # Either way each projection has the same angle.
+    def _for_projections(self, angles: AngleList) -> tuple[AngleList, bool]:
+        """Without the angles of the stack's other frames. If it has none, the list may still be a log of the stage."""
+        is_projection, count, said = self._is_projection, len(angles.values), self._choices.angles_of
+        if (labels := self._contents.labels()) is not None and labels.sum() == len(is_projection):
+            is_projection = np.isin(np.arange(len(labels)), np.flatnonzero(labels)[is_projection])
+        if is_projection.all() or not count:
+            return angles, said != "projections"
+        if count > len(is_projection) and (places := places_of(self._all_ids, len(is_projection), count)) is not None:
+            is_projection = np.isin(np.arange(places[-1] + 1), places[~is_projection], invert=True)  # With lost frames.
+        taken, own = int(self._written[-1]) + 1, places_of(self._ids, self._stored, count)
+        is_exact = count == taken or (own is not None and count == own[taken - 1] + 1)
+        if said:
+            covers_all = said == "frames"
+        else:
+            is_certain = not self._given and self._contents.lists_every_frame(angles)
+            covers_all = is_certain or covers_all_frames(angles, is_projection, taken, is_exact)
+        return replace(angles, values=of_projections(angles.values, is_projection)) if covers_all else angles, False
+
+    def _refuse_fills(self, angles: AngleList, reading: Reading) -> None:
+        if self._choices.trust_angles or not (places := unlikely_fills(reading.degrees, reading.places, angles.fills)):
             return
-        end = max(last, picked[-1]) + 1
-        fits_the_stack = count == self._stored != end or count > self._stored == len(while_moving(angles.values))
-        if end <= count < len(self._is_projection) and not fits_the_stack:
-            raise invalid(
-                f"{angles.name} has {count} angles, and the stack ends after {end} of {len(self._is_projection)} "
-                "frames. So the list may cover the flats and darks too, or only planned projections. Give just the "
-                f"angles of the first {self._written[-1] + 1} projections with --angles."
-            )
+        raise invalid(
+            f"{angles.name} gives the angle {reading.degrees[reading.places == places[0]][0]:g} to projections "
+            f"{runs(places)}, out of step with the others. An angle that was never written reads so. {_ADVICE} "
+            "Only if the stage really stood there, give --trust-angles."
+        )
 
     def _around_jump(self, read: Callable[[FrameIds | None], Reading]) -> list[Reading]:
         """A wide jump in the numbers is lost frames, or numbers that were skipped, or a counter that began again."""
@@ -171,7 +185,29 @@ class Angles:
         has_gaps = places is None or places[-1] >= self._stored
         return bool(has_gaps and self._written[-1] < len(angles.values) <= self._stored and is_even(angles.values))
 
-    def _in_turn(self, angles: AngleList, ids: FrameIds | None) -> Reading:
+    def _in_turn(self, angles: AngleList, may_be_a_log: bool, ids: FrameIds | None) -> Reading:
+        """A log of the stage has lines for flats and darks that are kept elsewhere. It stands still for those."""
+        count, taken, is_said = len(angles.values), int(self._written[-1]) + 1, self._choices.angles_of == "frames"
+        is_in_the_file = not self._given and not self._contents.lists
+        if not may_be_a_log or (not is_said and count <= (self._stored if is_in_the_file else taken)):
+            return self._one_each(angles, ids)
+        moving = while_moving(angles.values)
+        own = places_of(ids, self._stored, len(moving))
+        fits = own is not None and own[-1] + 1 == len(moving)
+        if len(moving) < count and (fits or (is_said and count - len(moving) == self._references())):
+            return self._one_each(replace(angles, values=angles.values[moving]), ids).noting(
+                f"{angles.name} has {count} angles for {len(moving)} projections. Those where the stage stands still "
+                f"are taken to be of flats and darks, which leaves these, from 1: {runs(moving + 1)}."
+            )
+        if is_said and count != self._stored:
+            raise invalid(f"{angles.name} does not show which of its angles are those of flats and darks. {_ADVICE}")
+        places = places_of(ids, self._stored, count)
+        needed = taken if places is None else int(places[taken - 1]) + 1
+        if needed < count and (moving[:needed] != np.arange(len(moving))[:needed]).any():
+            raise open_coverage(angles, taken)
+        return self._one_each(angles, ids)
+
+    def _one_each(self, angles: AngleList, ids: FrameIds | None) -> Reading:
         values, name, stored, note = angles.values, angles.name, self._stored, ""
         if self._written[-1] < len(values) <= stored:
             if (ignores_gaps := self._ignores_gaps(angles, ids)) and not self._given:
@@ -183,16 +219,6 @@ class Angles:
             if (places := places_of(ids, stored, len(values))) is None or ignores_gaps:
                 places, note = np.arange(stored), f"The frame numbers have gaps, but {name} is used as it is."
             return Reading(values[self._written], places[self._written], int(places[-1]) + 1).noting(note)
-        moving = while_moving(values)
-        if (
-            len(values) > len(moving)
-            and (own := places_of(ids, stored, len(moving))) is not None
-            and own[-1] + 1 == len(moving)
-        ):
-            return self._from_plan(values[moving], own).noting(
-                f"{name} has {len(values)} angles for {len(moving)} projections. Those where the stage stands still "
-                f"are taken to be of flats and darks, which leaves these, from 1: {runs(moving + 1)}."
-            )
         places = self._certain_places(ids, len(values))
         count, ends_early = int(places[-1]) + 1, bool(ids and ids.from_camera and not self._given)
         if count > len(values) or (count < len(values) and not (ends_early or self._choices.stopped_early)):

@@ -39,7 +39,7 @@ from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
 from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
 from slicefarm.sources.files.readings import choose
-from slicefarm.sources.files.views import viewed
+from slicefarm.sources.files.views import on_other_darks, viewed
 from slicefarm.sources.source import Pixels
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
@@ -87,7 +87,12 @@ class _Level:
 
 
 def assemble(
-    contents: Contents, stored: Frames, choices: Choices, angles: AngleList | None, borrowed: Mapping[FrameKind, Frames]
+    contents: Contents,
+    stored: Frames,
+    choices: Choices,
+    angles: AngleList | None,
+    borrowed: Mapping[FrameKind, Frames],
+    darks_of_flats: list[Frame],
 ) -> FileScan:
     """`stored` are the projections. `angles` and the `borrowed` flats or darks replace the file's own."""
     recorded = contents.recorded()
@@ -101,7 +106,11 @@ def assemble(
         stored, is_projection = stored[:-spare], is_projection[: np.flatnonzero(is_projection)[-spare]]
     filled = _without_blanks(stored)
     written = present if recorded else filled
-    pairing = Angles(contents, angles, np.array(written), is_projection, choices)
+
+    def references() -> int:
+        return sum(len(_own_or_given(kind, contents, choices, borrowed)) for kind in _REFERENCES)
+
+    pairing = Angles(contents, angles, np.array(written), is_projection, choices, references)
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     if not choices.as_stored:
@@ -122,6 +131,10 @@ def assemble(
         _look_for_unwritten_darks(frames, contents.notes)
     if not frames["darks"] and "darks" not in choices.reused:
         frames["darks"] = _dark_level(contents, first.frame_shape)
+    if darks_of_flats:
+        _require_alike(first, {"darks": darks_of_flats, "projections": []})
+        frames["flats"] = on_other_darks(frames["flats"], viewed(darks_of_flats, flips, unsigned), frames["darks"])
+        contents.notes.append("The flats had darks of their own, so they are moved to the projections' dark level.")
 
     own_notes = own.notes if choices.center is None else without_center_doubts(own.notes)
     settings = ScanSettings(
@@ -148,7 +161,7 @@ def assemble(
     if len(written) < len(present) and len({frame.stack.frame_shape for frame in stored if frame}) == 1:
         # Frames of zeros keep their numbers, as in a stream, unless the file has no angles for them.
         with contextlib.suppress(Problem):
-            others = Angles(contents, angles, np.array(present), is_projection, choices).readings()
+            others = Angles(contents, angles, np.array(present), is_projection, choices, references).readings()
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]

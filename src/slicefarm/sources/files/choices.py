@@ -14,13 +14,17 @@ class Choices(Changes, frozen=True, kw_only=True):
     entry: str | None = None
     projections: str | None = None
     image_key: str | None = None
+    select: str | None = None
     flats: str | None = None
     darks: str | None = None
+    darks_of_flats: str | None = None
     flat_value: float | None = None
     angles: str | None = None
     angle_range: tuple[float, float] | None = None
     angle_units: AngleUnits | None = None
+    angles_of: Literal["frames", "projections"] | None = None
     stopped_early: bool = False
+    trust_angles: bool = False
     sinograms: bool = False
     as_stored: bool = False
     reused: frozenset[FrameKind] = frozenset()

@@ -4,7 +4,7 @@ import contextlib
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -78,6 +78,8 @@ class AngleList:
     """The other columns of a table that may be the angles."""
     doubt: str = ""
     """Why this column is no likelier than they are."""
+    fills: frozenset[float] = frozenset()
+    """What an angle reads as, if it was never written."""
 
 
 @dataclass(frozen=True)
@@ -131,6 +133,10 @@ class Contents:
     def frames(self, kind: FrameKind) -> Frames:
         raise NotImplementedError
 
+    def projection_names(self) -> list[PurePath]:
+        """Of the files or datasets that hold them."""
+        raise NotImplementedError
+
     def spare_places(self) -> int:
         """How many of the last projections may only round up the stack's length, and never have been planned."""
         return 0
@@ -138,12 +144,22 @@ class Contents:
     def angles(self) -> AngleList | None:
         return None
 
-    def for_projections(self, angles: AngleList) -> AngleList:
-        """Leaves out the angles of frames that the file labels as something else."""
-        return angles
+    def labels(self) -> NDArray[np.bool_] | None:
+        """Which frames are projections, if the file keeps them in one stack with other frames."""
+        return None
+
+    def lists_every_frame(self, angles: AngleList) -> bool:
+        """Whether the format says that this list of its own has an angle for each of those frames."""
+        return False
 
     def rotation(self) -> Rotation | None:
         return None
+
+    def records_a_turn(self) -> bool:
+        """Of over a degree. The angles go before the settings, which may be left from an earlier scan."""
+        if (angles := self.angles()) and (known := angles.values[np.isfinite(angles.values)]).size:
+            return bool(np.ptp(np.degrees(known) if angles.units.lower().startswith("rad") else known) > 1)
+        return self.rotation() is not None
 
     def frame_ids(self) -> FrameIds | None:
         return None

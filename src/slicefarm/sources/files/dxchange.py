@@ -1,6 +1,8 @@
 """DXchange files: HDF5 with each kind of frame in a dataset of its own, under /exchange."""
 
+import dataclasses
 import functools
+from pathlib import PurePath
 
 import h5py
 import msgspec
@@ -15,7 +17,10 @@ from slicefarm.sources.files.hdf5_frames import frames_of
 from slicefarm.sources.files.places import places_of
 
 _ROTATION = "/process/acquisition/rotation"
-_LEVELS = {"flats": FLAT_VALUE, "darks": "/process/acquisition/dark_fields/dark_field_value"}
+_LEVELS = {  # Here and for the rotation, APS has shortened the names over the years.
+    "flats": (FLAT_VALUE, "/process/acquisition/flat_fields/value"),
+    "darks": ("/process/acquisition/dark_fields/dark_field_value", "/process/acquisition/dark_fields/value"),
+}
 _SCAN_TYPE = "/process/acquisition/scan_type"
 _IDS = "/defaults/NDArrayUniqueId"
 _DESTINATIONS = ("/defaults/HDF5FrameLocation", "/defaults/SaveDest")
@@ -27,7 +32,12 @@ _PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the 
 )
 _ENERGIES = tuple(f"/measurement/instrument/{name}" for name in ("monochromator/energy", "source/beam_energy"))
 _SOURCE = "/measurement/instrument/source/distance"
-_DISTANCE = "/measurement/instrument/sample/detector_distance"  # A motor's position may count from anywhere.
+_DISTANCES = (  # Not detector_motor_stack/setup/z, since a motor's position may count from anywhere.
+    "/measurement/instrument/sample/detector_distance",
+    "/measurement/instrument/sample_motor_stack/detector_distance",
+    "/measurement/instrument/camera_motor_stack/setup/camera_distance",
+    "/measurement/instrument/camera/setup/camera_distance",
+)
 
 
 def is_dxchange(file: h5py.File) -> bool:
@@ -50,19 +60,23 @@ class Dxchange(Contents):
                 return came
         return frames
 
+    def projection_names(self) -> list[PurePath]:
+        return [PurePath(FRAMES["projections"])]
+
     def spare_places(self) -> int:
         if (ids := self._ids) and _have_gaps(ids):  # They say where the stack ends.
             return 0
         return hdf5.spare_places(hdf5.require(self._file, FRAMES["projections"]))
 
     def angles(self) -> AngleList | None:
-        theta = hdf5.find(self._file, THETA)
-        return None if theta is None else hdf5.angle_list(theta)
+        if (theta := hdf5.find(self._file, THETA)) is None:
+            return None
+        angles = hdf5.angle_list(theta)
+        return dataclasses.replace(angles, fills=frozenset()) if self.recorded() else angles  # Ours are written whole.
 
     def rotation(self) -> Rotation | None:
-        start, step, count = (
-            hdf5.number(self._file, f"{_ROTATION}/{name}") for name in ("rotation_start", "rotation_step", "num_angles")
-        )
+        start, step = (self._number(f"{_ROTATION}/rotation_{end}", f"{_ROTATION}/{end}") for end in ("start", "step"))
+        count = self._number(f"{_ROTATION}/num_angles")
         if start is None or not step:
             return None
         return Rotation(start, step, int(count) if count and 0 < count <= 10 * MAX_ANGLES else None)
@@ -99,7 +113,10 @@ class Dxchange(Contents):
             raise invalid(f"{_SCAN_TYPE} says that the scan is helical, which cannot be reconstructed. {AS_STORED}")
 
     def level(self, kind: FrameKind) -> float | None:
-        return hdf5.number(self._file, _LEVELS[kind])
+        return self._number(*_LEVELS[kind])
+
+    def _number(self, *names: str) -> float | None:
+        return next((value for name in names if (value := hdf5.number(self._file, name)) is not None), None)
 
     def pixel_size_um(self) -> float | None:
         return hdf5.pixel_size_um(
@@ -107,10 +124,10 @@ class Dxchange(Contents):
         )
 
     def optics(self) -> dict[str, float]:
-        return hdf5.optics(self._file, _ENERGIES, hdf5.distance_mm(self._file, _DISTANCE) / self.magnification())
+        return hdf5.optics(self._file, _ENERGIES, hdf5.distance_mm(self._file, *_DISTANCES) / self.magnification())
 
     def magnification(self) -> float:
-        return hdf5.magnification(hdf5.distance_mm(self._file, _SOURCE), hdf5.distance_mm(self._file, _DISTANCE))
+        return hdf5.magnification(hdf5.distance_mm(self._file, _SOURCE), hdf5.distance_mm(self._file, *_DISTANCES))
 
     def recorded(self) -> Recorded | None:
         json = hdf5.text(hdf5.get(self._file, RECORDED))

@@ -20,6 +20,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import is_file
 from slicefarm.model.processing import SETTINGS
 from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres, reading
+from slicefarm.sources.files.further_axes import Selection
 
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
@@ -34,8 +35,9 @@ _UNITS_PER_KEV = {"ev": 1000, "kev": 1}
 class Hdf5Files(contextlib.ExitStack):
     """Opens each file once, and closes them all."""
 
-    def __init__(self) -> None:
+    def __init__(self, selection: Selection | None = None) -> None:
         super().__init__()
+        self.selection = selection or Selection()
         self.opened: dict[Path, h5py.File] = {}
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
         # Two, since threads straddle the end of a slab.
@@ -289,26 +291,31 @@ def values(dataset: h5py.Dataset) -> np.ndarray:
     if dataset.size > _MAX_LIST or sum(side > 1 for side in dataset.shape) > 1:
         raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
     require_whole(dataset)
-    _written(dataset)  # Refuses one whose source is missing.
+    _written(dataset, set())  # Refuses one whose source is missing.
     if dataset.ndim == 1 and (spare := spare_places(dataset)):
         return np.ravel(dataset[: len(dataset) - spare])
     return np.ravel(dataset[()])
 
 
 def floats(dataset: h5py.Dataset) -> np.ndarray:
-    """Such a list, with NaN where nothing was written. HDF5 would answer with its fill value."""
-    found = values(dataset).astype(np.float64)
-    return np.where(_written(dataset)[: len(found)], found, np.nan)
+    return angle_list(dataset).values
 
 
-def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
+def angle_list(dataset: h5py.Dataset) -> AngleList:
+    """With NaN wherever the file shows that nothing was written. HDF5 would answer with its fill value."""
+    found, fills = values(dataset).astype(np.float64), set[float]()
+    found[~_written(dataset, fills)[: len(found)]] = np.nan
+    return AngleList(found, units(dataset), dataset.name, fills=frozenset(fills))
+
+
+def _written(dataset: h5py.Dataset, fills: set[float], nesting: int = 0) -> np.ndarray:
     """For each value of a list. A source of another form counts as written."""
+    fills.add(float(dataset.fillvalue) if is_numbers(dataset) and has_own_fill(dataset) else 0)
     if not dataset.shape or not (dataset.chunks or dataset.is_virtual):
-        return ~_stray_fills(dataset)
+        return np.full(dataset.size, bool(dataset.external or dataset.id.get_storage_size()))
     axis, written = int(np.argmax(dataset.shape)), np.zeros(dataset.size, bool)
     if dataset.chunks:
         dataset.id.chunk_iter(lambda chunk: written[chunk.chunk_offset[axis] :][: dataset.chunks[axis]].fill(True))
-        written[_stray_fills(dataset)] = False
         return written
 
     @functools.cache
@@ -316,7 +323,7 @@ def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
         if (path := source_file(file_name, dataset)) is None:
             raise invalid(f"{dataset.name} takes values from {file_name}, which is missing. Put that file back.")
         source = require(h5py.File(path, "r"), name)  # It closes with `source`. `close` would visit every selection.
-        return _written(source, nesting + 1) if source.ndim == 1 and source.size <= _MAX_LIST else None
+        return _written(source, fills, nesting + 1) if source.ndim == 1 and source.size <= _MAX_LIST else None
 
     for space, file_name, name, source_space in dataset.virtual_sources():
         places = selected(space, len(written), axis)
@@ -331,25 +338,10 @@ def _written(dataset: h5py.Dataset, nesting: int = 0) -> np.ndarray:
     return written
 
 
-def _stray_fills(dataset: h5py.Dataset) -> np.ndarray:
-    """Where a list holds its fill value, if that lies well outside its other values. Otherwise it may be meant."""
-    if is_numbers(dataset) and has_own_fill(dataset):
-        found, fill = np.ravel(dataset[()]).astype(np.float64), float(dataset.fillvalue)
-        if len(others := np.unique(found[np.isfinite(found) & (found != fill)])) > 1:
-            margin = 2 * np.diff(others).max()
-            if not others[0] - margin <= fill <= others[-1] + margin:
-                return np.asarray(found == fill)
-    return np.zeros(dataset.size, bool)
-
-
 def has_own_fill(dataset: h5py.Dataset) -> bool:
     """Whether the writer chose a fill value other than 0."""
     is_defined = dataset.id.get_create_plist().fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED
     return bool(is_defined and dataset.fillvalue)
-
-
-def angle_list(dataset: h5py.Dataset) -> AngleList:
-    return AngleList(floats(dataset), units(dataset), dataset.name)
 
 
 def number(group: h5py.Group, name: str) -> float | None:

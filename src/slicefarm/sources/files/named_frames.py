@@ -9,43 +9,52 @@ from pathlib import PurePath
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
-from slicefarm.sources.files import names
+from slicefarm.sources.files import labels, names, splits
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
 from slicefarm.sources.files.neighbours import SHARED, STRAYS, Neighbours
-from slicefarm.sources.files.places import ids_if_even, ids_of_files
+from slicefarm.sources.files.places import ids_if_even, ids_of_files, places_of
 from slicefarm.sources.files.takings import are_one_taking
 
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
 
 
 class NamedFrames(Contents):
-    """The names tell the kinds apart, except those that the user has `chosen` as projections or `taken` as others."""
+    """The names tell the kinds apart, except those that the user has `chosen` as projections or `taken` as others.
+
+    `chosen` has the matches of each of the user's patterns, in the order in which those were given.
+    """
 
     def __init__(
         self,
         name: str,
         found: Sequence[PurePath],
         frames_in: Callable[[PurePath], Frames],
-        chosen: Sequence[PurePath] = (),
+        chosen: Sequence[Sequence[PurePath]] = (),
         taken: Collection[PurePath] = (),
         sinograms: bool = False,
     ) -> None:
         super().__init__(name)
         ordered = names.by_kind(names.in_natural_order(found))
         labelled = {*taken, *ordered["flats"], *ordered["darks"]}
-        chosen = [one for one in chosen if one not in labelled] or chosen  # `scan1_*` matches its flats too.
-        self._frames_in, self._taken, named = functools.cache(frames_in), taken, {*chosen, *taken}
+        # `scan1_*` matches its flats too.
+        chosen = [[one for one in some if one not in labelled] or some for some in chosen]
+        self._frames_in, self._taken, named = functools.cache(frames_in), taken, {*itertools.chain(*chosen), *taken}
         self.names = {kind: [name for name in some if name not in named] for kind, some in ordered.items()}
         if sinograms and (called := [one for one in self.names[None] if _SINOGRAM.search(str(one))]):
             self.names["projections"] = called
         unchosen = self.names["projections"] if chosen else []
-        self.names["projections"] = projections = list(chosen) or self._main_series(self.names["projections"])
+        in_turn = [series for some in chosen for series in self._in_turn(some)]
+        self._parts = in_turn or self._main_series(self.names["projections"])
+        """The series of names that the projections are in. There is one, unless the scan was split."""
+        self.names["projections"] = projections = list(itertools.chain(*self._parts))
+        if len(set(projections)) < len(projections):
+            raise invalid("The patterns of --projections overlap. Give patterns that match each image only once.")
         self._neighbours = Neighbours(projections, unchosen, self._is_stack)
         if len(projections) > MAX_ANGLES:
             raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
             raise invalid(f"{name} seems to hold sinograms. Give --sinograms, or else --projections 'PATTERN'.")
-        self._numbers = next(iter(_counters(projections)), None)
+        self._numbers = next(iter(_counters(projections)), None) if len(self._parts) == 1 else None
         self._first, self._period = 0, 0
         if self._numbers and (
             wrap := names.wrap_of(self._numbers) or names.wrap_behind_clock(projections, self._numbers)
@@ -70,14 +79,21 @@ class NamedFrames(Contents):
                     f"{self.name} holds several scans, and its {kind}, from {found[0]} to {found[-1]}, may not all be "
                     f"this one's. Name only those that are, with --{kind} 'PATTERN'."
                 )
+            if own := self.names["projections"]:
+                labels.require_plain(self.name, kind, found, own[0], self._count(found) == self._count(own))
             if others := self._neighbours.projections:
                 self.notes.append(f"All {kind} {SHARED} {others[0]}.")
         if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
             self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
 
+    def projection_names(self) -> list[PurePath]:
+        return self.names["projections"]
+
     def frame_ids(self) -> FrameIds | None:
         files = self.names["projections"]
+        if len(self._parts) > 1:
+            return self._ids_of_parts()
         if self._numbers is None:  # A larger number may be a time, so it shows only whether anything is amiss.
             large = names.counters([PurePath(name.name) for name in files], below=2**53)
             rising = [some for some in large if _rises(some)]
@@ -95,27 +111,60 @@ class NamedFrames(Contents):
 
     def name_fields(self) -> list[NameField]:
         projections = self.names["projections"]
-        return names.fields(projections) if len(projections) == len(self.frames("projections")) else []
+        return (
+            names.fields(projections) if len(self._parts) == 1 and len(projections) == self._count(projections) else []
+        )
 
-    def _main_series(self, candidates: list[PurePath]) -> list[PurePath]:
-        """The one series with several frames. Lone images beside it are strays."""
+    def _count(self, files: Sequence[PurePath]) -> int:
+        return sum(len(self._frames_in(name)) for name in files)
+
+    def _ids_of_parts(self) -> FrameIds:
+        """Each part follows the one before it at once, but may have lost files of its own."""
+        places = list[int]()
+        for part in self._parts:
+            sizes, counters = [len(self._frames_in(name)) for name in part], _counters(part)
+            ids = ids_of_files(counters, (), [name.name for name in part], sizes) if counters else None
+            if (own := places_of(ids, sum(sizes), None)) is None:
+                assert ids
+                return ids
+            places += (own + (places[-1] + 1 if places else 0)).tolist()
+        return FrameIds(places, ())
+
+    def _in_turn(self, matches: Sequence[PurePath]) -> list[list[PurePath]]:
+        """The series that one pattern matches, if their names show which was taken first."""
+        series = sorted(names.by_series(matches).values(), key=lambda some: len(str(some[0])))
+        if len(series) == 1 or (self._may_be_split(series) and self._is_stack(series[0][0])):
+            return series
+        raise invalid(f"The order of these images in {self.name} is not known: {_counted(series)}. {_in_order(series)}")
+
+    def _may_be_split(self, series: Sequence[Sequence[PurePath]]) -> bool:
+        if len(series) != 2 or len(series[0]) != 1:
+            return False
+        return splits.may_lead(series[0][0], series[1]) and splits.follows_at_once(series[0][0], series[1])
+
+    def _main_series(self, candidates: list[PurePath]) -> list[list[PurePath]]:
+        """The one series with several frames, or the two parts of a split stack. Lone images beside it are strays."""
         series = names.by_series(candidates)
         long = [pattern for pattern, some in series.items() if len(some) > 1 or self._is_stack(some[0])]
-        if len(patterns := long or list(series)) > 1:
-            found = listed(f"{pattern} ({len(series[pattern])})" for pattern in patterns)
+        pairs = (pair for one in long for other in series for pair in ((one, other), (other, one)))
+        split = next((pair for pair in pairs if self._may_be_split([series[one] for one in pair])), ())
+        patterns = list(dict.fromkeys([*split, *long])) or list(series)
+        parts = [series.pop(pattern) for pattern in patterns]
+        pages = (len(self._frames_in(name)) for part in parts for name in part)
+        if len(parts) > 1 and not (len(parts) == len(split) and splits.are_cut_at_one_size(list(pages))):
             raise invalid(
-                f"{self.name} has several series of images: {found}. Choose one with --projections 'PATTERN'. "
-                "If the others are flats or darks, name them with --flats and --darks."
+                f"{self.name} has several series of images: {_counted(parts)}. {_in_order(parts)} "
+                "If some are flats or darks, name them with --flats and --darks."
             )
-        main = series.pop(patterns[0]) if patterns else []
+        main = parts[-1] if parts else []
         if len(main) > 1 and all(len(set(field)) < len(main) for field in names.changing_numbers(main)):
             raise invalid(
-                f"No one number counts through {patterns[0]} in {self.name}, so these may be several scans. "
+                f"No one number counts through {patterns[-1]} in {self.name}, so these may be several scans. "
                 "Choose the images with --projections 'PATTERN'."
             )
         if series:
             self.notes.append(f"{STRAYS}: {listed(some[0] for some in series.values())}.")
-        return main
+        return parts
 
     def _is_one_taking(self, series: Sequence[PurePath]) -> bool:
         projection = next((frame for name in self.names["projections"] for frame in self._frames_in(name)), None)
@@ -125,6 +174,24 @@ class NamedFrames(Contents):
         with contextlib.suppress(Problem):  # A stray may be anything.
             return len(self._frames_in(name)) > 1
         return False
+
+
+def _counted(series: Sequence[Sequence[PurePath]]) -> str:
+    return listed(f"{names.pattern_of(some)} ({len(some)})" for some in series)
+
+
+def _in_order(series: Sequence[Sequence[PurePath]]) -> str:
+    example = ",".join(map(names.pattern_of, sorted(series[:3], key=lambda some: len(str(some[0])))))
+    return (
+        "If one of them is the whole scan, choose it with --projections 'PATTERN'. If they are all of its parts, name "
+        f"them in the order in which they were taken, as in --projections '{example}{',...' * (len(series) > 3)}'."
+    )
+
+
+def in_turn(patterns: str, matching: Callable[[str], Sequence[PurePath]]) -> list[Sequence[PurePath]]:
+    """The matches of one pattern, or of several with commas between them. It is empty if any matches nothing."""
+    each = [whole] if (whole := matching(patterns)) else [matching(one.strip()) for one in patterns.split(",") if one]
+    return each if all(each) else []
 
 
 def _counters(series: Sequence[PurePath]) -> list[list[int]]:

@@ -1,5 +1,6 @@
 """What the names of TIFF files, or of datasets with a frame each, say: the kind of frame, the series and the order."""
 
+import glob
 import itertools
 import re
 import statistics
@@ -20,6 +21,9 @@ _KINDS: dict[FrameKind | None, str] = {
     "darks": _AROUND.format("dark|drk|df|dc"),
     "flats": _AROUND.format("flat|white|bright|ref|reference|refhst|ff|ob|openbeam|bak|bkg|empty"),
 }
+_PROCESSED = re.compile(r"corr|correct(?:ed|ion)|norm|normali[sz]\w+|subtract\w*|divided|fielded|processed")
+_PLAIN = re.compile(r"(?:field|image|img|frame|stack)s?|data|mean|average|avg|median|raw|ome|[mu]?s|sec")
+"""Words that say nothing about what an image shows."""
 _LARGEST_COUNTER = 10**6
 """A larger number is a date or a time."""
 MIDNIGHT = 235_960
@@ -56,8 +60,11 @@ def _may_count(numbers: Sequence[float]) -> bool:
 
 def lateness(name: PurePath) -> int:
     """Orders series by words such as `pre` and `post`. Words that all have change nothing."""
-    words = [word.lower() for word in _WORD.findall(_stem(name))]
-    return sum(bool(_LATE.fullmatch(word)) - bool(_EARLY.fullmatch(word)) for word in words)
+    return sum(bool(_LATE.fullmatch(word)) - bool(_EARLY.fullmatch(word)) for word in words(name))
+
+
+def words(name: PurePath) -> list[str]:
+    return [word.lower() for word in _WORD.findall(_stem(name))]
 
 
 def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]:
@@ -65,10 +72,10 @@ def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]
 
     A word may be joined to one of the other names', as in `rodbak` beside `rod`.
     """
-    words = [frozenset(word.lower() for word in _WORD.findall(_stem(name))) for name in names]
-    known, common = frozenset().union(*words), frozenset.intersection(*words or [frozenset()])
+    each = [frozenset(words(name)) for name in names]
+    known, common = frozenset().union(*each), frozenset.intersection(*each or [frozenset()])
     kinds: dict[FrameKind | None, list[PurePath]] = {"projections": [], "flats": [], "darks": [], None: []}
-    for name, own in zip(names, words, strict=True):
+    for name, own in zip(names, each, strict=True):
         cuts = [(word[:k], word[k:]) for word in own - common for k in range(len(word))]
         telling = [b for a, b in cuts if not a or a in known] + [a for a, b in cuts if b in known]
         matching = (kind for kind, pattern in _KINDS.items() if any(re.fullmatch(pattern, word) for word in telling))
@@ -76,11 +83,23 @@ def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]
     return kinds
 
 
-def says_only(kind: FrameKind, path: PurePath, scan: PurePath) -> bool:
-    """Whether a file's name adds nothing to the scan's but this kind, as `oak_flats_pre` does and `white_elm` not."""
-    own, known = ({word.lower() for word in _WORD.findall(one.stem)} for one in (path, scan))
-    added = {word for word in own - known if not (_EARLY.fullmatch(word) or _LATE.fullmatch(word))} or own - known
-    return bool(added) and all(re.fullmatch(f"{_KINDS[kind]}|fields?", word) for word in added)
+def is_processed(name: PurePath, projection: PurePath) -> bool:
+    """As `flat_corrected` and `dark_subtracted` say."""
+    return any(map(_PROCESSED.fullmatch, set(words(name)) - set(words(projection))))
+
+
+def says_only(kind: FrameKind, name: PurePath, scan: PurePath) -> bool:
+    """Whether a name adds nothing to the scan's but this kind, as `oak_flats_pre` does and `white_elm` not."""
+    new = set(words(name)) - set(words(scan))
+    added = {word for word in new if not (_EARLY.fullmatch(word) or _LATE.fullmatch(word))} or new
+    telling = {word for word in added if not _PLAIN.fullmatch(word)}
+    return bool(telling) and all(re.fullmatch(_KINDS[kind], word) for word in telling)
+
+
+def pattern_of(series: Sequence[PurePath]) -> str:
+    """For a flag. It has a star for each number that changes."""
+    parts = zip(*(_NUMBER.split(str(name)) for name in series), strict=False)
+    return "".join(glob.escape(some[0]) if len(set(some)) == 1 else "*" for some in parts)
 
 
 def by_series(names: Sequence[PurePath]) -> dict[str, list[PurePath]]:

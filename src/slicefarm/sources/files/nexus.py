@@ -1,8 +1,8 @@
 """NXtomo, and any other HDF5 file with all frames in one dataset and perhaps a key that labels them."""
 
-import dataclasses
 import functools
 from collections.abc import Iterator
+from pathlib import PurePath
 
 import h5py
 import numpy as np
@@ -19,6 +19,7 @@ from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
 _INVALID, _ALIGNMENT = 3, -1
 _DETECTOR = "instrument/detector"
+_DATA = f"{_DETECTOR}/data", "data/data"
 _ENTRY_DEPTH = 3
 
 
@@ -43,7 +44,7 @@ class KeyedFrames(Contents):
     def __init__(self, entry: h5py.Group, files: hdf5.Hdf5Files, choices: Choices) -> None:
         super().__init__(entry.file.filename)
         self._entry, self._files, self._choices = entry, files, choices
-        data = self._dataset(choices.projections, f"{_DETECTOR}/data", "data/data")
+        data = self._dataset(choices.projections, *_DATA)
         if data is None:
             raise invalid(f"{entry.name} in {self.name} has no {_DETECTOR}/data. Name the frames with --projections.")
         self._data = data
@@ -54,6 +55,10 @@ class KeyedFrames(Contents):
             self.notes.append(f"The {kind} were taken in {series} series, and all are averaged: {runs(indexes)}.")
         return frames_of(self._data, self._files, indexes.tolist())
 
+    def projection_names(self) -> list[PurePath]:
+        usual = (name for name in _DATA if hdf5.get(self._entry, name) is not None)
+        return [PurePath(self._entry.name, self._choices.projections or next(usual))]
+
     def spare_places(self) -> int:
         return hdf5.spare_places(self._data) if self._key is None else 0
 
@@ -61,16 +66,12 @@ class KeyedFrames(Contents):
         dataset = self._dataset(None, "sample/rotation_angle", "data/rotation_angle")
         return None if dataset is None else hdf5.angle_list(dataset)
 
-    def for_projections(self, angles: AngleList) -> AngleList:
-        count, is_projection = len(angles.values), self._keys == _KEYS["projections"]
-        if count == len(self._keys) or (count == self._stored and count != is_projection.sum()):
-            return dataclasses.replace(angles, values=angles.values[is_projection[:count]])
-        if count != is_projection.sum() and not is_projection.all():
-            raise invalid(
-                f"{angles.name} has {count} angles for {len(self._keys)} frames, of which {is_projection.sum()} are "
-                "projections. Give a list with --angles, or the first and last angle with --angle-range."
-            )
-        return angles
+    def labels(self) -> NDArray[np.bool_] | None:
+        return np.asarray(self._keys == _KEYS["projections"])
+
+    def lists_every_frame(self, angles: AngleList) -> bool:
+        count = len(angles.values)
+        return bool(self._keys.any()) and count in (len(self._keys), self._stored) and count != (self._keys == 0).sum()
 
     def ids_for_a_range(self) -> FrameIds | None:
         """A frame that is marked invalid may have used up its angle, or have been taken again."""

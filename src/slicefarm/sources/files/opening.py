@@ -5,7 +5,9 @@ pattern of the names of TIFF files or datasets, or ranges of the scan's own fram
 """
 
 import contextlib
+import dataclasses
 import fnmatch
+import functools
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePath
 
@@ -21,12 +23,13 @@ from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.assembly import FRAME_RANGES, FileScan, assemble
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
+from slicefarm.sources.files.coverage import of_projections
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
+from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import frames_of
-from slicefarm.sources.files.named_frames import NamedFrames
-from slicefarm.sources.files.names import by_series, in_natural_order, says_only
+from slicefarm.sources.files.named_frames import NamedFrames, in_turn
+from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of, says_only
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
-from slicefarm.sources.files.stillness import sign_of_turning
 from slicefarm.sources.files.tiff_pages import frames_in
 from slicefarm.sources.files.views import across_sinograms, viewed
 
@@ -37,7 +40,7 @@ _ABSENT = {"flats": "the sample", "darks": "the beam"}
 
 @contextlib.contextmanager
 def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
-    with hdf5.Hdf5Files() as files:
+    with hdf5.Hdf5Files(Selection(choices.select)) as files:
         with reading(path, *hdf5.FAILURES):
             scan = _Opening(path, files).scan(choices)
         yield scan
@@ -45,7 +48,7 @@ def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
 
 class _Opening:
     def __init__(self, path: Path, files: hdf5.Hdf5Files) -> None:
-        self._path, self._files = path, files
+        self._path, self._files, self._selection = path, files, files.selection
         self._folder = path if is_dir(path) else None
         self._lists: list[Path] = []
 
@@ -53,12 +56,15 @@ class _Opening:
         locators: dict[FrameKind, str | None] = {"flats": choices.flats, "darks": choices.darks}
         _at_most_one(flats=choices.flats, flat_value=choices.flat_value, flats_from="flats" in choices.reused or None)
         _at_most_one(darks=choices.darks, darks_from="darks" in choices.reused or None)
+        for kind in choices.reused:
+            _at_most_one(darks_of_flats=choices.darks_of_flats, **{f"{kind}_from": True})
+        _at_most_one(darks_of_flats=choices.darks_of_flats, flat_value=choices.flat_value)
         _at_most_one(angles=choices.angles, angle_range=choices.angle_range)
         _at_most_one(angle_units=choices.angle_units, angle_range=choices.angle_range)
         elsewhere = {
             kind: text for kind, text in locators.items() if text is not None and not FRAME_RANGES.fullmatch(text)
         }
-        contents = self._contents(self._path, choices, list(elsewhere.values()))
+        contents = self._contents(self._path, choices, [*elsewhere.values(), *filter(None, [choices.darks_of_flats])])
         stored = contents.frames("projections")
         if choices.sinograms:
             if (ids := contents.frame_ids()) and (ids.doubt or len(set(np.diff(ids.projections))) > 1):
@@ -69,12 +75,14 @@ class _Opening:
                 f"{self._path} is a single image. For a scan with a file for each frame, give their folder. If it is "
                 "a sinogram, with a row for each angle, give --sinograms."
             )
+        if isinstance(contents, tiff.TiffFile):
+            contents.refuse_a_first_part()
         flips = None if choices.as_stored else _known_flips(contents)
-        borrowed = {
-            kind: self._references(kind, text, flips, len(stored), contents.notes) for kind, text in elsewhere.items()
-        }
+        borrowed = {kind: self._references(kind, text, flips, contents.notes) for kind, text in elsewhere.items()}
         angles = None if choices.angles is None else self._angles(choices.angles)
-        scan = assemble(contents, stored, choices, angles, borrowed)
+        of_flats = self._references("darks", choices.darks_of_flats, flips, []) if choices.darks_of_flats else []
+        scan = assemble(contents, stored, choices, angles, borrowed, list(filter(None, of_flats)))
+        self._selection.require_used()
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
         return scan
 
@@ -87,12 +95,14 @@ class _Opening:
         if choices.entry or choices.image_key:
             raise invalid(f"--entry and --image-key are for HDF5 files, and {path} is not one.")
         if is_dir(path):
-            return tiff.TiffFolder(path, choices, [one for locator in taken for one in self._tiffs(locator)])
+            return tiff.TiffFolder(
+                path, choices, self._selection, [one for locator in taken for one in self._tiffs(locator)]
+            )
         if not tiff.is_tiff(path):
             raise invalid(f"{path} is not an HDF5 file, a TIFF file or a folder of TIFF files.")
         if choices.projections:
             raise invalid(f"--projections chooses among the files of a folder, and {path} is one file.")
-        return tiff.TiffFile(path)
+        return tiff.TiffFile(path, self._selection)
 
     def _hdf5_contents(self, file: h5py.File, choices: Choices, taken: Sequence[str]) -> Contents:
         if choices.entry is not None:
@@ -104,10 +114,10 @@ class _Opening:
             return Dxchange(file, self._files)
         entries = find_entries(file)
         if choices.projections and not isinstance(node := hdf5.get(file, choices.projections), h5py.Dataset):
-            if (chosen := _images(file, choices.projections)) and node is None:
+            if node is None and (chosen := in_turn(choices.projections, functools.partial(_images, file))):
                 return self._named(file, _images(file), chosen, taken)
-            if chosen:  # Those in a group are still told apart by their names.
-                return self._named(file, chosen, [], taken)
+            if inside := _images(file, choices.projections):  # Those in a group are still told apart by their names.
+                return self._named(file, inside, [], taken)
         if choices.projections:  # An entry's keys and angles are for its own frames only.
             frames = hdf5.require(file, choices.projections)
             own = [
@@ -137,19 +147,22 @@ class _Opening:
             f"{listed(_stacks(file).values()) or 'none'}."
         )
 
-    def _named(self, file: h5py.File, names: list[PurePath], chosen: list[PurePath], taken: Sequence[str]) -> Contents:
+    def _named(
+        self, file: h5py.File, names: list[PurePath], chosen: list[Sequence[PurePath]], taken: Sequence[str]
+    ) -> Contents:
         others = [name for locator in taken for name in _images(file, locator)]
         return NamedFrames(file.filename, names, lambda name: self._frames(file, [name]), chosen, others)
 
     def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:
         return [frame for name in names for frame in frames_of(hdf5.require(file, str(name)), self._files)]
 
-    def _references(
-        self, kind: FrameKind, locator: str, flips: Flips | None, projections: int, notes: list[str]
-    ) -> Frames:
+    def _references(self, kind: FrameKind, locator: str, flips: Flips | None, notes: list[str]) -> Frames:
         """Flipped as the scan's own frames are stored, if both files say how that is."""
         path, inside = self._split(locator)
         if is_file(path) and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
+            if inside is None:
+                found = [PurePath(name) for name in names]
+                self._require_label(kind, path, found, len(self._frames(file, names)), f"{path}::{pattern_of(found)}")
             notes.append(
                 f"The {kind} are {inside or listed(names)}" + ("." if path == self._path else f" of {path.name}.")
             )
@@ -161,23 +174,31 @@ class _Opening:
             return _flipped_like(flips, next(owners, Dxchange(file, self._files)), self._frames(file, names))
         notes.append(f"The {kind} are from {path.name}.")
         if not exists(path) and (paths := self._tiffs(locator)):
-            return [frame for one in paths for frame in frames_in(one)]
+            return [frame for one in paths for frame in frames_in(one, self._selection)]
         other = self._contents(path, Choices(entry=inside))
         if any(frames := other.frames(kind)) and not (len(frames) == 1 and frames[0] and frames[0].is_blank()):
             skipped = getattr(other.recorded(), f"skip_{kind}", ())
             return _flipped_like(flips, other, [frame for index, frame in enumerate(frames) if index not in skipped])
-        # Flats and darks are often recorded as a scan of their own, in which the stage stands still.
-        if not (unlabelled := other.frames("projections")):
+        # Flats and darks are often recorded as a scan of their own.
+        if not (unlabelled := list(filter(None, other.frames("projections")))):
             raise invalid(f"{path} has no {kind}. Name a dataset of them as {path}::/DATASET, or TIFFs by a pattern.")
-        name, own = (one.resolve() for one in (path, self._path))
-        if sign := sign_of_turning(other, kind, says_only(kind, name, own), projections):
-            pattern = "by a pattern." if is_dir(path) else f"by the pattern '{path}*'."
-            raise invalid(
-                f"{path} has no {kind}, and its {len(unlabelled)} frames seem to be projections: {sign}. Give a file "
-                f"that has {kind}. Only if these frames were all taken without {_ABSENT[kind]}, name them "
-                + (pattern if is_dir(path) or isinstance(other, tiff.TiffFile) else f"as {path}::/DATASET.")
-            )
+        found = other.projection_names()
+        where = f"{path}::{pattern_of(found)}" if is_file(path) and h5py.is_hdf5(path) else pattern_of(found)
+        self._require_label(kind, path, found, len(unlabelled), where, other.records_a_turn())
         return _flipped_like(flips, other, unlabelled)
+
+    def _require_label(
+        self, kind: FrameKind, path: Path, inside: Sequence[PurePath], frames: int, where: str, turns: bool = False
+    ) -> None:
+        """Pixels cannot show that frames are no projections. So a name must say it, unless there is only one."""
+        names = path.resolve().stem, inside[0].name
+        scan = PurePath(self._path.resolve().stem)
+        if frames > 1 and (turns or not any(says_only(kind, PurePath(name), scan) for name in names)):
+            raise invalid(
+                f"{path} has no frames that are labelled as {kind}, and its {frames} frames may be projections"
+                f"{', since its stage turns' * turns}. Give a file that has {kind}. Only if these frames were all "
+                f"taken without {_ABSENT[kind]}, name them as '{where}{'*' * exists(Path(where))}'."
+            )
 
     def _angles(self, locator: str) -> AngleList:
         path, inside = self._split(locator)
@@ -191,7 +212,9 @@ class _Opening:
         other = self._contents(path, Choices())
         if (angles := other.angles()) is None:
             raise invalid(f"{path} has no angles.")
-        return angles if angles.rivals else other.for_projections(angles)
+        if (labels := other.labels()) is not None and other.lists_every_frame(angles):
+            return dataclasses.replace(angles, values=of_projections(angles.values, labels))
+        return angles
 
     def _split(self, locator: str) -> tuple[Path, str | None]:
         """The file, and the path inside it."""

@@ -91,7 +91,8 @@ def ids_of_files(
     ids = _of_one_frame_each(counters, others, names)
     if ids.doubt or max(sizes) == 1:
         return ids
-    places = places_of(ids, len(names), None)
+    skips = np.diff(ids.projections).min() not in (1, sizes[0])  # The numbers count either files or frames.
+    places = None if skips else places_of(ids, len(names), None)
     if places is not None and (places[-1] < len(names) or (len(set(sizes[:-1])) == 1 and sizes[-1] <= sizes[0])):
         firsts = places * sizes[0] if places[-1] >= len(names) else np.cumsum([0, *sizes[:-1]])
         return FrameIds(

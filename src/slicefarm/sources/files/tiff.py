@@ -9,12 +9,15 @@ from pathlib import Path, PurePath
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
 from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files import splits
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, listed, reading
-from slicefarm.sources.files.named_frames import NamedFrames
-from slicefarm.sources.files.names import in_natural_order
-from slicefarm.sources.files.tiff_pages import frames_in, pixel_size_um
+from slicefarm.sources.files.further_axes import Selection, several_runs
+from slicefarm.sources.files.named_frames import NamedFrames, in_turn
+from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of
+from slicefarm.sources.files.tiff_axes import CHANNEL
+from slicefarm.sources.files.tiff_pages import channels_in, frames_in, pixel_size_um
 
 _SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 _ANGLE_FILE = re.compile(r".*(angle|theta|rotation).*\.(txt|csv|tsv|dat|npy)|.*\.(tlt|rawtlt|ang)|angles", re.I)
@@ -34,9 +37,9 @@ def matching(pattern: str, folder: Path) -> list[Path]:
 class TiffFile(Contents):
     """One file, whose pages are all projections."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, selection: Selection) -> None:
         super().__init__(str(path))
-        self._path, self._frames = path, frames_in(path)
+        self._path, self._selection, self._frames = path, selection, frames_in(path, selection)
 
     def frames(self, kind: FrameKind) -> list[Frame]:
         return self._frames if kind == "projections" else []
@@ -44,11 +47,26 @@ class TiffFile(Contents):
     def pixel_size_um(self) -> float | None:
         return pixel_size_um(self._path)
 
+    def projection_names(self) -> list[PurePath]:
+        return [self._path]
+
+    def refuse_a_first_part(self) -> None:
+        """It has the name of the whole stack, so it is easily taken for that."""
+        folder, own = self._path.parent, PurePath(self._path.name)
+        beside = [PurePath(path.name) for path in matching(f"{glob.escape(own.name.partition('.')[0])}*", folder)]
+        for rest in by_series([name for name in beside if splits.may_lead(own, [name])]).values():
+            pages = [len(frames_in(folder / name, self._selection)) for name in (own, *rest)]
+            if splits.follows_at_once(own, rest) and splits.are_cut_at_one_size(pages):
+                raise invalid(
+                    f"{self._path} seems to go on in {rest[0]}. Give the folder {folder} in its place, with "
+                    f"--projections '{pattern_of([own])},{pattern_of(rest)}'. If it is a whole scan, name just it."
+                )
+
 
 class TiffFolder(NamedFrames):
     """The files in a folder and in the folders directly inside it. `taken` are the user's flats and darks."""
 
-    def __init__(self, folder: Path, choices: Choices, taken: Sequence[Path] = ()) -> None:
+    def __init__(self, folder: Path, choices: Choices, selection: Selection, taken: Sequence[Path] = ()) -> None:
         self._folder, pattern = folder, choices.projections
         with reading(folder):
             paths = itertools.chain(folder.glob("[!.]*"), folder.glob("[!.]*/[!.]*"))
@@ -56,11 +74,29 @@ class TiffFolder(NamedFrames):
         if not (tiffs := list(filter(_is_named_tiff, self._all))):
             inside = [name for name in self._all if name.suffix.lower() in (".h5", ".hdf5", ".nx", ".nxs")]
             raise invalid(f"{folder} has no TIFF files." + (f" Name one scan: {listed(inside)}." if inside else ""))
-        matches = [] if pattern is None else matching(pattern, folder) or matching(pattern, Path())
-        if pattern is not None and not matches:
+        chosen = (
+            in_turn(pattern, lambda one: self._inside(matching(one, folder) or matching(one, Path())))
+            if pattern
+            else []
+        )
+        if pattern is not None and not chosen:
             raise invalid(f"No TIFF file in {folder} matches --projections {pattern}.")
-        chosen, others = self._inside(matches), self._inside(taken)
-        super().__init__(str(folder), tiffs, lambda name: frames_in(folder / name), chosen, others, choices.sinograms)
+        super().__init__(
+            str(folder),
+            tiffs,
+            lambda name: frames_in(folder / name, selection),
+            chosen,
+            self._inside(taken),
+            choices.sinograms,
+        )
+        # tifffile calls the frames of a plain stack channels. So they count as such only in a file for each angle.
+        files = self.names["projections"]
+        channels = channels_in(folder / files[0]) if 1 < self._count(files[:1]) < len(files) else 1
+        if channels > 1 and CHANNEL not in selection:
+            raise several_runs(folder, {"file": len(files), CHANNEL: channels})
+
+    def projection_names(self) -> list[PurePath]:
+        return [self._folder / name for name in self.names["projections"]]
 
     def angles(self) -> AngleList | None:
         lists = [name for name in self._all if _ANGLE_FILE.fullmatch(name.name) and is_file(self._folder / name)]

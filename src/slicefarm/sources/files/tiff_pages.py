@@ -11,9 +11,11 @@ import tifffile
 
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files.contents import Frame, in_micrometres, reading
+from slicefarm.sources.files.further_axes import Selection
+from slicefarm.sources.files.tiff_axes import CHANNEL, axes_of, selected_pages
 from slicefarm.sources.source import Pixels
 
-_FAILURES = (ValueError, RuntimeError, LookupError, TypeError, ArithmeticError, struct.error)
+_FAILURES = (ValueError, RuntimeError, LookupError, TypeError, ArithmeticError, SyntaxError, struct.error)
 
 
 class TiffStack:
@@ -46,7 +48,7 @@ class TiffStack:
             return band
 
 
-def frames_in(path: Path) -> list[Frame]:
+def frames_in(path: Path, selection: Selection) -> list[Frame]:
     frames: list[Frame] = []
     with reading(path, *_FAILURES), _errors_raised(), _opened(path) as file:
         for page in (page.aspage() for page in file.pages):
@@ -57,9 +59,15 @@ def frames_in(path: Path) -> list[Frame]:
             frames += (
                 Frame(stack, index, sum(page.databytecounts) * (stack.packed and count == 1)) for index in range(count)
             )
-    if not frames:
-        raise invalid(f"{path} has no image.")
-    return frames
+        if not frames:
+            raise invalid(f"{path} has no image.")
+        is_lone = len(frames) == 1 and not file.is_micromanager  # Its description may be that of a whole folder.
+        return frames if is_lone else [frames[page] for page in selected_pages(file, path, len(frames), selection)]
+
+
+def channels_in(path: Path) -> int:
+    with reading(path, *_FAILURES), _opened(path) as file:
+        return axes_of(file).get(CHANNEL, 1)
 
 
 def pixel_size_um(path: Path) -> float | None:

@@ -1,4 +1,4 @@
-"""Stacks that show stored frames in another way: flipped, as unsigned counts, or across sinograms."""
+"""Other views of stored frames: flipped, as unsigned counts, on another dark level, or across sinograms."""
 
 from collections.abc import Sequence
 
@@ -27,6 +27,27 @@ def viewed(frames: Sequence[Frame], flips: Flips, unsigned: bool = False) -> lis
     if not any(flips) and not unsigned:
         return list(frames)
     return [Frame(_View(frame.stack, flips, unsigned), frame.number) for frame in frames]
+
+
+class _Shifted:
+    def __init__(self, stack: Stack, shift: Pixels) -> None:
+        self._stack, self._shift, self.dtype = stack, shift, stack.dtype
+        self.name, self.path, self.frame_shape, self.packed = stack.name, stack.path, stack.frame_shape, stack.packed
+
+    def read(self, index: int, rows: range) -> Pixels:
+        pixels = self._stack.read(index, rows)
+        shifted = pixels + self._shift[rows.start : rows.stop]
+        if self.dtype.kind != "f":  # The maximum marks a pixel that measured nothing.
+            limits = np.iinfo(self.dtype)
+            shifted = np.where(pixels == limits.max, pixels, np.rint(shifted).clip(limits.min, limits.max))
+        return np.asarray(shifted, self.dtype)
+
+
+def on_other_darks(flats: Sequence[Frame], own: Sequence[Frame], darks: Sequence[Frame]) -> list[Frame]:
+    """The flats as they would be over `darks`, which the engine subtracts, in place of their `own`."""
+    wanted, had = (sum(frame.read().astype(np.float64) / len(some) for frame in some) for some in (darks, own))
+    shift = np.asarray(wanted - had)
+    return [flat if flat.is_blank() else Frame(_Shifted(flat.stack, shift), flat.number) for flat in flats]
 
 
 class _Sinograms:

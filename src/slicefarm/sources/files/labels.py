@@ -1,0 +1,40 @@
+"""Whether images that are named as flats or darks are plainly this scan's, or only candidates to choose from."""
+
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import PurePath
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files import names
+from slicefarm.sources.files.contents import listed
+
+_WHEN = "before|after|pre|post|start|end|begin|initial|final|opening|closing|first|last|middle|mid|between"
+_EXPOSURE = re.compile(r"(?<![0-9])(?<![0-9]m)[0-9]+(?:[.p][0-9]+)?[ _]?(?:[mu]?s|m?sec)(?![a-z])", re.I)
+_FLATS = re.compile(r"(?:flat|white)(?:field)?s?|ff|ob")
+
+
+def require_plain(
+    where: str, kind: FrameKind, found: Sequence[PurePath], projection: PurePath, are_as_many: bool
+) -> None:
+    """Series from before and after the scan are one set. They may be `as_many` frames as the projections."""
+    candidates = defaultdict[object, list[PurePath]](list)
+    for name in found:
+        timeless = (re.sub(f"^(?:{_WHEN})|(?:{_WHEN})$", "", word).removesuffix("s") for word in names.words(name))
+        candidates[frozenset(filter(None, timeless)), *_EXPOSURE.findall(str(name))].append(name)
+    added = set(names.words(found[0])) - set(names.words(projection))
+    if len(candidates) > 1:
+        doubt = f"several series that are named as {kind}"
+    elif kind == "darks" and any(map(_FLATS.fullmatch, added)):
+        doubt = "darks that are named for the flats"
+    elif names.is_processed(found[0], projection) or (are_as_many and not names.says_only(kind, found[0], projection)):
+        doubt = f"images that are named as {kind}, but may be a processed copy of the projections"
+    else:
+        return
+    series = (some for candidate in candidates.values() for some in names.by_series(candidate).values())
+    own_darks = " If the flats have darks of their own, name those with --darks-of-flats." * (kind == "darks")
+    raise invalid(
+        f"{where} has {doubt}: {listed(f'{names.pattern_of(some)} ({len(some)})' for some in series)}. "
+        f"Name the projections' {kind} with --{kind} 'PATTERN'.{own_darks}"
+    )

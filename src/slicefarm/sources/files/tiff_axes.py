@@ -1,0 +1,58 @@
+"""The axes along which a TIFF file says that its pages lie: in OME's XML, or as ImageJ or tifffile describe them."""
+
+import json
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from xml.etree import ElementTree
+
+import tifffile
+
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files.further_axes import Selection, described
+
+CHANNEL = "channel"
+_NAMES = {"C": CHANNEL, "T": "time", "Z": "z"}
+
+
+def selected_pages(file: tifffile.TiffFile, path: Path, pages: int, selection: Selection) -> Sequence[int]:
+    if (places := _places_by_micromanager(file)) and len(places[CHANNEL]) == pages:
+        fixed = selection.of(path, axes_of(file))
+        return [page for page in range(pages) if all(places[axis][page] == index for axis, index in fixed.items())]
+    if math.prod((sizes := axes_of(file)).values()) == pages:
+        return selection.images(path, sizes)
+    if sum(size > 1 for size in sizes.values()) > 1:
+        raise invalid(
+            f"{path} says that its images lie along several axes, {described(sizes)}, but it has {pages} images. So it "
+            "is not known which is which. Save the projections of one channel as a stack of their own."
+        )
+    return range(pages)
+
+
+def axes_of(file: tifffile.TiffFile) -> dict[str, int]:
+    """Their sizes, with the slowest first."""
+    if places := _places_by_micromanager(file):
+        return {axis: max(indexes) + 1 for axis, indexes in places.items()}
+    page = file.pages.first
+    if page.is_ome and (images := ElementTree.fromstring(page.description).findall("{*}Image/{*}Pixels")):
+        order = reversed(images[0].attrib["DimensionOrder"][2:])
+        sizes = {_NAMES[letter]: int(images[0].attrib[f"Size{letter}"]) for letter in order}
+        return {"position": len(images), **sizes}
+    if imagej := file.imagej_metadata:
+        keys = {"time": "frames", "z": "slices", CHANNEL: "channels"}
+        return {axis: int(imagej.get(key, 1)) for axis, key in keys.items()}
+    if (page.shaped_description or "").startswith("{"):
+        about = json.loads(page.shaped_description or "")
+        shape = about["shape"][:-1] if about["shape"][-1] == 1 < page.imagewidth else about["shape"]
+        letters = about.get("axes") or "Q" * len(shape)
+        return {_NAMES.get(letters[k], f"axis{k}"): size for k, size in enumerate(shape[:-2])}
+    return {}
+
+
+def _places_by_micromanager(file: tifffile.TiffFile) -> dict[str, list[int]]:
+    """Each page's place on each axis. Its sizes are those of the plan, and it may cut a file between two channels."""
+    index = (file.micromanager_metadata or {}).get("IndexMap")
+    if index is None or not len(index := index[index[:, 4] > 0]):
+        return {}
+    in_order = index[index[:, 4].argsort()]  # By where each page is in the file.
+    return dict(zip((CHANNEL, "z", "time", "position"), in_order.T[:4].tolist(), strict=True))

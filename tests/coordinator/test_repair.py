@@ -3,7 +3,8 @@ from hypothesis import settings as hypothesis_settings
 from hypothesis import strategies as st
 
 from slicefarm.blobs.protocol import Listing
-from slicefarm.coordinator.core.upkeep.repair import Copy, plan_repairs
+from slicefarm.coordinator.core.upkeep.repair import Copy, Targets, plan_repairs
+from slicefarm.coordinator.core.upkeep.room import Space
 from slicefarm.model.config import StoreNode
 from slicefarm.model.records import Record, blob_name
 
@@ -15,14 +16,19 @@ STORES = {
 BLOB = blob_name("slices/0", "d1")
 
 
+def ample(stores, draining=()):
+    spaces = {name: Space(1e12) for name, store in stores.items() if store.zone == "tier" and name not in draining}
+    return Targets(stores, spaces, lambda _: 0)
+
+
 def plan(holders, disks, ended=False, damaged=(), draining=()):
     listings = {store: Listing(set(blobs), {BLOB} if store in damaged else set(), "") for store, blobs in disks.items()}
     records = {"slices/0": Record("d1", holders)} if holders else {}
-    return plan_repairs(records, listings, STORES, list(disks), ended, draining)
+    return plan_repairs(records, listings, ample(STORES, draining), ended, draining)
 
 
 def test_a_lost_copy_is_made_again_on_another_machine():
-    assert plan(("a", "b"), {"a": [BLOB], "a2": [], "c": ["x.0.0"]}).copies == [Copy(BLOB, "a", "c")]
+    assert plan(("a", "b"), {"a": [BLOB], "a2": [], "c": ["x.0.0"]}).copies == [Copy(BLOB, "a", "c", below_mark=True)]
 
 
 def test_two_copies_on_one_machine_count_as_one_and_neither_is_dropped():
@@ -101,6 +107,6 @@ def test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy(
 def test_only_a_copy_on_an_awaited_store_is_waited_for():
     def copies(holders):
         listings = {"a": Listing({BLOB}, set(), ""), "c": Listing(set(), set(), "")}
-        return plan_repairs({"slices/0": Record("d1", holders)}, listings, STORES, ["c"], True, awaited={"b"}).copies
+        return plan_repairs({"slices/0": Record("d1", holders)}, listings, ample(STORES), True, awaited={"b"}).copies
 
     assert (copies(("a", "b")), copies(("a", "c"))) == ([], [Copy(BLOB, "a", "c")])

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -357,15 +356,15 @@ async def test_a_copy_that_fails_holds_up_only_those_that_must_fail_too(code, ma
 
     (stores := SetsOfNames(config())).copy = copy
     copies = [Copy("bad", "s0", "s1"), Copy("a", "s0", "s1"), Copy("b", "s0", "s2"), Copy("c", "s1", "s2")]
-    copier = Copier(stores, Counter())
-    assert (await copier.take_a_round("5c", copies, 1, streams=1), list(copier.shunned)) == (made, shunned)
+    copier = Copier(stores, Stage().farm)
+    assert (await copier.take_a_round("5c", copies, streams=1), list(copier.shunned)) == (made, shunned)
 
 
 async def test_copies_that_share_a_slow_link_get_the_time_that_they_need(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.copier._USUAL_S", 0.01)
     (stores := SetsOfNames(config())).copy = lambda *_: asyncio.sleep(0.05)
-    copier = Copier(stores, Counter())
-    assert any([await copier.take_a_round("5c", [Copy("a", "s0", "s1")], 1, streams=1) for _ in range(6)])
+    copier = Copier(stores, Stage().farm)
+    assert any([await copier.take_a_round("5c", [Copy("a", "s0", "s1")], streams=1) for _ in range(6)])
 
 
 async def test_a_target_that_has_failed_is_chosen_last():

@@ -24,6 +24,7 @@ from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.drains import Drains, Marks
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
+from tests.coordinator.test_repair import ample
 from tests.store.test_copies import WillingPeers
 
 
@@ -229,7 +230,7 @@ async def test_a_write_that_is_paused_while_its_stores_are_drained_and_wiped_kee
     def audit(draining=()):
         listings = {store: Listing({blob} if store in having else set(), set(), "") for store in stores}
         records = ScanKeys("5c").records_in(ledger.values)
-        repairs = plan_repairs(records, listings, stores, list(stores), ended=False, draining=draining)
+        repairs = plan_repairs(records, listings, ample(stores, draining), ended=False, draining=draining)
         having.difference_update(repairs.drops)
         having.update(copy.target for copy in repairs.copies)
         return repairs

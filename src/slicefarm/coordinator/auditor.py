@@ -34,7 +34,7 @@ from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
-from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs, spare_manifest
+from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, Targets, layout_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.coordinator.scrubber import Scrubber
@@ -83,7 +83,7 @@ class Auditor:
         self._waiting_audit_at: dict[str, float] = {}
         self._gone_from_archive: set[str] = set()
         """Deleted scans that only some store still holds. Their retries must not keep archiving from its turn."""
-        self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
+        self._copier, self._watcher = Copier(stores, term.farm), Watcher(term.farm, stores)
         self._reread_at: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}
         self._erasing_since: dict[str, float] = {}
@@ -171,17 +171,16 @@ class Auditor:
         else:
             self._farm.losses.unreadable(name, False, MANIFEST_SLOT, failure.detail)
         self._term.act()
-        targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
-        plan = plan_repairs(records, listings, self._stores.nodes, targets, True, draining, (), self._copier.shunned)
+        targets = self._targets()
+        plan = plan_repairs(records, listings, targets, True, draining)
         held = set[str]().union(*(listing.sound | listing.damaged for listing in listings.values()))
         copies = plan.copies or self._hand_over(header.id, held, listings, targets)
-        await self._copier.take_a_round(header.id, copies, _USUAL_BLOB_BYTES, streams=len(listings))
+        await self._copier.take_a_round(header.id, copies, streams=len(listings))
         return None
 
-    def _hand_over(self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], to: list[str]) -> list[Copy]:
+    def _hand_over(self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], to: Targets) -> list[Copy]:
         draining, noted = self._farm.fleet.draining, self._farm.audits.handed_over
-        targets = sorted(to, key=lambda store: self._copier.shunned.get(store, 0))
-        copies, noted[scan_id] = plan_hand_over(blobs, listings, self._stores.nodes, targets, draining)
+        copies, noted[scan_id] = plan_hand_over(blobs, listings, to, draining)
         if not noted[scan_id]:
             del noted[scan_id]
         return copies
@@ -191,9 +190,9 @@ class Auditor:
         listings, _ = await self._broadcast.list_scan(self._stores, header.id)
         leaving = [listings[store] for store in self._farm.fleet.draining if store in listings]
         held = set[str]().union(*(listing.sound | listing.damaged for listing in leaving))
-        targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
+        targets = self._targets()
         copies = self._hand_over(header.id, held, listings, targets)
-        await self._copier.take_a_round(header.id, copies, _USUAL_BLOB_BYTES, streams=len(listings))
+        await self._copier.take_a_round(header.id, copies, streams=len(listings))
 
     async def _archived(self, header: Header) -> set[str] | None:
         return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()
@@ -407,17 +406,12 @@ class Auditor:
         is_named = MANIFEST_SLOT in records
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
-        fleet, blob_bytes, nodes = self._farm.fleet, scan.blob_bytes, self._stores.nodes
-        running = not began.ended or self._farm.catalog.users_of(scan)
-        # Old scans leave the room that running ones were promised.
-        needed_bytes = blob_bytes + (0 if running else self._promised_bytes() / max(1, len(listings)))
-        targets = [store for store in listings if self._has_room(store, needed_bytes)]
-        awaited = set() if running else self._awaited(silent)
-        draining, shunned = set(fleet.draining), self._copier.shunned
+        targets, draining = self._targets(scan), set(self._farm.fleet.draining)
+        awaited = set() if not began.ended or self._farm.catalog.users_of(scan) else self._awaited(silent)
         # A damaged ledger may have lost a record of a complete scan. Its blob is then no orphan.
         knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
         repairs = await asyncio.to_thread(
-            plan_repairs, records, listings, nodes, targets, knows_all, draining, awaited, shunned
+            plan_repairs, records, listings, targets, knows_all, draining, awaited, running=began.phase == "active"
         )
         if repairs.at_risk:
             self._farm.audits.found_at_risk(scan.id)
@@ -466,7 +460,7 @@ class Auditor:
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()
         all_dropped = await self._drop(scan.id, repairs.drops, listings) and not repairs.unproven
-        copied = await self._copier.take_a_round(scan.id, repairs.copies, blob_bytes, streams=len(listings))
+        copied = await self._copier.take_a_round(scan.id, repairs.copies, streams=len(listings))
 
         if repairs.short:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
@@ -496,16 +490,15 @@ class Auditor:
     def _layout(self, kept: dict[str, set[str]], ended: bool) -> str:
         return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.nodes, ended)
 
-    def _promised_bytes(self) -> float:
-        """For both copies of all that running scans have still to save."""
-        return 2 * sum(
-            len(scan.unsaved) * scan.settings.frame_bytes + len(scan.unpublished) * scan.settings.packed_slice_bytes
-            for scan in self._farm.catalog.active()
-        )
+    def _targets(self, scan: Scan | None = None) -> Targets:
+        """Without the scan, the sizes of its blobs are unknown."""
 
-    def _has_room(self, store: str, size_bytes: float) -> bool:
-        report = self._farm.fleet.stores[store].report
-        return bool(report and report.takes_writes and report.free_bytes > size_bytes)
+        def size_of(slot: str) -> float:
+            if not scan:
+                return _USUAL_BLOB_BYTES
+            return scan.settings.frame_bytes if _is_a_frame(slot) else scan.settings.packed_slice_bytes
+
+        return Targets(self._stores.nodes, self._farm.spaces(), size_of, self._copier.shunned)
 
 
 def _lacks_records(scan: Scan) -> bool:

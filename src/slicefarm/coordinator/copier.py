@@ -3,10 +3,10 @@
 import asyncio
 import logging
 import time
-from collections import Counter
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import NO_COPY, TARGET_FAILED, BlobRequest, CopyRequest, RescueRequest
+from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.upkeep.repair import Copy
 from slicefarm.model.errors import Problem
 from slicefarm.net.complaints import Complaints
@@ -20,8 +20,8 @@ _PATIENCE_FACTOR, _MOST_PATIENCE, _PATIENCE_KEPT = 4, 256, 0.9
 
 
 class Copier:
-    def __init__(self, stores: Stores, counters: Counter[str]) -> None:
-        self._stores, self._counters, self._complaints = stores, counters, Complaints(log)
+    def __init__(self, stores: Stores, farm: Farm) -> None:
+        self._stores, self._farm, self._complaints = stores, farm, Complaints(log)
         self._failed_at: dict[str, float] = {}
         self._patience = 1.0
         """How many times its usual time a copy gets. Those that share a slow link would all be cut off together."""
@@ -31,16 +31,17 @@ class Copier:
         """The targets that have failed lately, and when."""
         return {store: at for store, at in self._failed_at.items() if time.monotonic() - at < _SHUN_TARGET_S}
 
-    async def take_a_round(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:
+    async def take_a_round(self, scan_id: str, copies: list[Copy], streams: int) -> int:
         """Returns how many were made."""
         waiting, copied, bad_sources, bad_targets = iter(copies[:_COPIES_A_ROUND]), 0, set[str](), set[str]()
 
         async def stream() -> None:
             nonlocal copied
             for copy in waiting:
-                if copy.source not in bad_sources and copy.target not in bad_targets:
+                if copy.source not in bad_sources and copy.target not in bad_targets and self._fits(copy):
                     try:
-                        await self._copy(scan_id, copy, blob_bytes)
+                        with self._farm.fleet.stores[copy.target].taking_a_copy(copy.size_bytes):
+                            await self._copy(scan_id, copy)
                         copied += 1
                     except Problem as problem:
                         self._complaints.add(f"Cannot copy from {copy.source} to {copy.target}", problem)
@@ -51,11 +52,16 @@ class Copier:
 
         await asyncio.gather(*(stream() for _ in range(streams)))
         self._failed_at |= dict.fromkeys(bad_targets, time.monotonic())
-        self._counters["repair_copies"] += copied
+        self._farm.counters["repair_copies"] += copied
         return copied
 
-    async def _copy(self, scan_id: str, copy: Copy, blob_bytes: int) -> None:
-        usual_s, patience, began = _USUAL_S + blob_bytes / _USUAL_BYTES_PER_S, self._patience, time.monotonic()
+    def _fits(self, copy: Copy) -> bool:
+        """Other scans' copies, or a new scan, may have taken the room since it was planned."""
+        space = self._farm.spaces().get(copy.target)
+        return bool(space and space.room_bytes(copy.below_mark) >= copy.size_bytes)
+
+    async def _copy(self, scan_id: str, copy: Copy) -> None:
+        usual_s, patience, began = _USUAL_S + copy.size_bytes / _USUAL_BYTES_PER_S, self._patience, time.monotonic()
         try:
             async with asyncio.timeout(patience * usual_s):
                 if copy.is_damaged:

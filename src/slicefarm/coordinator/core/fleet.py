@@ -1,10 +1,11 @@
 """Who is alive."""
 
+import contextlib
 import math
 import statistics
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -111,6 +112,27 @@ class Store:
     """What it held before the last one says nothing of now."""
     under_way_bytes: float = 0
     """Averaged over about `_CROWDING_S`."""
+    _incoming_bytes: float = 0
+    _unreported_bytes: tuple[float, float] = (0, 0)
+    """Of the copies that ended before its latest report came, and since. That one may have been made before them."""
+
+    @property
+    def free_bytes(self) -> float:
+        """Less the copies of upkeep that its report may not show yet."""
+        return max(0, self.report.free_bytes - self._incoming_bytes - sum(self._unreported_bytes)) if self.report else 0
+
+    def reported(self, report: StoreReport, now_s: float) -> None:
+        self.report, self.heard_s, self.silent_before_s, self.lost = report, now_s, 0, False
+        self._unreported_bytes = self._unreported_bytes[1], 0
+
+    @contextlib.contextmanager
+    def taking_a_copy(self, size_bytes: float) -> Iterator[None]:
+        self._incoming_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self._incoming_bytes -= size_bytes
+            self._unreported_bytes = self._unreported_bytes[0], self._unreported_bytes[1] + size_bytes
 
 
 class Fleet:
@@ -155,7 +177,7 @@ class Fleet:
         if not (before and self.is_up(report.name)):
             store.up_since_s = self.now_s
         returned = store.lost or not before
-        store.report, store.heard_s, store.silent_before_s, store.lost = report, self.now_s, 0, False
+        store.reported(report, self.now_s)
         return returned
 
     def time_passed(self, elapsed_s: float, held_up: bool = False) -> bool:

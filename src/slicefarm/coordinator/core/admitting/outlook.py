@@ -26,6 +26,7 @@ from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.placement import room_for_pairs
 from slicefarm.model.scan import ScanSettings
 
 Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]
@@ -235,10 +236,4 @@ class Outlook:
 
 def room_bytes(fleet: Fleet) -> float | None:
     """For data that needs two copies in the tier, with a machine to spare. None if two machines are not running."""
-    free_by_machine = Counter[str]()
-    for store in fleet.tier_in_use():
-        free_by_machine[store.node.failure_domain] += store.report.free_bytes if store.report else 0
-    free = sorted(free_by_machine.values())
-    if len(free) > 2 and free[-3] > free[-2] / 2:  # Unless the others are nearly full.
-        free.pop()
-    return min(sum(free) / 2, sum(free[:-1])) if len(free) > 1 else None
+    return room_for_pairs({store.node: store.free_bytes for store in fleet.tier_in_use()}, spare=True)

@@ -1,11 +1,12 @@
 """Whether a node can be spared, and how a store gets rid of copies that nothing may drop."""
 
 from collections.abc import Collection, Container, Mapping
+from dataclasses import replace
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.upkeep.repair import Copy
-from slicefarm.model.config import StoreNode, one_a_machine
+from slicefarm.coordinator.core.upkeep.repair import Copy, Targets
+from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem
 
 
@@ -38,11 +39,7 @@ def is_needed_for_frames(name: str, fleet: Fleet) -> bool:
 
 
 def plan_hand_over(
-    blobs: set[str],
-    listings: Mapping[str, Listing],
-    stores: Mapping[str, StoreNode],
-    targets: list[str],
-    draining: Collection[str],
+    blobs: set[str], listings: Mapping[str, Listing], targets: Targets, draining: Collection[str]
 ) -> tuple[list[Copy], dict[str, str]]:
     """For blobs that have no sound copy, or no record. They stay where they are, but two other machines get them too.
 
@@ -50,18 +47,17 @@ def plan_hand_over(
 
     Returns the copies to make, and the summary of each draining store that holds only what is handed over.
     """
-    copies, done = list[Copy](), set[str]()
-    homes = [store for store in targets if stores[store].zone == "tier" and store not in draining]
+    copies, done, stores = list[Copy](), set[str](), targets.stores
     for blob in sorted(blobs):
         sound = [store for store, listing in listings.items() if blob in listing.sound]
         holders = sound or [store for store, listing in listings.items() if blob in listing.damaged]
         staying = one_a_machine([store for store in holders if store not in draining], stores)
-        taken = {stores[store].failure_domain for store in staying}
-        free = [store for store in homes if stores[store].failure_domain not in taken]
         if len(staying) >= 2:
             done.add(blob)
-        elif free and (sources := sorted(store for store in holders if store in draining) or sound):
-            # Two copies are seldom damaged in the same place, so each gets its turn.
-            copies.append(Copy(blob, sources[len(staying) % len(sources)], free[0], is_damaged=not sound))
+        # Two copies are seldom damaged in the same place, so each gets its turn.
+        elif (sources := sorted(store for store in holders if store in draining) or sound) and (
+            copy := targets.next_copy(blob, sources[len(staying) % len(sources)], staying, listings)
+        ):
+            copies.append(replace(copy, is_damaged=not sound))
     held = {store: listings[store] for store in draining if store in listings}
     return copies, {store: it.summary for store, it in held.items() if done and it.sound | it.damaged <= done}

@@ -1,12 +1,17 @@
 """What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import UNREADABLE, Listing, summary_of
+from slicefarm.coordinator.core.upkeep.room import Space
 from slicefarm.model.config import StoreNode, one_a_machine
+from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name, blob_slot
+
+_MUCH_FULLER = 0.03
+"""A surplus copy leaves the fullest store. New holders cost a new manifest, so a smaller difference does not count."""
 
 
 @dataclass(frozen=True)
@@ -14,7 +19,46 @@ class Copy:
     blob: str
     source: str
     target: str
+    size_bytes: float = 0
+    """At most."""
+    below_mark: bool = False
+    """It only stands in for one on a silent store, so it must not fill its target past the high-water mark."""
     is_damaged: bool = False
+
+
+@dataclass
+class Targets:
+    """Finds stores for the new copies of one scan, and charges each copy against its target's room."""
+
+    stores: Mapping[str, StoreNode]
+    spaces: Mapping[str, Space]
+    """Of those that may get copies."""
+    size_of: Callable[[str], float]
+    """A blob's bytes at most, by its slot."""
+    shunned: Mapping[str, float] = field(default_factory=dict)
+    """These come last, and among them the one that failed last."""
+    _planned: Counter[str] = field(default_factory=Counter)
+    _planned_bytes: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+
+    def next_copy(
+        self, blob: str, source: str, staying: list[str], listings: Mapping[str, Listing], below_mark: bool = False
+    ) -> Copy | None:
+        offers = (
+            Offer(
+                self.stores[store],
+                drawbacks=(self.shunned.get(store, 0),),
+                room_bytes=space.room_bytes(below_mark) - self._planned_bytes[store],
+                load=self._planned[store] + len(listings[store].sound),
+            )
+            for store, space in self.spaces.items()
+            if store in listings
+        )
+        size_bytes = self.size_of(blob_slot(blob))
+        for target in place(1, offers, size_bytes, beside=[self.stores[store] for store in staying]):
+            self._planned[target] += 1
+            self._planned_bytes[target] += size_bytes
+            return Copy(blob, source, target, size_bytes, below_mark)
+        return None
 
 
 @dataclass
@@ -98,34 +142,27 @@ def spare_manifest(listings: Mapping[str, Listing]) -> Record | None:
 def plan_repairs(
     records: Mapping[str, Record],
     listings: Mapping[str, Listing],
-    stores: Mapping[str, StoreNode],
-    targets: list[str],
+    targets: Targets,
     ended: bool,
     draining: Collection[str] = (),
     awaited: Collection[str] = (),
-    shunned: Mapping[str, float] = {},
+    running: bool = False,
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
-    `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended, and
-    everything moves off stores that are `draining`. Copies on the silent stores that are `awaited` are not made again.
-    Targets that are `shunned` come last, and among them the one that failed last.
+    Slices move to the tier once their scan has ended, and everything moves off stores that are `draining`. Copies on
+    the silent stores that are `awaited` are not made again. A scan that is `running` may pass the high-water mark.
     """
 
     def must_leave(store: str) -> bool:
         return store in draining or (ended and stores[store].zone != "tier")
 
-    repairs, moves, planned = Repairs(), list[Copy](), Counter[str]()
-    homes = [store for store in targets if stores[store].zone == "tier" and store not in draining]
+    def as_keeper(store: str, record: Record) -> Offer:
+        fill = targets.spaces[store].fill if store in targets.spaces else 0
+        is_new = store not in record.holders
+        return Offer(stores[store], (store in draining, stores[store].zone != "tier", fill + is_new * _MUCH_FULLER))
 
-    def next_copy(blob: str, source: str, staying: list[str]) -> Copy | None:
-        taken = {stores[store].failure_domain for store in staying}
-        if not (free := [store for store in homes if stores[store].failure_domain not in taken]):
-            return None
-        target = min(free, key=lambda store: (shunned.get(store, 0), planned[store] + len(listings[store].sound)))
-        planned[target] += 1
-        return Copy(blob, source, target)
-
+    repairs, moves, stores = Repairs(), list[Copy](), targets.stores
     found: defaultdict[str, list[str]] = defaultdict(list)
     for store, listing in listings.items():
         for blob in listing.sound:
@@ -133,8 +170,7 @@ def plan_repairs(
     keepers, silent = dict[str, tuple[str, list[str]]](), stores.keys() - listings.keys()
     for slot, record in records.items():
         blob = blob_name(slot, record.digest)
-        best = sorted(found[blob], key=lambda s: (s in draining, stores[s].zone != "tier", s not in record.holders))
-        kept = one_a_machine(best, stores)[:2]
+        kept = place(2, [as_keeper(store, record) for store in found[blob]])
         if len(kept) == 2:
             keepers[slot] = blob, kept
         if not kept:
@@ -156,7 +192,8 @@ def plan_repairs(
             repairs.waiting += 1
         elif len(staying) < 2:
             repairs.at_risk |= len(kept) < 2
-            if copy := next_copy(blob, kept[0], staying):
+            stands_in = len(kept) == len(staying) and not silent.difference(draining).isdisjoint(holders)
+            if copy := targets.next_copy(blob, kept[0], staying, listings, below_mark=stands_in and not running):
                 (repairs.copies if len(kept) < 2 else moves).append(copy)
             else:
                 repairs.short += 1
@@ -168,7 +205,7 @@ def plan_repairs(
             staying = one_a_machine([store for store in found[blob] if store not in draining], stores)
             if len(staying) >= 2:
                 moved.add(blob)
-            elif copy := next_copy(blob, (staying or found[blob])[0], staying):
+            elif copy := targets.next_copy(blob, (staying or found[blob])[0], staying, listings):
                 moves.append(copy)
     repairs.copies += moves
 

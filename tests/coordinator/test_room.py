@@ -1,0 +1,155 @@
+"""Repairs on stores that are nearly full. Every blob here takes as much as admission reckons with."""
+
+import itertools
+from collections import defaultdict
+
+import pytest
+
+from slicefarm.blobs.protocol import TARGET_FAILED, Listing
+from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.salvage import Salvage
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.records import Record, blob_name
+from tests.coordinator.memory_ledger import MemoryLedger
+from tests.coordinator.stage import Stage, config, settings
+from tests.coordinator.test_upkeep import SetsOfNames, Term
+
+SMALL = settings(rows=4, columns=16, angles=12)
+DISK_BYTES = 1000 * SMALL.frame_bytes
+
+
+class SmallDisks(SetsOfNames):
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.held = {store: defaultdict(set) for store in self.nodes}
+
+    def free_bytes(self, store):
+        return DISK_BYTES - sum(size_of(blob) for blobs in self.held[store].values() for blob in blobs)
+
+    async def list_blobs(self, store, scan_id):
+        self.reach(store)
+        return Listing(set(self.held[store][scan_id]), set(), "ticket")
+
+    async def summarise(self, store, scan_ids):
+        return {each: (await self.list_blobs(store, each)).summary for each in scan_ids}
+
+    async def drop(self, store, request):
+        self.held[store][request.scan_id].difference_update(request.blobs)
+
+    async def copy(self, store, request):
+        if self.free_bytes(request.to) < size_of(request.blob):
+            raise Problem(503, TARGET_FAILED, "It is full.")
+        self.held[request.to][request.scan_id].add(request.blob)
+
+    async def put_copy(self, store, scan_id, batch):
+        self.held[store][scan_id].update(batch.blobs)
+
+
+def size_of(blob):
+    return {"manifest": 0, "slices": SMALL.packed_slice_bytes}.get(blob.partition(".")[0], SMALL.frame_bytes)
+
+
+class Filling(Stage):
+    def __init__(self, **fields):
+        self.disks, self.scans = SmallDisks(config(**fields)), []
+        self._pairs = itertools.cycle(itertools.combinations(self.disks.nodes, 2))
+        super().__init__(**fields)
+        term = Term(self.farm, self.disks)
+        term.salvage = Salvage(self.farm.fleet, self.disks, MemoryLedger(self.ledger))
+        self.auditor = Auditor(term, self.disks)
+
+    def stores_report(self):
+        for store in self.disks.nodes.keys() - self.disks.silent:
+            sizes = {"free_bytes": int(self.disks.free_bytes(store)), "total_bytes": DISK_BYTES}
+            self.farm.store_reported(StoreReport(name=store, boot="1", rates=self.rates, **sizes))
+
+    def fills(self):
+        return [1 - self.disks.free_bytes(store) / DISK_BYTES for store in self.disks.nodes]
+
+    def open(self, angles=12):
+        self.scans.append(self.accept(f"g/{len(self.scans)}", settings(rows=4, columns=16, angles=angles)))
+        return self.scans[-1]
+
+    def write(self, scan, blob):
+        """As a store does, it passes over those that are silent or full."""
+        for pair in itertools.islice(self._pairs, 100):
+            if all(s not in self.disks.silent and self.disks.free_bytes(s) >= size_of(blob) for s in pair):
+                for store in pair:
+                    self.disks.held[store][scan.id].add(blob)
+                return pair
+        raise AssertionError(f"There is no room for an accepted scan: {self.fills()}")
+
+    def send(self, scan):
+        for slot in list(scan.unsaved):
+            self.farm.frames_seen(scan, {slot: Record("d1", self.write(scan, blob_name(slot, "d1")))})
+        for row in range(4):
+            self.result("w0", scan, row, holders=self.write(scan, blob_name(f"slices/{row}", "d1")))
+        self.stores_report()
+
+    async def audit_all(self, passes=4):
+        """The stores report only between passes, so each pass plans on the same stale figures."""
+        for _ in range(passes):
+            for scan in self.scans:
+                await self.auditor._take_turn(scan.id)
+            self.wait(0.2)
+
+    def single_copies(self):
+        records = (record for scan in self.scans for record in scan.records.values())
+        return sum(not self.disks.silent.isdisjoint(record.holders) for record in records)
+
+
+async def without_one_of(stores, fill):
+    stage = Filling(stores=stores, repair_after_s=1)
+    while sum(stage.fills()) / stores < fill:
+        stage.send(stage.open())
+    await stage.audit_all(passes=2)
+    stage.disks.silent.add("s0")
+    stage.wait(4)
+    return stage
+
+
+@pytest.mark.parametrize("stalled", [False, True])
+@pytest.mark.parametrize("drained", [False, True])
+async def test_repairs_and_drains_leave_an_accepted_scan_its_room(drained, stalled):
+    stage = await without_one_of(3, 0.7)
+    scan = stage.open(angles=150)
+    stage.wait(70 * stalled)
+    assert (scan.state == "stalled") == stalled
+    stage.farm.draining_requested("s0", drained)
+    before = stage.single_copies()
+    await stage.audit_all()
+    assert stage.single_copies() < before
+    stage.send(scan)
+    assert scan.state == "complete"
+
+
+@pytest.mark.parametrize(("stores", "fill"), [(3, 0.7), (4, 0.8), (6, 0.86)])
+async def test_new_scans_are_accepted_during_a_long_outage_and_the_stores_are_level_after_it(stores, fill):
+    stage = await without_one_of(stores, fill)
+    await stage.audit_all()
+    assert stage.fills()[1:] == pytest.approx([0.9] * (stores - 1), abs=0.005)
+    stage.send(stage.open())
+    stage.disks.silent.clear()
+    for scan in stage.scans:
+        stage.wait(0.1)
+        await stage.auditor._take_turn(scan.id)
+    assert max(stage.fills()) - min(stage.fills()) < 0.06
+    assert sum(stage.fills()) / stores < fill + 0.06
+
+
+async def test_copies_of_a_store_that_is_gone_for_good_are_made_past_the_high_water_mark():
+    stage = await without_one_of(3, 0.62)
+    await stage.audit_all()
+    assert stage.single_copies()
+    stage.farm.draining_requested("s0", True)
+    await stage.audit_all()
+    assert not stage.single_copies()
+
+
+def test_a_disk_that_other_programs_have_filled_past_the_mark_still_takes_repairs():
+    stage = Stage(free_gb=50)
+    stage.stores = {"total_bytes": int(1e12)}
+    stage.finish(stage.accept("g/a", SMALL))
+    stage.stores_report()
+    assert stage.farm.spaces()["s0"].room_bytes(below_mark=True) == pytest.approx(45e9, rel=0.01)

@@ -64,3 +64,15 @@ The test is `test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone`
 
 **The wait after an upgrade was run from end to end,** on a cluster that 0.7.0 itself had written. Health warned of the deleted scan and named the file to create, also after the leader had restarted.
 15 s after `sole-owner` the scan was gone from both trees and the warning had ended, and the next deletion needed no step. `test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive` checks the same.
+
+**The bare mount point was closed in 0.9.0, by the step that is rejected above.** The guesses from `/etc/fstab`, mount units and `/mnt` are deleted, and a new archive waits for
+`slicefarm begin-archive`. `up` still starts, and stores keep their copies meanwhile, so a script that lacks the step loses nothing.
+
+| Kept without the step | Why it is no guess |
+|---|---|
+| A folder with the identity file, or with most of the archived scans | It has been the archive |
+| A folder inside that of `up` | `up` lays that folder out itself |
+| A folder that `up` creates directly in an ancestor of its own, other than `/` | A mount point exists before its mount, and a mount over the ancestor would hide the cluster too |
+
+Taking `up --archive-dir` itself for the operator's word would have changed no script, and fixed nothing: that flag stands in the unit that runs before the mount.
+Exempting an empty folder beside the nodes' `data_dir`s fails for `/srv/slicefarm/archive`, which is a likely mount point. The tests are in `tests/system/test_beginning_an_archive.py`.

@@ -27,6 +27,7 @@ from checker.lab.system import call
 from checker.lab.task_errors import TaskErrors
 from checker.workload.client import Access, Client, Pool, connect
 from checker.workload.scans import SLICEFARM, digest
+from slicefarm.client import AsyncClient
 from slicefarm.client.access import operator_access
 from slicefarm.model.config import load_config
 
@@ -159,10 +160,15 @@ class Cluster:
                         if ended := [p.node.name for p in self.processes if p.exit_code() is not None]:
                             raise RuntimeError(f"{ended} could not start")
                         await asyncio.sleep(0.2)
+                    await self._begin_archive()
                 yield client
         finally:
             for process in self.processes:
                 process.kill()
+
+    async def _begin_archive(self) -> None:
+        async with AsyncClient(self.access.endpoints, self.access.token, authority=self.access.authority) as operator:
+            await operator.begin_archive()
 
     async def supervise(self, history: History) -> None:
         """Records and restarts nodes that end by themselves."""

@@ -173,6 +173,7 @@ def _use_scans(farm):
 
 
 def _operate(farm):
+    farm.ask("PUT", "/v1/cluster/archive")
     for method, node in (("PUT", "worker-0"), ("DELETE", "worker-0"), ("PUT", "store-0"), ("PUT", "nobody")):
         farm.ask(method, f"/v1/cluster/draining/{node}")
     for worker in ("worker-0", "nobody"):

@@ -82,7 +82,7 @@ class Filling(Stage):
 
     def send(self, scan):
         for slot in list(scan.unsaved):
-            self.farm.frames_seen(scan, {slot: Record("d1", self.write(scan, blob_name(slot, "d1")))})
+            self.farm.frames.seen(scan, {slot: Record("d1", self.write(scan, blob_name(slot, "d1")))})
         for row in range(4):
             self.result("w0", scan, row, holders=self.write(scan, blob_name(f"slices/{row}", "d1")))
         self.stores_report()
@@ -116,7 +116,7 @@ async def test_repairs_and_drains_leave_an_accepted_scan_its_room(drained, stall
     scan = stage.open(angles=150)
     stage.wait(70 * stalled)
     assert (scan.state == "stalled") == stalled
-    stage.farm.draining_requested("s0", drained)
+    stage.farm.upkeep.draining_requested("s0", drained)
     before = stage.single_copies()
     await stage.audit_all()
     assert stage.single_copies() < before
@@ -142,7 +142,7 @@ async def test_copies_of_a_store_that_is_gone_for_good_are_made_past_the_high_wa
     stage = await without_one_of(3, 0.62)
     await stage.audit_all()
     assert stage.single_copies()
-    stage.farm.draining_requested("s0", True)
+    stage.farm.upkeep.draining_requested("s0", True)
     await stage.audit_all()
     assert not stage.single_copies()
 
@@ -152,4 +152,4 @@ def test_a_disk_that_other_programs_have_filled_past_the_mark_still_takes_repair
     stage.stores = {"total_bytes": int(1e12)}
     stage.finish(stage.accept("g/a", SMALL))
     stage.stores_report()
-    assert stage.farm.spaces()["s0"].room_bytes(below_mark=True) == pytest.approx(45e9, rel=0.01)
+    assert stage.farm.upkeep.spaces()["s0"].room_bytes(below_mark=True) == pytest.approx(45e9, rel=0.01)

@@ -6,9 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
-    "A bare mount point can pass for a new archive": [
-        Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
-    ],
     "A ledger that has gone back to a snapshot can be served while a node is down": [
         Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
     ],

@@ -1,7 +1,6 @@
 import itertools
 from types import SimpleNamespace
 
-import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
@@ -9,7 +8,6 @@ from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import LedgerNode
-from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, open_session
 from slicefarm.store.archiving import archive
 from slicefarm.store.archiving.archive import ArchiveService
@@ -51,15 +49,3 @@ def test_a_check_of_the_manifest_removes_abandoned_drafts_and_a_live_writer_begi
     monkeypatch.setattr(archive, "write_synced", write_during_a_check)
     archive._write_whole(folder / name, pack_blocks(name, b"manifest"))
     assert sorted(file.name for file in folder.iterdir()) == ["draft-of-my-paper", name]
-
-
-def test_a_store_does_not_claim_a_bare_mount_point_unless_the_operator_has(tmp_path, monkeypatch):
-    (folder := tmp_path / "archive").mkdir()
-    (fstab := tmp_path / "fstab").write_text(f"server:/ {folder} nfs")
-    monkeypatch.setattr("slicefarm.ledger.mounts._FSTAB", fstab)
-    service = ArchiveService(folder, Disk(tmp_path / "store", print, print), LedgerPlaces([]))
-    with pytest.raises(Problem, match="nothing is mounted"):
-        service._require_own(folder / "identity-0", [])
-    assert not list(folder.iterdir())
-    (folder / "identity-0").touch()
-    service._require_own(folder / "identity-0", [])

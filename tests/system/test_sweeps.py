@@ -180,7 +180,7 @@ def test_a_group_takes_no_flats_of_another_even_through_the_operators_rerun(farm
 
 
 def test_an_archived_lender_is_held_through_a_restart_until_the_rerun_ends(start_farm, tmp_path):
-    farm = start_farm(workers=1, archive_dir=tmp_path)
+    farm = start_farm(workers=1, archive_dir=tmp_path / "archive")
     farm.run(scan := random_scan())
     farm.run(lender := random_scan(flats=3, angles=5))
     farm.ask("POST", f"{scan_path(lender.name)}/archive")

@@ -301,7 +301,7 @@ def test_previews_are_rationed_and_a_hidden_tab_asks_for_nothing(farm, visitor):
 
 
 def test_a_scan_without_a_centre_shows_the_one_used_and_stays_on_show_in_the_archive(start_farm, visitor, tmp_path):
-    farm, scan = start_farm(archive_dir=tmp_path), random_scan(columns=64, angles=90, center=None, **SLOW)
+    farm, scan = start_farm(archive_dir=tmp_path / "archive"), random_scan(columns=64, angles=90, center=None, **SLOW)
     farm.open(scan)
     farm.send(scan, scan.slots[:-1])
     page = visitor.open(farm, scan.name)

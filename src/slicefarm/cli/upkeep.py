@@ -86,6 +86,13 @@ async def retire(
     typer.echo(f"Retired {', '.join(workers)}.")
 
 
+@functools.partial(connected, timeout_s=10)
+async def begin_archive(client: "AsyncClient") -> None:
+    """Begin a new archive at archive_dir. Run this once, after you have checked that its file system is mounted."""
+    await client.begin_archive()
+    typer.echo("The archive is ready, and every running store of the tier sees it.")
+
+
 @connected
 async def archive(
     client: "AsyncClient",

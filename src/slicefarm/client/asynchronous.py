@@ -330,6 +330,10 @@ class AsyncClient:
         """Has an ended scan moved to the archive, in the background. Its status then says `archive: "done"`."""
         return await self._ask(ScanStatus, "POST", f"{scan_path(scan)}/archive")
 
+    async def begin_archive(self) -> ClusterStatus:
+        """Says that the folder at `archive_dir` is the archive, and no mount point that lacks its mount."""
+        return await self._ask(ClusterStatus, "PUT", "/v1/cluster/archive")
+
     async def drain(self, node: str, draining: bool = True) -> ClusterStatus:
         """Empties a worker or a store so that it can be stopped, or with False puts it back in use."""
         path = f"/v1/cluster/draining/{quote(node, safe='')}"

@@ -10,6 +10,7 @@ import time
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest, archive_identity
+from slicefarm.coordinator.archive_claim import claim_archive
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import batch_size, described
@@ -26,7 +27,6 @@ _LEAST_BLOB_BYTES = 100_000
 _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 10.0, 86400.0, 10
 _RETRY_S, _TRY_ARCHIVE_S = 1.0, 5.0
 _SLOWEST_PASS_FACTOR = 4
-_SCANS_TO_KNOW_IT_BY = 21
 
 
 class Scrubber:
@@ -70,20 +70,9 @@ class Scrubber:
             await asyncio.sleep(_RETRY_S)
 
     async def _claim(self) -> None:
-        """Gives the archive its identity file, once in a cluster's life. It must hold what was archived before."""
-        if self._farm.catalog.archive_identity:
-            return
-        with self._complaints.noting("Cannot claim the archive yet"):
-            archived = list[str]()
-            async for _, header in self._term.history.shuffled("list"):
-                archived += [header.id] * header.in_archive
-                if len(archived) == _SCANS_TO_KNOW_IT_BY:
-                    break
-            first, *others = sorted(self._term.running_tier())  # Always the same, or each would claim what it sees.
-            await self._stores.claim_archive(first, archived)
-            for store in others:
-                await self._stores.list_archived_blobs(store, "0")
-            self._farm.upkeep.archive_claimed(self._stores.archive_identity)
+        if not self._farm.catalog.archive_identity:
+            with self._complaints.noting("The archive cannot be used yet"):
+                await claim_archive(self._term, may_be_empty=False)
 
     async def _keep_scrubbing(self) -> None:
         """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""

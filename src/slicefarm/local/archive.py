@@ -1,5 +1,6 @@
 """Which archive a folder is reopened with. Its scans are nowhere else, so it is not left behind or shared."""
 
+import logging
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -14,13 +15,14 @@ from slicefarm.ledger.archive_owner import (
     owner_of,
     refuse_second_identity,
 )
-from slicefarm.ledger.mounts import why_unmounted
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.local.folder import Folder, home_of, same_folder
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists, is_dir
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
+
+log = logging.getLogger(__name__)
 
 
 class _Description(msgspec.Struct):
@@ -33,17 +35,22 @@ def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterC
     return str(archive) if archive else None
 
 
-def create_archive(config: ClusterConfig, identity_name: str) -> None:
-    archive = Path(config.archive_dir or "")
+def create_archive(config: ClusterConfig, identity_name: str, holds_scans: bool) -> None:
+    """Begins it only where no mount can be missing. Elsewhere that waits for the operator's command.
+
+    A folder that holds the cluster's own is in use, so it is no bare mount point. Nor is a new one inside it,
+    except in the root, where systemd and containers make mount points on demand.
+    """
+    archive, home = Path(config.archive_dir or ""), home_of(config).resolve()
     try:
-        if not exists(identity := archive / identity_name):
-            if doubt := why_unmounted(archive, home_of(config)):
-                raise invalid(
-                    f"Is the archive {archive} mounted? {doubt} If this folder really is to be the archive, "
-                    f"create the empty file {identity}."
-                )
+        is_new_beside = not exists(archive) and archive.parent in home.parents[:-1]
+        if exists(identity := archive / identity_name):
+            return
+        if holds_scans or is_new_beside or archive.is_relative_to(home):
             archive.mkdir(parents=True, exist_ok=True)
             create_identity(identity, archive, LedgerPlaces(config.ledgers).current())
+        else:
+            log.warning("Check that %s is mounted, and then run `slicefarm begin-archive` to archive there.", archive)
     except OSError as error:
         raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
 

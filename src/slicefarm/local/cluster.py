@@ -61,13 +61,13 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
         raise invalid("More than one coordinator needs etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server")
     if previous and config.archive_dir:
         refuse_to_share(config, previous)
-    identity = archive_identity(config.secret)
+    identity, holds_scans = archive_identity(config.secret), False
     if previous and previous.archive_dir and config.archive_dir and config.archive_dir != previous.archive_dir:
         archived = _ask_for_archived(folder, config)
         refuse_to_strand(archived.scans, Path(previous.archive_dir), Path(config.archive_dir))
-        identity = archived.identity or identity
+        identity, holds_scans = archived.identity or identity, bool(archived.scans)
     if config.archive_dir and config.archive_dir != (previous and previous.archive_dir):
-        create_archive(config, identity)
+        create_archive(config, identity, holds_scans)
     # The secret is saved first. All nodes are on one host, so each role has one file.
     for node in (config.coordinators[0], config.ledgers[0], config.stores[0]):
         write_private(folder.role_file(node.role), msgspec.toml.encode(for_role(config, node.role, node.host)))

@@ -128,7 +128,7 @@ class Farm:
         self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep)
 
     def spaces(self) -> dict[str, Space]:
-        return spaces_of(self.fleet, self.catalog)
+        return spaces_of(self.fleet, self._catalog)
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""

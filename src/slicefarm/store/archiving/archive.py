@@ -43,7 +43,6 @@ from slicefarm.ledger.archive_owner import (
     why_not_to_erase,
 )
 from slicefarm.ledger.files import sync_directory, write_synced
-from slicefarm.ledger.mounts import why_unmounted
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
@@ -56,6 +55,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _BATCH_S = 3.0
+_ADVICE = "Is it mounted? If it is, and the archive is new, run `slicefarm begin-archive`"
 _DRAFT = re.compile("draft-[0-9a-f]+")
 _BAD_MEDIA = {errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ}
 """A network file system gives other errors in passing, and a file is not replaced for those."""
@@ -81,7 +81,12 @@ class ArchiveService:
     def _route(self, action: str, kind: type[T], work: Callable[[Path, T], object]) -> web.RouteDef:
         def in_archive(identity: str, asked: Any) -> object:
             """The open folder stays the same one, even if its file system is unmounted half way."""
-            descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
+            if action == "claims" and not asked.scan_ids:
+                self._folder.mkdir(parents=True, exist_ok=True)
+            try:
+                descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
+            except FileNotFoundError as error:
+                raise unavailable(f"The archive {self._folder} cannot be used: {error.strerror}. {_ADVICE}.") from error
             try:
                 root = Path(f"/proc/self/fd/{descriptor}")
                 failure = self._require_own(root / identity, asked.scan_ids if action == "claims" else None)
@@ -103,16 +108,15 @@ class ArchiveService:
         return web.post(f"/archive/{{identity:identity-[0-9a-f]+}}/{action}", answer)
 
     def _require_own(self, identity: Path, archived_ids: list[str] | None) -> OSError | None:
-        """Only a first claim has `archived_ids`. Returns what kept the claim from being noted."""
+        """Only a claim has `archived_ids`. Returns what kept the claim from being noted."""
         places = self._ledgers.current()
         if not exists(identity):
-            doubt = why_unmounted(self._folder, self._disk.folder)
-            if doubt or archived_ids is None or not _holds_most(identity.parent, archived_ids):
-                raise unavailable(
-                    f"The archive {self._folder} lacks this cluster's file {identity.name}. Is it mounted? "
-                    f"{doubt or 'If it was mounted only after the first start, look for scans beneath the mount.'} "
-                    "If this folder really is to be the archive, create that file, which may be empty."
-                )
+            lack = f"The archive {self._folder} lacks this cluster's file {identity.name}"
+            if archived_ids is None:
+                raise unavailable(f"{lack}. {_ADVICE} to create that file.")
+            if not _holds_most(identity.parent, archived_ids):
+                advice = "If they are lost for good, create that file, which may be empty."
+                raise Problem(409, "conflict", f"{lack}, and scans that were archived. Is it mounted? {advice}")
             refuse_second_identity(identity, self._folder, places)
             create_identity(identity, self._folder, places)
         return claim_archive(identity, self._folder, places)

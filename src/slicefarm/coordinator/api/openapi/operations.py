@@ -220,6 +220,13 @@ OPERATIONS = [
     ),
     Operation("get_versions", "GET /v1/cluster/versions", "For the operator: the release of each node", Versions),
     Operation("finalize", "POST /v1/cluster/finalize", "For the operator: finalises an upgrade", Versions, "conflict"),
+    Operation(
+        "begin_archive",
+        "PUT /v1/cluster/archive",
+        "For the operator: begins a new archive",
+        ClusterStatus,
+        "no_archive conflict",
+    ),
     Operation("drain", f"PUT {_DRAINING}", "For the operator: drains a node", ClusterStatus, "unknown_node conflict"),
     Operation("undrain", f"DELETE {_DRAINING}", "For the operator: puts it back in use", ClusterStatus, "unknown_node"),
     Operation(

@@ -10,7 +10,8 @@ import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, BLOB_PATTERN
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.config import StoreNode
+from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.errors import Problem
 from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
 
 BATCH_BYTES = 100e6
@@ -23,6 +24,11 @@ class Batch:
     checker: str
     """On another machine. That also proves that the folder is shared, and not a mount point that lacks its mount."""
     slots: list[str]
+
+
+def require_archive(config: ClusterConfig) -> None:
+    if not config.archive_dir:
+        raise Problem(409, "no_archive", "This cluster has no archive. Set archive_dir in its configuration.")
 
 
 def described(scan: Scan) -> bytes:

@@ -10,6 +10,7 @@ from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -40,8 +41,7 @@ class Upkeep:
         return max(self._audits.repairs_pending, self._losses.recomputing) + self._audits.awaits_a_store
 
     def archiving_requested(self, scan: Scan) -> None:
-        if not self._config.archive_dir:
-            raise Problem(409, "no_archive", "This cluster has no archive. Set archive_dir in its configuration.")
+        require_archive(self._config)
         if not scan.header.ended:
             raise Problem(409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Let it complete, or cancel it.")
         if not scan.header.archive:

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import DamagedError
-from slicefarm.blobs.layers import above, base_of, joint_index, renamed
+from slicefarm.blobs.parts import above, base_of, joint_index, renamed
 from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import rounded

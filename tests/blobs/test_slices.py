@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs import strips
 from slicefarm.blobs.format import DamagedError
+from slicefarm.blobs.forms import STRIPS_MAGIC
 from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.blobs.strips import npy_image
 from slicefarm.engine.rounding import rounded
@@ -138,7 +139,7 @@ def test_a_wrong_strip_under_a_right_checksum_is_damage_or_else_a_slice(changes,
     (strip,) = map(bytearray, strips.pack_strips(*rounded(noise(10), 1e-4)))
     for place, byte in changes.items():
         strip[place] = byte
-    blob = blob_format.join_blocks("s", blob_format.STRIPS_MAGIC, 528, [bytes(strip[: None if size > 480 else size])])
+    blob = blob_format.join_blocks("s", STRIPS_MAGIC, 528, [bytes(strip[: None if size > 480 else size])])
     try:
         assert unpack_slice("s", blob).ndim == 2
     except DamagedError:

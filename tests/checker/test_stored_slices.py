@@ -1,6 +1,6 @@
 from checker.lab.slices import is_its_slice
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.layers import joint_index
+from slicefarm.blobs.parts import joint_index
 from slicefarm.blobs.slices import pack_slice
 from slicefarm.engine.rounding import rounded
 from tests.blobs.test_layers import joined, packed_layers

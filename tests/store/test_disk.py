@@ -14,9 +14,9 @@ from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
+from slicefarm.store.joining.drafts import Draft
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.layering.drafts import Draft
 
 NAME = "projections.0.abc"
 PIXELS = random.Random(1).randbytes(250)

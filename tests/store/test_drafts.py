@@ -5,7 +5,7 @@ import pytest
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.errors import Problem
-from slicefarm.store.layering.drafts import Draft
+from slicefarm.store.joining.drafts import Draft
 from tests.store.test_disk import blobs_of, held, restarted, used_bytes
 
 NAME = "slices.7.abc"

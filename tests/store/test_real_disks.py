@@ -17,8 +17,8 @@ from checker.lab.disks import Volume
 from checker.lab.system import PRIVATE, why_unprivileged
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.errors import Problem
+from slicefarm.store.joining.drafts import Draft
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.layering.drafts import Draft
 
 
 @functools.lru_cache(1000)

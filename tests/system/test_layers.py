@@ -10,6 +10,8 @@ import tifffile
 
 from slicefarm import Client
 from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.forms import FORMS, STRIPS_MAGIC
+from slicefarm.blobs.parts import Assembly, is_part
 from slicefarm.blobs.pictures import reduced
 from slicefarm.export import export_slices
 from slicefarm.worker.conveyor import _CUTS_END_S
@@ -51,8 +53,10 @@ def finish(farm, scan):
 
 
 def test_every_route_gives_the_slices_and_none_gives_an_estimate(farm, tmp_path, monkeypatch):
-    bases, unpack = [], blob_format.unpack_strips
-    monkeypatch.setattr(blob_format, "unpack_strips", lambda *given: bases.append(given[-1]) or unpack(*given))
+    bases, unpack = [], FORMS[STRIPS_MAGIC].unpack
+    monkeypatch.setattr(FORMS[STRIPS_MAGIC], "unpack", lambda *given: bases.append(given[-1]) or unpack(*given))
+    came, completed = [], Assembly.completed
+    monkeypatch.setattr(Assembly, "completed", lambda *given: came.append(given[1]) or completed(*given))
     scan = nearly_sent(farm)
     path, early = scan_path(scan.name), early_layers(farm, scan)
     with Client.from_file(farm.file) as client, ThreadPoolExecutor() as pool:
@@ -64,7 +68,7 @@ def test_every_route_gives_the_slices_and_none_gives_an_estimate(farm, tmp_path,
         finish(farm, scan)
         assert volume.result().tobytes() == scan.reference.tobytes()
         exporting.result()
-        assert sum(map(bool, bases)) > ROWS  # Both readers fetched only last layers.
+        assert sum(map(is_part, came)) > ROWS  # Both readers fetched only last layers.
         assert client.volume(scan.name).tobytes() == scan.reference.tobytes()
     assert np.array_equal([tifffile.imread(file) for file in sorted(tmp_path.glob("stack/*.tiff"))], scan.reference)
     picture = np.load(io.BytesIO(farm.get(f"{path}/slices/3?size=64").content))

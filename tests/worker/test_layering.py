@@ -14,7 +14,7 @@ class StoresWithoutTheirPeer:
     def crowding(self, store):
         return 1
 
-    async def put(self, store, path, body, priority):
+    async def join_parts(self, store, peer, scan_id, parts, priority):
         raise invalid("'b' is no peer of this store.")
 
 

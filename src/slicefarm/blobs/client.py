@@ -1,5 +1,7 @@
 """Requests to stores, which are named as in the configuration."""
 
+import asyncio
+import contextlib
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -8,6 +10,7 @@ import msgspec
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
@@ -26,7 +29,7 @@ from slicefarm.blobs.protocol import (
     split_bands,
 )
 from slicefarm.model.config import ClusterConfig, Placement
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.probes import Probe, Probed
 from slicefarm.net.calls import handshake_of, pool_of
 from slicefarm.net.greeter import Greeter
@@ -84,6 +87,31 @@ class Stores:
         """Sends the batch once. Returns the two stores that synced all of it."""
         answer = await self.put(store, f"/pairs/{scan_id}/{batch.label}", batch.body, priority)
         return _decoded(store, answer, tuple[str, ...])
+
+    async def put_parts(
+        self, store: str, peer: str, scan_id: str, parts: Mapping[str, Bytes], priority: Priority
+    ) -> list[tuple[str, ...]]:
+        """Early parts of different rows. Returns the stores that keep each, which are none if it was refused."""
+        return await self._put_each(KIND, store, peer, scan_id, parts, priority)
+
+    async def join_parts(
+        self, store: str, peer: str, scan_id: str, parts: Mapping[str, Bytes], priority: Priority
+    ) -> list[tuple[str, ...]]:
+        """Last parts. Returns the two stores that synced each slice, which are none if it was refused."""
+        return await self._put_each("joins", store, peer, scan_id, parts, priority)
+
+    async def _put_each(
+        self, route: str, store: str, peer: str, scan_id: str, parts: Mapping[str, Bytes], priority: Priority
+    ) -> list[tuple[str, ...]]:
+        async def put(name: str) -> tuple[str, ...]:
+            with contextlib.suppress(Problem):
+                answer = await self.put(store, f"/{route}/{scan_id}/{name}?peer={peer}", parts[name], priority)
+                return _decoded(store, answer, tuple[str, ...])
+            return ()
+
+        if not any(holders := await asyncio.gather(*map(put, parts))):
+            raise unavailable(f"{store} took none of the parts.")
+        return holders
 
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
         await self.put(store, f"/previews/{scan_id}/{name}", blob)

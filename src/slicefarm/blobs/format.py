@@ -3,14 +3,15 @@
     header: magic, block count, unpacked size | end of each block | checksum of all that | block | block | ...
 
 The magic names the codec. A frame's blocks are its rows, as native/rows.h describes them. In other blobs a block is a
-checksum and a chunk: a strip of a rounded slice (strips.py), or else Blosc's. Each can be read and checked alone.
+checksum and a chunk, which is Blosc's or that of a slice's form (forms.py). Each can be read and checked alone.
 Each checksum is seeded with the blob's name and the block's place, so intact bytes in the wrong place fail too.
 
-A rounded slice has one layer of strips or several, each of which lies on the one before. Its strips' checksums are
-seeded with its row alone, so layers are joined into one blob, or taken from it, by writing another index.
+A slice that can travel in parts has its blocks' checksums seeded with its row alone. So parts are joined into one blob,
+or taken from it, by writing another index.
 """
 
 import contextlib
+import functools
 import itertools
 import struct
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,8 @@ import numpy as np
 import xxhash
 from numcodecs import blosc
 
-from slicefarm.blobs import _native, strips
+from slicefarm.blobs import _native
+from slicefarm.blobs.forms import BLOSC_MAGIC, FORMS, PARTED_MAGICS, Blocks
 from slicefarm.model.scan import MAX_SIDE
 
 Bytes = bytes | bytearray | memoryview
@@ -34,7 +36,6 @@ CHECKSUM_BYTES = 8
 HEADER = struct.Struct("<4sIQ")
 ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
 """By the bytes of one pixel."""
-BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC = b"SFB1", b"SFS2", b"SFS1"
 
 _PIXEL_BYTES = {magic: size for size, magic in ROWS_MAGICS.items()}
 _MAX_BLOCKS = 1 << 16
@@ -91,7 +92,7 @@ def index_bytes(blocks: int) -> int:
 def read_index(name: str, read_at: ReadAt) -> Index:
     header = bytes(read_at(HEADER.size, 0))
     magic, blocks, payload_bytes = HEADER.unpack(header.ljust(HEADER.size))
-    if magic not in (BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC, *_PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
+    if magic not in (*FORMS, *_PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
         raise DamagedError(f"{name} has no valid header")
     rest = bytes(read_at(4 * blocks + CHECKSUM_BYTES, HEADER.size))
     ends, checksum = rest[: 4 * blocks], rest[4 * blocks :]
@@ -166,35 +167,15 @@ def decoding(name: str) -> Iterator[None]:
 def unpack(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
     if index.shape:
         return _unpack_rows(name, read_at, index, index.shape)
-    if index.magic == BLOSC_MAGIC:
-        return (unpack_block(*read_blocks(name, read_at, index, range(k, k + 1))) for k in range(index.blocks))
-    return _strips_as_file(name, read_at, index)
+    return _as_file(name, read_at, index)
 
 
-def read_strip(name: str, read_at: ReadAt, index: Index, place: int) -> strips.Strip:
-    (block,) = read_blocks(name, read_at, index, range(place, place + 1))
-    with decoding(name):
-        return strips.Strip.parse(block[CHECKSUM_BYTES:], index.magic == OLD_STRIPS_MAGIC)
+def blocks_of(name: str, read_at: ReadAt, index: Index) -> Blocks:
+    @functools.lru_cache(1)
+    def at(place: int) -> memoryview:
+        return read_blocks(name, read_at, index, range(place, place + 1))[0][CHECKSUM_BYTES:]
 
-
-def unpack_strips(
-    name: str, read_at: ReadAt, index: Index, out: strips.Image | None = None, base: str = ""
-) -> Iterator[strips.Image]:
-    """Yields the rows of each strip, with all their layers added. `base` is the digest of the estimate in `out`."""
-    top = read_strip(name, read_at, index, 0)
-    firsts = range(0, top.shape[0], top.rows)
-    if index.blocks % len(firsts) or top.base not in ("", base):
-        raise DamagedError(f"{name} is not a whole slice")
-    for place, first in enumerate(firsts):
-        shape = min(top.rows, top.shape[0] - first), top.shape[1]
-        rows = np.empty(shape, np.float32) if out is None else out[first : first + top.rows]
-        for block in range(place, index.blocks, len(firsts)):
-            strip = read_strip(name, read_at, index, block) if block else top
-            with decoding(name):
-                if block == place and strip.base != top.base:
-                    raise ValueError("Its first layer has two bases")
-                strip.unpack(rows)
-        yield rows
+    return Blocks(index.blocks, at)
 
 
 def in_memory(blob: Bytes) -> ReadAt:
@@ -210,15 +191,14 @@ def _unpack_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape) -> I
         yield pixels
 
 
-def _strips_as_file(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
-    header = strips.npy_header(read_strip(name, read_at, index, 0).shape)
-    for place, rows in enumerate(unpack_strips(name, read_at, index)):
-        yield rows.data.cast("B") if place else header + rows.data.cast("B")
+def _as_file(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
+    with decoding(name):
+        yield from FORMS[index.magic].as_file(blocks_of(name, read_at, index))
 
 
 def _seal(name: str, magic: bytes, place: int, chunk: Bytes) -> bytes:
     return (
-        _checksum("".join(name.split(".")[1:2]), 0, chunk) if magic == STRIPS_MAGIC else _checksum(name, place, chunk)
+        _checksum("".join(name.split(".")[1:2]), 0, chunk) if magic in PARTED_MAGICS else _checksum(name, place, chunk)
     )
 
 

@@ -23,7 +23,7 @@ from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord
 from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.blobs.strips import npy_image
 from slicefarm.client.access import Access, load_access
-from slicefarm.client.early import EarlyLayers
+from slicefarm.client.early import EarlyParts
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
@@ -36,9 +36,9 @@ from slicefarm.model.api import (
     PREVIEW_WAIT_S,
     Accepted,
     ClusterStatus,
-    LayerLinks,
     Overview,
     OverviewRow,
+    PartLinks,
     Publication,
     Publications,
     ScanList,
@@ -242,9 +242,7 @@ class AsyncClient:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
         stores = Endpoints(self._bulk_pool if slice_bytes >= _BULK_BYTES else self._pool, [""], Retrier(0))
-        early = EarlyLayers(
-            lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores
-        )
+        early = EarlyParts(lambda after: self._ask(PartLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores)
         return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, early)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:

@@ -1,4 +1,4 @@
-"""Fetching slices' early layers while the scan runs, so that only the last ones are left when it ends.
+"""Fetching slices' early parts while the scan runs, so that only the last ones are left when it ends.
 
 Whatever fails here is dropped, and that slice then comes whole. Every slice is still checked against its publication.
 """
@@ -9,13 +9,13 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
-from slicefarm.blobs.format import Bytes, DamagedError
-from slicefarm.blobs.slices import unpack_slice
+from slicefarm.blobs.format import DamagedError
+from slicefarm.blobs.parts import KIND, Assembly
 from slicefarm.blobs.strips import Image
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.packed import Fetcher
 from slicefarm.client.tasks import together
-from slicefarm.model.api import LayerLink, LayerLinks
+from slicefarm.model.api import PartLink, PartLinks
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
@@ -23,24 +23,29 @@ from slicefarm.net.memory_limit import free_bytes
 
 _POLL_S = 0.25
 _MEMORY_SHARE = 0.25
-"""Of what is free at the start, for layers that have no room to be unpacked into yet."""
+"""Of what is free at the start, for parts that stay packed."""
 
 
 @dataclass
-class _Estimate:
-    digest: str = ""
-    packed: list[tuple[LayerLink, Bytes]] = field(default_factory=list)
-    """The layers that are not yet in the row's image."""
+class _Row:
+    parts: Assembly = field(default_factory=Assembly)
     changing: asyncio.Lock = field(default_factory=asyncio.Lock)
 
+    async def advance(self, room: Image, fetcher: Fetcher) -> None:
+        """If that fails, it has no parts."""
+        parts, self.parts = self.parts, Assembly()
+        with contextlib.suppress(DamagedError):
+            await fetcher.in_thread(parts.advance, room)
+            self.parts = parts
 
-class EarlyLayers:
-    def __init__(self, links: Callable[[int], Awaitable[LayerLinks]], stores: Endpoints) -> None:
+
+class EarlyParts:
+    def __init__(self, links: Callable[[int], Awaitable[PartLinks]], stores: Endpoints) -> None:
         """`links` gives those after so many, and `stores` takes whole URLs."""
         self._links, self._stores = links, stores
         self.rooms: dict[int, Image] = {}
-        """The images that estimates may be unpacked into as they come, by row."""
-        self._estimates = defaultdict[int, _Estimate](_Estimate)
+        """The images that parts may be unpacked into as they come, by row."""
+        self._rows = defaultdict[int, _Row](_Row)
         self._left_bytes = _MEMORY_SHARE * free_bytes()
         self._task: asyncio.Task[None] | None = None
 
@@ -53,65 +58,46 @@ class EarlyLayers:
             self._task.cancel()
 
     def has(self, row: int) -> bool:
-        return row in self._estimates
+        return row in self._rows
 
-    async def settled(self, row: int) -> str:
-        """The digest of a published row's estimate, which no longer changes. It may be empty."""
-        async with (estimate := self._estimates[row]).changing:
-            return estimate.digest
-
-    def unpack(self, row: int, image: Image, wanted: bool) -> str:
-        """Completes the estimate in `image` if it is wanted, forgets it, and returns its digest. It blocks."""
-        estimate = self._estimates.pop(row, None)
-        return _unpack(estimate, image) if estimate and wanted else ""
+    async def take(self, row: int) -> Assembly:
+        """The parts of a published row, once they no longer change."""
+        async with self._rows[row].changing:
+            return self._rows.pop(row).parts
 
     async def _follow(self, awaited: Collection[int], fetcher: Fetcher) -> None:
         after = 0
         async with together() as tasks:
             while awaited:
                 with contextlib.suppress(Problem):
-                    links = (await self._links(after)).layers
+                    links = (await self._links(after)).parts
                     after += len(links)
                     for link in links:
                         tasks.create_task(self._fetch(link, awaited, fetcher))
-                for row, estimate in self._estimates.copy().items():
-                    if estimate.packed and row in self.rooms and not estimate.changing.locked():
-                        tasks.create_task(self._catch_up(row, estimate, awaited, fetcher))
+                for number, row in self._rows.copy().items():
+                    if row.parts.can_advance and number in self.rooms and not row.changing.locked():
+                        tasks.create_task(self._catch_up(number, row, awaited, fetcher))
                 await asyncio.sleep(_POLL_S)
 
-    async def _catch_up(self, row: int, estimate: _Estimate, awaited: Collection[int], fetcher: Fetcher) -> None:
-        """Unpacks layers that came before their room was ready, which would otherwise wait for the tail."""
-        async with estimate.changing:
-            if row in awaited:
-                digest, estimate.digest = estimate.digest, ""
-                with contextlib.suppress(DamagedError):
-                    await fetcher.in_thread(_unpack, estimate, self.rooms[row])
-                    estimate.digest = digest
+    async def _catch_up(self, number: int, row: _Row, awaited: Collection[int], fetcher: Fetcher) -> None:
+        """Unpacks parts that came before their room was ready, which would otherwise wait for the tail."""
+        async with row.changing:
+            if number in awaited:
+                await row.advance(self.rooms[number], fetcher)
 
-    async def _fetch(self, link: LayerLink, awaited: Collection[int], fetcher: Fetcher) -> None:
+    async def _fetch(self, link: PartLink, awaited: Collection[int], fetcher: Fetcher) -> None:
         if link.row not in awaited:
             return
-        async with (estimate := self._estimates[link.row]).changing, fetcher.streams:
+        async with (row := self._rows[link.row]).changing, fetcher.streams:
             room = self.rooms.get(link.row)
-            if link.row not in awaited or link.base not in ("", estimate.digest):
+            if link.row not in awaited or link.base not in ("", row.parts.digest):
                 return
             with contextlib.suppress(Problem, DamagedError):
                 if room is not None or self._left_bytes > 0:
                     blob = (await self._stores.ask("GET", link.url)).body
-                    estimate.digest, estimate.packed = "", [*(estimate.packed if link.base else ()), (link, blob)]
-                    if room is None:
-                        self._left_bytes -= len(blob)
+                    row.parts = row.parts if link.base else Assembly()
+                    row.parts.add(blob_name(slot(KIND, link.row), link.digest), blob)
+                    if room is not None and row.parts.can_advance:
+                        await row.advance(room, fetcher)
                     else:
-                        await fetcher.in_thread(_unpack, estimate, room)
-                    estimate.digest = link.digest
-
-
-def _unpack(estimate: _Estimate, image: Image) -> str:
-    while estimate.packed:
-        link, blob = estimate.packed.pop(0)
-        name = blob_name(slot("layers", link.row), link.digest)
-        try:
-            unpack_slice(name, blob, image, link.base)
-        except ValueError as error:
-            raise DamagedError(f"{name} has another shape than the scan's slices") from error
-    return estimate.digest
+                        self._left_bytes -= len(blob)

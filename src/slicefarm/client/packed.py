@@ -14,7 +14,7 @@ import numpy as np
 
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
 from slicefarm.blobs.format import Bytes, DamagedError
-from slicefarm.blobs.layers import BASE_HEADER
+from slicefarm.blobs.parts import BASE_HEADER, KIND
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
 from slicefarm.client.tasks import all_of
@@ -38,7 +38,7 @@ class Fetcher:
     def __init__(self, ask: Callable[..., Awaitable[Answer]], scan: str, kind: str, unpacked_bytes: int) -> None:
         """`ask` gets what is at a path below the scan's, and takes `headers`."""
         self.bases: dict[int, str] = {}
-        """By row, the digest of an estimate that the caller has. `unpack` may then get only the layers above it."""
+        """By row, the digest of the last part that the caller has. `unpack` may then get only those after it."""
         self._ask, self._scan, self._kind = ask, scan, kind
         self._a_request, self.streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(STREAMS)
         self.threads = min(STREAMS, len(os.sched_getaffinity(0)))
@@ -82,7 +82,7 @@ class Fetcher:
 
     def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
         blobs = BlobBatch.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
-        names = {blob_slot(name).replace("layers", "slices"): name for name in blobs}
+        names = {blob_slot(name).replace(KIND, "slices"): name for name in blobs}
         came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{number}"))}
         if not came:
             raise DamagedError("It has nothing that was asked for")
@@ -92,7 +92,7 @@ class Fetcher:
 
 
 def checked_slice(name: str, blob: Bytes, out: Image | None = None, digest: str | None = None, base: str = "") -> Image:
-    """The digest defaults to the one in the blob's name. `base` is that of an estimate in `out`."""
+    """The digest defaults to the one in the blob's name. `base` is that of the parts in `out`."""
     try:
         image = unpack_slice(name, blob, out, base)
     except ValueError as error:

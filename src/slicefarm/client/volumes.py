@@ -7,8 +7,9 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.parts import Assembly
 from slicefarm.blobs.strips import Image
-from slicefarm.client.early import EarlyLayers
+from slicefarm.client.early import EarlyParts
 from slicefarm.client.packed import Fetcher, checked_slice
 from slicefarm.client.tasks import all_of, together
 from slicefarm.model.api import Publication, ScanStatus
@@ -29,7 +30,7 @@ class SliceReader:
         fetcher: Fetcher,
         status: Callable[[float], Awaitable[ScanStatus]],
         publications: Callable[[int], Awaitable[list[Publication]]],
-        early: EarlyLayers,
+        early: EarlyParts,
     ) -> None:
         """`status` waits that many seconds for the scan's end, and `publications` gives those after a `seq`."""
         self.fetcher, self._status, self._publications = fetcher, status, publications
@@ -59,22 +60,24 @@ class SliceReader:
 
     async def read(self, images: Mapping[int, Image]) -> None:
         """Fills each image with the slice of its row, which `follow` has yielded."""
+        early: dict[int, Assembly] = {}
 
         def unpack(row: int, name: str, blob: Bytes) -> None:
-            base = self._early.unpack(row, images[row], wanted=name.startswith("layers."))
+            blob, base = early.pop(row, Assembly()).completed(name, blob)
             checked_slice(name, blob, images[row], self._digests[row], base)
 
-        async def read_on_estimate(row: int) -> None:
-            self.fetcher.bases[row] = await self._early.settled(row)
+        async def read_the_rest(row: int) -> None:
+            early[row] = await self._early.take(row)
+            self.fetcher.bases[row] = early[row].digest
             await self.fetcher.fetch([row], unpack)
 
-        layered = [row for row in images if self._early.has(row)]
-        await all_of([*map(read_on_estimate, layered), self.fetcher.fetch(images.keys() - layered, unpack)])
+        begun = [row for row in images if self._early.has(row)]
+        await all_of([*map(read_the_rest, begun), self.fetcher.fetch(images.keys() - begun, unpack)])
 
     async def fill(self, volume: Image, rows: Sequence[int], check: Callable[[ScanStatus], None], fresh: bool) -> None:
         """`fresh` says that the volume's pages were never touched, and hold nothing.
 
-        Only such a volume takes estimates, since a caller must never be left with one in place of a slice.
+        Only such a volume takes early parts, since a caller must never be left with one in place of a slice.
         """
         images, begun = dict(zip(rows, volume, strict=True)), asyncio.Event()
         async with together() as tasks:

@@ -7,7 +7,7 @@ import numpy as np
 from slicefarm.engine.rings import PARTS
 from slicefarm.model.scan import ScanSettings
 
-FIRST_LAYER, LAST_LAYER = 0.68, 0.27
+FIRST_LAYER, LAST_PART = 0.68, 0.27
 """What they usually take of `packed_slice_bytes`."""
 _DIRECTIONS = 32
 

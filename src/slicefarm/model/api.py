@@ -113,18 +113,18 @@ class Publications(msgspec.Struct, frozen=True):
     publications: list[Publication]
 
 
-class LayerLink(msgspec.Struct, frozen=True):
+class PartLink(msgspec.Struct, frozen=True):
     row: int
     digest: str
-    """Of the estimate that this layer gives. No slice is published with it, unless by chance."""
+    """It stands for this part of a slice and all before it. No slice is published with it, unless by chance."""
     base: str
-    """The digest of the estimate that it lies on, or empty."""
+    """The digest of the part before it, or empty."""
     url: str
     """It works until the slice is published."""
 
 
-class LayerLinks(msgspec.Struct, frozen=True):
-    layers: list[LayerLink]
+class PartLinks(msgspec.Struct, frozen=True):
+    parts: list[PartLink] = msgspec.field(name="layers")
 
 
 class OverviewRow(msgspec.Struct, frozen=True):

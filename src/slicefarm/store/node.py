@@ -27,10 +27,10 @@ from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
 from slicefarm.store.archiving.archive import ArchiveService
 from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.keeping.recent import RecentFrames
-from slicefarm.store.layering.layers import LayerService
 from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting
 from slicefarm.store.measuring.probes import ProbeService
 from slicefarm.store.measuring.strain import Door, SpareTime
@@ -93,15 +93,15 @@ async def _serve(
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool, recent)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
-            layers = LayerService(node.name, disk, writer, intake.receiver, stores)
+            parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions, spare = Deletions(ledger), SpareTime(intake.strain, intake.tally)
             readers = ReaderService(
-                config, disk, previews, read_pool, deletions.require_kept, archived, layers, intake.tally, spare
+                config, disk, previews, read_pool, deletions.require_kept, archived, parts, intake.tally, spare
             )
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores).routes(),
-                *layers.routes(),
+                *parts.routes(),
                 *bands,
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
@@ -129,7 +129,7 @@ async def _serve(
                         keep_measuring(disk),
                         disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
                         readers.keep_expiring(intake.urgency.is_listed),
-                        layers.keep_expiring(intake.urgency.is_listed),
+                        parts.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk, lambda: spare.is_short),
                         spare.run(),
                         door.run(),

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.batches import slices_per_batch
 from slicefarm.blobs.slices import Packed
-from slicefarm.engine.estimates import FIRST_LAYER, LAST_LAYER, first_cut
+from slicefarm.engine.estimates import FIRST_LAYER, LAST_PART, first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import HEARTBEAT_S
@@ -454,7 +454,7 @@ class Conveyor(Generic[Pixels]):
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
                 unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
                 fetching += (unfetched_bytes + len(job.fetching) * job.band_bytes) * FRAME_PACKING
-            slices = sum(LAST_LAYER if row in job.cut_rows else 1 for row in job.rows_to_return())
+            slices = sum(LAST_PART if row in job.cut_rows else 1 for row in job.rows_to_return())
             returning += slices * job.scan.settings.packed_slice_bytes
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting

@@ -6,11 +6,11 @@ goes wrong here only makes the slice go whole.
 
 import asyncio
 import functools
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
-import msgspec
 import numpy as np
 
 from slicefarm.blobs.client import Stores
@@ -20,7 +20,7 @@ from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import Rounded
 from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages.workers import Layer, Usage
+from slicefarm.model.messages.workers import Part, Usage
 from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.hedging import Hedger
@@ -34,6 +34,7 @@ _CROWDED = 1.25
 _FIRST_GUESS_BYTES_PER_S = 1e6
 _WHOLE = ""
 """Stands after a row's two stores, for giving up on them."""
+_Put = Callable[..., Awaitable[list[tuple[str, ...]]]]
 
 
 class _Sent(NamedTuple):
@@ -49,7 +50,7 @@ class Layering:
         self._sent: WeakKeyDictionary[Job[Pixels], dict[int, _Sent]] = WeakKeyDictionary()
         self._hedger = Hedger(0.3, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding)
 
-    async def cut(self, job: Job[Pixels], row: int) -> Layer | None:
+    async def cut(self, job: Job[Pixels], row: int) -> Part | None:
         """Sends what the row's sum has gained since its last cut. Returns None if no store keeps it."""
         rows = self._sent.setdefault(job, {})
         held = (layer for some in self._sent.values() for sent in list(some.values()) for layer in sent.layers)
@@ -66,13 +67,13 @@ class Layering:
         layer = await asyncio.wrap_future(self._packers.submit(pack))
         if not layer or not (holders := holders or self._next_pair()):
             return None
-        put = functools.partial(self._put, "layers", job, layer, holders, Priority.EARLY)
+        put = functools.partial(self._put, self._stores.put_parts, job, layer, holders, Priority.EARLY)
         try:
             _, holders = (await self._hedger.ask(holders[:1], put, len(layer.blob))).popitem()
         except Problem:
             return None
         rows[row] = _Sent((*below, layer), holders)
-        return Layer(job.scan.id, row, layer.digest, below[-1].digest if below else "", holders)
+        return Part(job.scan.id, row, layer.digest, below[-1].digest if below else "", holders)
 
     def last_layer(self, job: Job[Pixels], row: int, final: Rounded) -> tuple[Packed, tuple[str, ...]] | None:
         """With the stores that have the earlier ones. If None, the slice must go whole. Any thread may call this."""
@@ -87,9 +88,8 @@ class Layering:
         """Has the final slice synced on two machines by sending its last layer. If None, it must go whole."""
 
         async def join(store: str) -> Record | None:
-            return (
-                Record(layer.digest, await self._put("joins", job, layer, holders, priority, store)) if store else None
-            )
+            put = functools.partial(self._put, self._stores.join_parts, job, layer, holders, priority)
+            return Record(layer.digest, await put(store)) if store else None
 
         choices = [*sorted(holders, key=self._stores.crowding), _WHOLE]
         try:
@@ -98,12 +98,12 @@ class Layering:
             return None
 
     async def _put(
-        self, route: str, job: Job[Pixels], layer: Packed, holders: tuple[str, ...], priority: Priority, store: str
+        self, put: _Put, job: Job[Pixels], layer: Packed, holders: tuple[str, ...], priority: Priority, store: str
     ) -> tuple[str, ...]:
-        path = f"/{route}/{job.scan.id}/{layer.name}?peer={next((peer for peer in holders if peer != store), '')}"
-        answer = await self._stores.put(store, path, layer.blob, priority)
+        peer = next((peer for peer in holders if peer != store), "")
+        (holders,) = await put(store, peer, job.scan.id, {layer.name: layer.blob}, priority)
         self._usage.returned_bytes += len(layer.blob)
-        return msgspec.msgpack.decode(answer, type=tuple[str, ...])
+        return holders
 
     def _next_pair(self) -> tuple[str, ...]:
         """At a crowded store, an early layer would delay frames."""

@@ -28,7 +28,7 @@ from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Result, Searched, Task
-from slicefarm.model.messages.workers import Layer, Usage, WorkerOrders, WorkerReport, results_gap_s
+from slicefarm.model.messages.workers import Part, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
@@ -121,7 +121,7 @@ class _Worker:
         """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
         self._unanswered = 0
         """How many results are waiting, on their way or put off."""
-        self._layers: list[Layer] = []
+        self._layers: list[Part] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
         self._probe: LinkProbe | None = None
@@ -367,7 +367,7 @@ class _Worker:
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
             paces=conveyor.paces(),
-            layers=layers,
+            parts=layers,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,

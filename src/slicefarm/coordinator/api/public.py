@@ -10,8 +10,8 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
-from slicefarm.coordinator.api.layers import get_layers
 from slicefarm.coordinator.api.listing import list_scans
+from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s

@@ -19,8 +19,8 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes a worker, however small it is."""
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
-_WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
-_LAYERED_TAIL = 0.45
+_WORTH_PARTS_S, _WORTH_PARTS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
+_PARTED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
 AT_RISK = 0.5
 """Of the deadline. A share should take no more, since a late frame or a lost worker leaves all of it for the end."""
@@ -78,10 +78,10 @@ def fitting_rows(scan: Scan, memory_bytes: float) -> int:
     return max(1, int((memory_bytes - footprint.margins_bytes) / footprint.row_bytes))
 
 
-def goes_in_layers(scan: Scan, returning_bytes_per_s: float) -> bool:
+def goes_in_parts(scan: Scan, returning_bytes_per_s: float) -> bool:
     """Whether sending estimates before its last frame would shorten its tail by enough to be worth the work."""
     settings, slice_s = scan.settings, scan.settings.packed_slice_bytes / returning_bytes_per_s
-    if slice_s < _WORTH_LAYERS_A_SLICE_S or settings.slices * slice_s < _WORTH_LAYERS_S:
+    if slice_s < _WORTH_PARTS_A_SLICE_S or settings.slices * slice_s < _WORTH_PARTS_S:
         return False
     return (
         bool(scan.unsaved)
@@ -101,7 +101,7 @@ def fewest_shares(
     """
     settings, left_s, is_cold = scan.settings, scan.arrival.left_s, scan.is_cold
     alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
-    returned = _LAYERED_TAIL if goes_in_layers(scan, link_bytes_per_s) else 1
+    returned = _PARTED_TAIL if goes_in_parts(scan, link_bytes_per_s) else 1
 
     def tail_s(shares: int) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)

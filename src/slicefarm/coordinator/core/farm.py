@@ -219,10 +219,10 @@ class Farm:
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
-        for layer in report.layers:
-            scan = self.catalog.open.get(layer.scan_id)
-            if scan and layer.holders and all(store in self.fleet.stores for store in layer.holders):
-                scan.previews.layers.append(layer)
+        for part in report.parts:
+            scan = self.catalog.open.get(part.scan_id)
+            if scan and part.holders and all(store in self.fleet.stores for store in part.holders):
+                scan.previews.parts.append(part)
         if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):
             self.publishing.set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))

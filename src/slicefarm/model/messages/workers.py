@@ -36,8 +36,8 @@ class Usage(msgspec.Struct, array_like=True):
     returned_bytes: int = 0
 
 
-class Layer(msgspec.Struct, frozen=True, array_like=True):
-    """These stores keep an early layer of a slice."""
+class Part(msgspec.Struct, frozen=True, array_like=True):
+    """These stores keep an early part of a slice."""
 
     scan_id: str
     row: int
@@ -66,7 +66,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """By scan: about how much is ready to be fetched, and to be returned, with what is on its way."""
     paces: dict[str, tuple[float, float]] = {}
     """By scan: the seconds of its path that fetching a byte of pixels and returning a slice lately took, or else 0."""
-    layers: list[Layer] = []
+    parts: list[Part] = []
     """Those sent since its last report, for readers who follow a scan."""
     leaving: bool = False
     """This is its last report."""
@@ -86,7 +86,7 @@ class Windows(msgspec.Struct, frozen=True, array_like=True):
     fetching: float = math.inf
     returning: float = math.inf
     early: float = 0
-    """For early layers of slices, which get what no scan needs."""
+    """For early parts of slices, which get what no scan needs."""
 
     def opens_after(self, before: "Windows") -> bool:
         return bool((self.fetching and not before.fetching) or (self.returning and not before.returning))

@@ -24,7 +24,7 @@ from aiohttp import web
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import LABEL_HEADER, READ_BYTES
 from slicefarm.blobs.format import Bytes, Index, ReadAt
-from slicefarm.blobs.layers import BASE_HEADER, above, renamed
+from slicefarm.blobs.parts import BASE_HEADER, KIND, above, is_part, renamed
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS, npy_image
@@ -34,9 +34,9 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.server import GROUP, LINK_PATH, require_still_in_force
 from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.layering.layers import LayerService
 from slicefarm.store.measuring.strain import SpareTime, Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.threads import to_its_end
@@ -106,7 +106,7 @@ class ReaderService:
         pool: ThreadPoolExecutor,
         require_kept: Callable[[str], Awaitable[None]],
         archive: ArchiveSource | None = None,
-        layers: LayerService | None = None,
+        parts: PartService | None = None,
         tally: Tally | None = None,
         spare: SpareTime | None = None,
     ) -> None:
@@ -115,7 +115,7 @@ class ReaderService:
             spare or SpareTime(Strain(), self._tally),
             asyncio.Semaphore(2 * READER_THREADS),
         )
-        self._archive, self._layers, self._require_kept = archive, layers, require_kept
+        self._archive, self._parts, self._require_kept = archive, parts, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._allowance = Allowance()
@@ -164,8 +164,8 @@ class ReaderService:
             return response
 
     async def _source(self, link: Link) -> tuple[BlobSource, contextlib.AbstractContextManager[ReadAt], _Run]:
-        if self._layers and link.blob.startswith("layers."):
-            return self._disk, self._layers.reading(link.scan_id, link.blob), self._in_thread
+        if self._parts and is_part(link.blob):
+            return self._disk, self._parts.reading(link.scan_id, link.blob), self._in_thread
         if blob := self._previews.get(link.scan_id, link.blob):
             return self._disk, contextlib.nullcontext(blob_format.in_memory(blob)), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
@@ -275,7 +275,7 @@ def _batch(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterat
     link, source, read_at, _ = reading
     index, beside = blob_format.read_index(link.blob, read_at), {}
     head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
-    name, size_bytes = renamed(link.blob, "layers") if head else link.blob, len(head) + index.offsets[-1] - start
+    name, size_bytes = renamed(link.blob, KIND) if head else link.blob, len(head) + index.offsets[-1] - start
     if is_held := bool(head) or size_bytes <= READ_BYTES:
         blob = read_at(size_bytes - len(head), start)
         read_at = blob_format.in_memory(head + blob if head else blob)

@@ -12,8 +12,8 @@ from slicefarm.model.api import (
     MAX_LISTED_SCANS,
     Accepted,
     ClusterStatus,
-    LayerLinks,
     Overview,
+    PartLinks,
     Publications,
     ScanList,
     ScanStatus,
@@ -194,9 +194,7 @@ OPERATIONS = [
     Operation(
         "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
     ),
-    Operation(
-        "get_layers", f"GET {_S}/layers", "Early layers of slices, never final", LayerLinks, _GONE, query="after"
-    ),
+    Operation("get_layers", f"GET {_S}/layers", "Early layers of slices, never final", PartLinks, _GONE, query="after"),
     Operation("get_recipe", f"GET {_S}/recipe", "What the slices were made from", Recipe, _GONE),
     Operation("get_report", f"GET {_S}/report", "What the frames themselves show, so far", Report, _GONE),
     Operation(

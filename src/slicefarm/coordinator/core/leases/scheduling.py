@@ -26,14 +26,14 @@ from slicefarm.coordinator.core.costs import (
     able_to_take,
     fewest_shares,
     fitting_rows,
-    goes_in_layers,
+    goes_in_parts,
     task_bytes,
 )
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Containing, Scan
-from slicefarm.engine.estimates import LAST_LAYER
+from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
 from slicefarm.model.speed import Speed
 
@@ -268,7 +268,7 @@ class _Deal:
 
     def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
         """For each one's slices. While the link is clearly the limit they are alike, so that noise moves no rows."""
-        share = self._share / (LAST_LAYER if goes_in_layers(self._scan, self._link) else 1)
+        share = self._share / (LAST_PART if goes_in_parts(self._scan, self._link) else 1)
         costs = (Costs.of(self._settings, load.worker.report, share) for load in team)
         return np.array([max(cost.returning_s, 2 * cost.finishing_s) for cost in costs])
 

@@ -3,7 +3,7 @@
 A network shares itself evenly and queues without limit. So each direction may have only `WINDOW_S` of its rate under
 way, and that goes to the scans in the order of the queue. A scan's part is divided among its workers, each of which
 starts a transfer only while it has less than its window under way. What is then left of the way back is for early
-layers, and is shared by the scans that end soon enough to be cutting them.
+parts, and is shared by the scans that end soon enough to be cutting them.
 """
 
 import math
@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.costs import goes_in_layers
+from slicefarm.coordinator.core.costs import goes_in_parts
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.workers import WINDOW_S, Windows
@@ -79,10 +79,10 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack) -> dict[str
         return granted
 
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
-    link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, layers would delay frames.
-    layered = [scan for scan in scans if goes_in_layers(scan, link_rate) and not fleet.meters.stores_are_busy]
-    all_s = sum(scan.settings.slices * scan.settings.packed_slice_bytes for scan in layered) / rates[1]
-    for scan in (cutting := [scan for scan in layered if scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]):
+    link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
+    parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
+    all_s = sum(scan.settings.slices * scan.settings.packed_slice_bytes for scan in parted) / rates[1]
+    for scan in (cutting := [scan for scan in parted if scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]):
         spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)
         windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
     return windows

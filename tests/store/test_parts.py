@@ -11,9 +11,9 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.store.joining import parts
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.layering import layers
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.threads import Threads
 from tests.blobs.test_layers import joined, packed_layers
@@ -45,7 +45,7 @@ def store(tmp_path, patient_hedgers):
     receiver = SimpleNamespace(receiving=lambda request: contextlib.nullcontext((SCAN, request.batch)))
     with Threads(2) as pool:
         writer = CopyWriter(cluster.stores[0], disk, peers, no_drains(), pool)
-        service = layers.LayerService("s0", disk, writer, receiver, peers)
+        service = parts.PartService("s0", disk, writer, receiver, peers)
         pack = tmp_path / "blobs" / SCAN / "pack"
         yield SimpleNamespace(put=put, service=service, disk=disk, copies=peers.copies, pack=pack)
 
@@ -91,7 +91,7 @@ async def test_a_draft_that_was_damaged_is_never_passed_on_or_served(store):
 
 
 async def test_unused_layers_give_their_room_back_once_their_scan_is_over(store, monkeypatch):
-    monkeypatch.setattr(layers, "_UNUSED_S", 0)
+    monkeypatch.setattr(parts, "_UNUSED_S", 0)
     await store.put("/layers", FIRST)
     expiring = asyncio.create_task(store.service.keep_expiring(lambda _: False))
     async with asyncio.timeout(30):

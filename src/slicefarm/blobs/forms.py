@@ -1,0 +1,120 @@
+"""The forms in which a slice is stored. The magic of its blob names the form, and nothing else tells them apart.
+
+Every form gives the slice's exact pixels. Some can travel in *parts*, each of which is some of the blob's blocks, and
+names the part before it as its *base*. parts.py joins those.
+"""
+
+import abc
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numcodecs import blosc
+
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_HEADER_BYTES, Image, Strip, npy_header, npy_shape
+
+BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC = b"SFB1", b"SFS2", b"SFS1"
+PARTED_MAGICS = {STRIPS_MAGIC}
+HEAD_BYTES = STRIP_HEADER_BYTES
+"""So much of a block is enough to tell its base."""
+_LAYERS_ROOM = 4
+
+
+class Blocks(NamedTuple):
+    length: int
+    at: Callable[[int], memoryview]
+    """Reads one and checks it. It comes without its checksum."""
+
+
+class Form(abc.ABC):
+    """Its methods raise `ValueError` for blocks that are not of this form."""
+
+    adds_up = False
+    """Whether each part can be unpacked as it comes, into an image that holds those before it."""
+
+    @abc.abstractmethod
+    def shape(self, blocks: Blocks) -> tuple[int, int]: ...
+
+    @abc.abstractmethod
+    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+        """`base` is the digest of the parts that are in the image already, or empty."""
+
+    @abc.abstractmethod
+    def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
+        """The `.npy` file, piece by piece."""
+
+    def base(self, head: memoryview) -> str | None:
+        """Of the part whose first block begins so. It is empty for a slice's first part, and None for no part."""
+        return None
+
+    def room_bytes(self, first_part_bytes: int, file_bytes: int) -> int:
+        """The most that all the parts of a slice may take."""
+        return first_part_bytes
+
+
+class _Floats(Form):
+    """The file itself, in Blosc's chunks. It is for slices that are not rounded."""
+
+    def shape(self, blocks: Blocks) -> tuple[int, int]:
+        return npy_shape(blosc.decompress(blocks.at(0)))
+
+    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+        rest = image.reshape(-1).view(np.uint8)
+        for place, piece in enumerate(self.as_file(blocks)):  # In 0.4.0, pixels follow the header in the first block.
+            pixels = np.frombuffer(piece, np.uint8, offset=0 if place else NPY_HEADER_BYTES)
+            np.copyto(rest[: len(pixels)], pixels)
+            rest = rest[len(pixels) :]
+        if len(rest):
+            raise ValueError("It is not a whole slice")
+
+    def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
+        return (blosc.decompress(blocks.at(place)) for place in range(blocks.length))
+
+
+class _Layers(Form):
+    """Rounded pixels, in one layer of strips or several. Each layer is a part, and adds what those before it miss."""
+
+    adds_up = True
+
+    def __init__(self, is_old: bool) -> None:
+        self._is_old = is_old
+
+    def shape(self, blocks: Blocks) -> tuple[int, int]:
+        return Strip.parse(blocks.at(0), self._is_old).shape
+
+    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+        list(self._strips(blocks, image, base))
+
+    def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
+        header = npy_header(self.shape(blocks))
+        for place, rows in enumerate(self._strips(blocks, None, "")):
+            yield rows.data.cast("B") if place else header + rows.data.cast("B")
+
+    def base(self, head: memoryview) -> str | None:
+        return None if self._is_old else Strip.parse(head).base
+
+    def room_bytes(self, first_part_bytes: int, file_bytes: int) -> int:
+        return _LAYERS_ROOM * first_part_bytes
+
+    def _strips(self, blocks: Blocks, out: Image | None, base: str) -> Iterator[Image]:
+        """Yields the rows of each strip, with all their layers added."""
+        top = Strip.parse(blocks.at(0), self._is_old)
+        firsts = range(0, top.shape[0], top.rows)
+        if blocks.length % len(firsts) or top.base not in ("", base):
+            raise ValueError("It is not a whole slice")
+        for place, first in enumerate(firsts):
+            shape = min(top.rows, top.shape[0] - first), top.shape[1]
+            rows = np.empty(shape, np.float32) if out is None else out[first : first + top.rows]
+            for block in range(place, blocks.length, len(firsts)):
+                strip = Strip.parse(blocks.at(block), self._is_old) if block else top
+                if block == place and strip.base != top.base:
+                    raise ValueError("Its first layer has two bases")
+                strip.unpack(rows)
+            yield rows
+
+
+FORMS: dict[bytes, Form] = {
+    BLOSC_MAGIC: _Floats(),
+    STRIPS_MAGIC: _Layers(is_old=False),
+    OLD_STRIPS_MAGIC: _Layers(is_old=True),
+}

@@ -1,0 +1,108 @@
+"""Joining a slice's parts into one blob, and taking the later ones from it. It works alike for every stored form.
+
+A part travels as a blob named `KIND.ROW.DIGEST`. Its digest stands for itself and all parts before it, so each part
+names its base by content. A slice's last part has the slice's own digest.
+"""
+
+import itertools
+import struct
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Final
+
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import CHECKSUM_BYTES, Bytes, DamagedError, Index, ReadAt
+from slicefarm.blobs.forms import FORMS, HEAD_BYTES
+from slicefarm.blobs.slices import unpack_slice
+from slicefarm.blobs.strips import Image
+
+KIND: Final = "layers"
+"""Readers know parts by this word, whatever their form."""
+BASE_HEADER = "Slicefarm-Base"
+"""With it, a reader of a packed slice names the last part that it has, and may get only those after it."""
+
+
+class Assembly:
+    """The early parts of one slice, at a reader. Unpacking blocks, and raises `DamagedError`."""
+
+    def __init__(self) -> None:
+        self.digest = self._unpacked = ""
+        """Of all its parts, and of those that are in the image."""
+        self._packed: list[tuple[str, Bytes]] = []
+        self.can_advance = False
+
+    def add(self, name: str, blob: Bytes) -> None:
+        """Its base must be `digest`."""
+        form = FORMS.get(blob_format.read_index(name, blob_format.in_memory(blob)).magic)
+        self.digest, self.can_advance = name.rpartition(".")[2], bool(form and form.adds_up)
+        self._packed.append((name, blob))
+
+    def advance(self, image: Image) -> None:
+        """Unpacks what need not wait for the last part. It must be the same image each time."""
+        if self.can_advance:
+            name, blob = joined(self._packed)
+            with blob_format.decoding(name):
+                unpack_slice(name, blob, image, self._unpacked)
+            self._unpacked, self._packed, self.can_advance = self.digest, [], False
+
+    def completed(self, name: str, blob: Bytes) -> tuple[Bytes, str]:
+        """For a blob that a store has sent as the slice: what to unpack under its name, and the base for that."""
+        return (joined([*self._packed, (name, blob)])[1], self._unpacked) if is_part(name) else (blob, "")
+
+
+def is_part(name: str) -> bool:
+    return name.startswith(f"{KIND}.")
+
+
+def renamed(name: str, kind: str, digest: str = "") -> str:
+    """The name of another blob of the same row."""
+    _, row, own_digest = name.split(".")
+    return f"{kind}.{row}.{digest or own_digest}"
+
+
+def base_of(name: str, blob: Bytes) -> str | None:
+    """The name of the part before this one, if any. Raises `DamagedError` unless it is a part."""
+    read_at = blob_format.in_memory(blob)
+    if (digest := _base(name, read_at, blob_format.read_index(name, read_at), 0)) is None:
+        raise DamagedError(f"{name} is no part of a slice")
+    return renamed(name, KIND, digest) if digest else None
+
+
+def room_bytes(first: Index) -> int:
+    """The most that this part and all later ones may take."""
+    return FORMS[first.magic].room_bytes(first.offsets[-1], first.payload_bytes)
+
+
+def joint_index(name: str, parts: Sequence[Index]) -> bytes:
+    """For a blob of these parts' blocks end to end."""
+    sizes = (stop - start for part in parts for start, stop in itertools.pairwise(part.offsets))
+    ends = list(itertools.accumulate(sizes))
+    return blob_format.pack_index(name, parts[0].magic, parts[0].payload_bytes, struct.pack(f"<{len(ends)}I", *ends))
+
+
+def joined(parts: Sequence[tuple[str, Bytes]], kind: str = KIND) -> tuple[str, Bytes]:
+    """Consecutive parts as one part, or all of them as one of the `slices`. Each comes with its name."""
+    name = renamed(parts[-1][0], kind)
+    if len(parts) == 1 and name == parts[0][0]:
+        return parts[0]
+    indexes = [blob_format.read_index(own, blob_format.in_memory(blob)) for own, blob in parts]
+    blocks = (memoryview(blob)[index.offsets[0] :] for (_, blob), index in zip(parts, indexes, strict=True))
+    return name, b"".join([joint_index(name, indexes), *blocks])
+
+
+def above(name: str, read_at: ReadAt, index: Index, base: str) -> tuple[bytes, int] | None:
+    """For the parts after the one with this digest: an index of their own, and where they start."""
+    for place in range(index.blocks):
+        if _base(name, read_at, index, place) == base:
+            later = replace(index, offsets=index.offsets[place:])
+            return joint_index(renamed(name, KIND), [later]), later.offsets[0]
+    return None
+
+
+def _base(name: str, read_at: ReadAt, index: Index, place: int) -> str | None:
+    """It reads only the head of the block, and so checks nothing."""
+    if not (form := FORMS.get(index.magic)):
+        return None
+    start = index.offsets[place] + CHECKSUM_BYTES
+    with blob_format.decoding(name):
+        return form.base(memoryview(read_at(max(0, min(HEAD_BYTES, index.offsets[place + 1] - start)), start)))

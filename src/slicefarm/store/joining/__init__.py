@@ -1,0 +1,1 @@
+"""Slices that arrive in several parts."""

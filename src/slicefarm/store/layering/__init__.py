@@ -1,1 +1,0 @@
-"""Slices that arrive in several layers."""

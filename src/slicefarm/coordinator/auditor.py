@@ -498,7 +498,7 @@ class Auditor:
                 return _USUAL_BLOB_BYTES
             return scan.settings.frame_bytes if _is_a_frame(slot) else scan.settings.packed_slice_bytes
 
-        return Targets(self._stores.nodes, self._farm.spaces(), size_of, self._copier.shunned)
+        return Targets(self._stores.nodes, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
 
 
 def _lacks_records(scan: Scan) -> bool:

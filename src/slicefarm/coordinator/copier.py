@@ -57,7 +57,7 @@ class Copier:
 
     def _fits(self, copy: Copy) -> bool:
         """Other scans' copies, or a new scan, may have taken the room since it was planned."""
-        space = self._farm.spaces().get(copy.target)
+        space = self._farm.upkeep.spaces().get(copy.target)
         return bool(space and space.room_bytes(copy.below_mark) >= copy.size_bytes)
 
     async def _copy(self, scan_id: str, copy: Copy) -> None:

@@ -38,7 +38,6 @@ from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
-from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
 from slicefarm.coordinator.core.upkeep.silences import Silences
 from slicefarm.coordinator.core.writes import Flush
 from slicefarm.model.config import ClusterConfig
@@ -126,9 +125,6 @@ class Farm:
             clock,
         )
         self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep)
-
-    def spaces(self) -> dict[str, Space]:
-        return spaces_of(self.fleet, self._catalog)
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""

@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
+from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Record
@@ -39,6 +40,9 @@ class Upkeep:
     @property
     def repairs_pending(self) -> int:
         return max(self._audits.repairs_pending, self._losses.recomputing) + self._audits.awaits_a_store
+
+    def spaces(self) -> dict[str, Space]:
+        return spaces_of(self._fleet, self._catalog)
 
     def archiving_requested(self, scan: Scan) -> None:
         require_archive(self._config)

@@ -14,7 +14,7 @@ During an alarm, clients were told only that no coordinator leads. They now get 
 
 **What is left.** A snapshot of the whole file system keeps ctimes. If the only node that lost a call is down, the ledger then sees just what it sees after a power cut from which that node
 does not return. Only waiting for every node after every restart would close that, and one dead store would then stop the cluster.
-`test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody` is expected to fail.
+That is now [a stated limit](ledger-snapshots.md).
 
 No rule can close it. Take two runs. In one, a store writes and dies, and the ledger's disk goes back to a snapshot from just before. In the other, the store and the ledger die at the moment of that snapshot.
 Every disk and node that runs afterwards is the same in both, byte for byte. The second run must be served, since one dead store may stop nothing, and so the first is.

@@ -11,7 +11,7 @@ SQLite file was served, and a store with a trial's mark stopped a sound cluster 
 **Cause.** Copies and marks were compared by counts alone. Counts order one history, but a restore or a trial counts the
 same numbers again. A member also cleared its disk unread whenever it joined.
 
-**Fix.** Each generation draws a token, and copies and marks carry their lineage. [The manual](../docs/ledger.md#why-no-wrong-disk-wins)
+**Fix.** Each generation draws a token, and copies and marks carry their lineage. [A later entry](wrong-ledger-disks.md#etcds-own-vote)
 has the rules and why they are safe. A copy that is not proven to be contained in its successor is set aside. A mark from
 another history refuses only its node, until a second machine has one. Stores call the ledger every 2 s, and stop reporting while refused.
 

@@ -2,11 +2,13 @@
 
 At most one disk is harmed between two moments at which all members serve, so nothing may be lost.
 With `--histories` a harmed disk is one from another history: a trial's, a fork's, or that of a member written off.
+With `--trials` half of the storms leave one member with the disk of a trial that went on from the latest state.
 """
 
 import asyncio
 import random
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -109,7 +111,29 @@ async def long_absence(rig, rng):
     await asyncio.sleep(3)
 
 
-async def soak(rig, rng, seconds, histories=False):
+async def trial_on_copies(rig, rng):
+    """All stop, perhaps during a rejoin. A trial on copies deletes everything, and one of its disks stays in."""
+    if rng.random() < 0.5:
+        dead, restarted = rng.sample(rig.members, 2)
+        rig.kill(dead, restarted)
+        rig.start(restarted)
+        await asyncio.sleep(rng.uniform(0, 4))
+    rig.kill(*rig.processes)
+    with running_rig(Path(tempfile.mkdtemp(dir=rig.folder)), len(rig.members), start=False) as trial:
+        for member in rig.members:
+            subprocess.run(["cp", "-a", rig.data_dir(member), trial.data_dir(member)], check=True)
+        for _ in range(rng.randint(1, 2)):
+            trial.start(*trial.members)
+            await trial.serving()
+            async with trial.caller() as ledger:
+                await eventually(lambda: ledger.transact(delete_prefixes=[""]))
+            trial.kill(*trial.members)
+        rig.wipe(victim := rng.choice(rig.members))
+        trial.data_dir(victim).rename(rig.data_dir(victim))
+    rig.start(*rig.members)
+
+
+async def soak(rig, rng, seconds, histories=False, trials=False):
     if histories:
         await live_other_histories(rig, rng)
     recoveries_s, end = [], time.monotonic() + seconds
@@ -117,7 +141,8 @@ async def soak(rig, rng, seconds, histories=False):
         await rig.serving()
         while time.monotonic() < end:
             is_long = rig.config.ledger_dead_after_s < 10 and rng.random() < 0.5
-            await (long_absence if is_long else one_storm)(rig, rng)
+            is_trial = trials and rng.random() < 0.5
+            await (trial_on_copies if is_trial else long_absence if is_long else one_storm)(rig, rng)
             began = time.monotonic()
             await rig.serving()
             recoveries_s.append(time.monotonic() - began)
@@ -125,11 +150,11 @@ async def soak(rig, rng, seconds, histories=False):
 
 
 if __name__ == "__main__":
-    numbers = [word for word in sys.argv[1:] if word != "--histories"]
+    numbers = [word for word in sys.argv[1:] if not word.startswith("--")]
     seed, seconds, members, dead_after_s = map(int, [*numbers, 3, 60][:4])
     with (
         tempfile.TemporaryDirectory() as folder,
         running_rig(Path(folder), members, ledger_dead_after_s=dead_after_s) as rig,
     ):
-        verdict = uvloop.run(soak(rig, random.Random(seed), seconds, "--histories" in sys.argv))
+        verdict = uvloop.run(soak(rig, random.Random(seed), seconds, "--histories" in sys.argv, "--trials" in sys.argv))
     print(verdict)

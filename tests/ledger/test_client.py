@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -10,8 +11,8 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.marks import MarkFile
 from slicefarm.ledger.protocol import Applied, foreign_mark
-from slicefarm.ledger.watermark import Watermark
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
@@ -37,7 +38,9 @@ async def caller_of(member, names, connections=None):
     app.router.add_get("/{name}" + RPC_PATH, rpc)
     async with TestServer(app) as server, aiohttp.ClientSession() as session:
         urls = [str(server.make_url(f"/{name}")) for name in names]
-        async with contextlib.aclosing(Ledger(session, urls, "caller", Watermark())) as ledger:
+        async with contextlib.aclosing(
+            Ledger(session, urls, "caller", MarkFile(Path("no such file"), "caller"))
+        ) as ledger:
             yield ledger
 
 

@@ -7,9 +7,9 @@ import pytest
 
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.rules import Found, Outvoted, Wait
-from slicefarm.ledger.lineage import VOUCHING, Ancestor, Lineage, Rank, contains
-from slicefarm.ledger.marks import MarkJudge
-from slicefarm.ledger.protocol import DiskReport, Invitation, Request, Status, Txn
+from slicefarm.ledger.lineage import VOUCHING, Lineage, Rank, contains
+from slicefarm.ledger.protocol import UNNAMED, DiskReport, Invitation, Request, Status, Txn
+from slicefarm.ledger.vetting import Vetter
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
 
@@ -72,8 +72,29 @@ def test_of_two_voters_one_that_never_stopped_is_right_unless_the_other_has_gone
 
 def test_a_later_generation_counts_only_if_the_voters_before_it_followed_it():
     assert plan(BACKUP, BACKUP, RIGHT) == Outvoted(["c"])
-    for change in ({"has_followed": True}, {"written_off": []}):
+    for change in ({"followed": ["right"]}, {"written_off": []}):
         assert plan(BACKUP, msgspec.structs.replace(BACKUP, **change), RIGHT).source == "c"
+
+
+@pytest.mark.parametrize("followed", [["first"], ["cut short"], ["first", "cut short"]])
+def test_following_one_cluster_is_no_vote_for_another(followed):
+    assert plan(BACKUP, msgspec.structs.replace(BACKUP, followed=followed), RIGHT) == Outvoted(["c"])
+
+
+def test_following_an_ancestor_is_no_vote_for_its_trial():
+    assert plan(RIGHT, msgspec.structs.replace(BACKUP, followed=["right"]), copy("trial", 1, RIGHT)) == Outvoted(["c"])
+
+
+def test_a_note_that_names_no_cluster_counts_for_neither_side():
+    unnamed = msgspec.structs.replace(BACKUP, followed=[UNNAMED])
+    assert "different histories" in plan(BACKUP, unnamed, RIGHT).reason
+    assert plan(LAGGING, unnamed, RIGHT).source == "c"
+
+
+def test_a_member_that_lost_its_vote_before_the_trial_does_not_bear_it_out():
+    right = copy("right", 9, copy("first", 5, voters="abcde"), voters="ad")
+    trial, early = copy("trial", 9, right, voters="ab"), msgspec.structs.replace(right, rank=Rank(2, 1))
+    assert "different histories" in plan(trial, BACKUP, early, names="abcde").reason
 
 
 def test_backups_do_not_outvote_the_newest_disk_before_the_member_with_the_operators_word_is_heard():
@@ -95,14 +116,14 @@ def test_of_five_one_bad_disk_makes_nobody_wait_for_a_member_without_a_vote(vote
     assert plan(bad, sound, *others, names="abcde") == rules.Found("b", "b", list(voters))
     for second in (
         bad,
-        *(msgspec.structs.replace(sound, **{doubt: True}) for doubt in ("has_followed", "is_put_back")),
+        *(msgspec.structs.replace(sound, **doubt) for doubt in ({"followed": ["next"]}, {"is_put_back": True})),
     ):
         assert "e, whose disk may be the newest" in plan(bad, second, *others, names="abcde").reason
 
 
 @pytest.mark.parametrize(
     "third",
-    [vouching("first"), DiskReport(obstacle="removed", unopenable=True), DiskReport(has_followed=True)],
+    [vouching("first"), DiskReport(obstacle="removed", unopenable=True), DiskReport(followed=["next"])],
     ids=["rejoining", "removed", "following"],
 )
 def test_of_five_a_disk_that_lacks_its_copy_by_no_fault_leaves_room_for_an_old_one(third):
@@ -123,13 +144,13 @@ def test_a_later_generation_that_the_only_other_voter_never_followed_needs_a_wit
     before = copy("first", 5, voters="ab")
     later = copy("later", 9, before, voters="ab")
     assert "different histories" in plan(later, before, *third).reason
-    assert plan(later, msgspec.structs.replace(before, has_followed=True), *third).source == "a"
+    assert plan(later, msgspec.structs.replace(before, followed=["later"]), *third).source == "a"
     for change in ({"watched": True}, {"written_off": []}):
         assert plan(msgspec.structs.replace(later, **change), before, *third).source == "a"
 
 
 def test_an_old_disk_holds_nobody_up_if_another_bears_the_newest_out():
-    for witness in (LAGGING, vouching("right"), msgspec.structs.replace(BACKUP, has_followed=True)):
+    for witness in (LAGGING, vouching("right"), msgspec.structs.replace(BACKUP, followed=["right"])):
         assert plan(RIGHT, BACKUP, witness).source == "a"
     two = copy("right", 9, BACKUP, voters="ab")
     assert plan(two, copy("right", 2, BACKUP, voters="ab")).source == "a"
@@ -186,8 +207,11 @@ class Foreign:
     def lineage(self):
         return Lineage("earlier").continued("ours", 0)
 
-    async def last_stamp(self, callers):
-        return 0
+    async def stamps(self):
+        return {}
+
+    async def apply(self, request):
+        return request
 
 
 def judge(ledgers, stores, coordinator=None, on_one="", **more):
@@ -204,14 +228,16 @@ def judge(ledgers, stores, coordinator=None, on_one="", **more):
             node(StoreNode, f"store-{host}", host, 4, machine="one" if host in on_one else None) for host in stores
         ],
     )
-    return MarkJudge(config, Foreign(), **more)
+    return Vetter(config, Foreign(), **more)
 
 
-async def outcomes(marks, *callers, token="theirs", floor=1, **more):
+async def outcomes(vetter, *callers, token="theirs", floor=1, **more):
     found = []
     for caller in callers:
         try:
-            vetted = await marks.vetted(Request(caller=caller, floor=floor, token=token, round=0, txn=Txn(), **more))
+            vetted = await vetter.apply(
+                Request(caller=caller, admitted="ours", floor=floor, token=token, round=0, txn=Txn(), **more)
+            )
             found.append("served" if vetted.floor == floor else "alarm")
         except Problem:
             found.append("refused")
@@ -223,44 +249,37 @@ async def test_the_nodes_of_one_machine_on_a_wrong_disk_are_one_witness():
 
 
 async def test_nodes_that_were_added_since_the_ledger_started_count_by_their_machines():
-    marks = judge("abc", "abc")
-    assert await outcomes(marks, "store-d1", "store-d2", machine="d") == ["refused"] * 2
-    assert await outcomes(marks, "store-e", machine="e") == ["alarm"]
+    vetter = judge("abc", "abc")
+    assert await outcomes(vetter, "store-d1", "store-d2", machine="d") == ["refused"] * 2
+    assert await outcomes(vetter, "store-e", machine="e") == ["alarm"]
 
 
 async def test_a_stranger_that_got_its_disk_back_is_no_witness():
-    marks = judge("abc", "abc")
-    await outcomes(marks, "store-a")
-    assert await outcomes(marks, "store-a", token="ours") == ["served"]
-    assert await outcomes(marks, "store-b") == ["refused"]
+    vetter = judge("abc", "abc")
+    await outcomes(vetter, "store-a")
+    assert await outcomes(vetter, "store-a", token="ours") == ["served"]
+    assert await outcomes(vetter, "store-b") == ["refused"]
 
 
 async def test_one_machine_with_several_addresses_is_one_witness():
-    marks = judge("abc", "abc", coordinator="x", on_one="ab")
-    assert await outcomes(marks, "coordinator", "store-a", "store-b", "store-c") == [*["refused"] * 3, "alarm"]
+    vetter = judge("abc", "abc", coordinator="x", on_one="ab")
+    assert await outcomes(vetter, "coordinator", "store-a", "store-b", "store-c") == [*["refused"] * 3, "alarm"]
 
 
 async def test_a_new_generation_serves_no_node_until_all_have_shown_their_marks():
-    marks = judge("abc", "abc", clock=lambda: 0)
-    assert await outcomes(marks, "coordinator", "store-a", "store-b", "coordinator", floor=0) == ["refused"] * 4
-    assert await outcomes(marks, "store-c", "coordinator", floor=0) == ["served"] * 2
+    vetter = judge("abc", "abc", clock=lambda: 0)
+    assert await outcomes(vetter, "coordinator", "store-a", "store-b", "coordinator", floor=0) == ["refused"] * 4
+    assert await outcomes(vetter, "store-c", "coordinator", floor=0) == ["served"] * 2
 
 
 async def test_a_node_that_is_down_is_waited_for_only_briefly_even_if_all_others_share_a_machine():
-    marks = judge("abc", "abc", clock=itertools.count(step=1.5).__next__)
-    assert await outcomes(marks, "coordinator", "coordinator", floor=0) == ["refused", "served"]
+    vetter = judge("abc", "abc", clock=itertools.count(step=1.5).__next__)
+    assert await outcomes(vetter, "coordinator", "coordinator", floor=0) == ["refused", "served"]
 
 
 async def test_a_member_that_joins_a_generation_which_serves_waits_for_nobody():
-    marks = judge("abc", "abc", clock=lambda: 0)
+    vetter = judge("abc", "abc", clock=lambda: 0)
     assert (
-        await outcomes(marks, "coordinator", token="ours") + await outcomes(marks, "store-a", floor=0) == ["served"] * 2
+        await outcomes(vetter, "coordinator", token="ours") + await outcomes(vetter, "store-a", floor=0)
+        == ["served"] * 2
     )
-
-
-def test_a_restart_at_home_does_not_hide_that_a_ledger_was_in_a_trial():
-    def ran(*places):
-        return Lineage("now", tuple(Ancestor(place, 0, place=place) for place in places[:-1]), places[-1])
-
-    for places, is_trial in ((("", "trial", "home", "home"), True), (("old home", "home", "home"), False)):
-        assert ran(*places).went_elsewhere_after(ran(*places).ancestors[0]) == is_trial

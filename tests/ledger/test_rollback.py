@@ -11,6 +11,8 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.layout import Contents
+from slicefarm.ledger.files import read_file
+from slicefarm.ledger.marks import Mark
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import node_session, pool_of
@@ -316,8 +318,95 @@ async def test_a_sqlite_ledger_that_comes_back_from_elsewhere_is_served_only_to_
                 assert await everything(coordinator) == written
         else:
             async with rig.caller("a") as a, rig.caller("b") as b:
-                await assert_stranger(a)
-                await asyncio.gather(assert_refused(a), assert_refused(b))
+                await asyncio.gather(assert_told_of_a_trial(a), assert_told_of_a_trial(b))
+
+
+async def assert_told_of_a_trial(ledger):
+    """It is not served while the ledger waits, nor afterwards."""
+    async with asyncio.timeout(TIMEOUT_S):
+        refusal = None
+        while not (refusal and "may be on a disk from a trial" in refusal.value.detail):
+            with pytest.raises(Problem) as refusal:
+                await ledger.transact()
+
+
+def marks_of(rig):
+    return {mark: mark.read_bytes() for mark in rig.folder.glob(f"*/{MARK_FILE}")}
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "left running"])
+async def test_a_trial_in_the_same_folders_serves_no_real_node_and_leaves_no_trace_in_their_marks(rig, is_restarted):
+    async with nodes_of(rig) as (coordinator, *_):
+        records = await write_records(coordinator, "scan", 1)
+    real = marks_of(rig)
+    await restart(rig, lambda *members: (rig.shelve("real", *members), rig.unshelve("real", *members)))
+    async with nodes_of(rig) as (coordinator, *_):
+        await eventually(lambda: coordinator.transact(delete_prefixes=["scan"]))
+    for mark, content in real.items():
+        mark.write_bytes(content)
+    if is_restarted:
+        await restart(rig)
+    async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, rig.caller("b") as b:
+        await asyncio.gather(*map(assert_told_of_a_trial, (coordinator, a, b)))
+    await restart(rig, lambda *members: rig.unshelve("real", *members))
+    async with nodes_of(rig) as (_, a, _):
+        assert await everything(a) == records
+
+
+async def test_a_snapshot_from_before_a_restart_never_serves_the_writer_that_it_lost(tmp_path):
+    def take_snapshot(member):
+        """The very files stand for it, since it keeps their ctimes."""
+        rig.shelve("snapshot", member)
+        rig.unshelve("snapshot", member)
+
+    def go_back(member):
+        rig.wipe(member)
+        (tmp_path / "shelved-snapshot-0").rename(rig.data_dir(member))
+        for name in ("coordinator", "a"):  # As if these nodes had not called since.
+            (tmp_path / name / MARK_FILE).write_bytes(marks[tmp_path / name / MARK_FILE])
+
+    with running_rig(tmp_path, 1) as rig:
+        async with nodes_of(rig) as (_, _, writer):
+            kept = await write_records(writer, "kept", 1)
+        marks = marks_of(rig)
+        await restart(rig, take_snapshot)
+        async with nodes_of(rig) as (_, _, writer):
+            await write_records(writer, "lost", 1)
+        await restart(rig, go_back)
+        await assert_served_without_b(rig, kept)
+        async with rig.caller("b") as writer:
+            await assert_stranger(writer)
+
+
+async def test_a_snapshot_from_within_a_run_stops_everyone_when_the_writer_returns(tmp_path):
+    def go_back(member):
+        rig.put_copies_back(member)
+        for turn in ("touched-0", "touched-1"):  # As old as a snapshot keeps them.
+            (rig.data_dir(member) / turn).unlink(missing_ok=True)
+            (rig.data_dir(member) / turn).symlink_to(tmp_path / "config.toml")
+
+    with running_rig(tmp_path, 1) as rig:
+        async with nodes_of(rig) as (_, _, writer):
+            kept = await write_records(writer, "kept", 1)
+            rig.copy_disks(0)
+            await write_records(writer, "lost", 1)
+        await restart(rig, go_back)
+        await assert_served_without_b(rig, kept)
+        await write_as(rig, 20, "a")
+        await restart(rig)
+        async with rig.caller("b") as writer, rig.caller("a") as reader:
+            await assert_refused(writer)
+            await assert_refused(reader)
+
+
+async def test_a_generation_s_token_is_on_a_node_s_disk_before_its_first_call_is_applied(rig, monkeypatch):
+    monkeypatch.setattr("slicefarm.ledger.marks._SAVE_EVERY_S", 3600)
+    async with nodes_of(rig):
+        pass
+    await restart(rig)
+    async with nodes_of(rig) as nodes:
+        saved = {read_file(mark, dict[str, Mark])[mark.parent.name].admitted for mark in marks_of(rig)}
+        assert saved == {node.last_call[0] for node in nodes}
 
 
 async def test_a_node_of_an_earlier_release_is_given_no_stamp(rig):

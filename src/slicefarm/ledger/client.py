@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,20 +13,21 @@ from weakref import WeakValueDictionary
 
 import aiohttp
 
-from slicefarm.ledger.marks import machine_of
+from slicefarm.ledger.marks import MarkFile, kept_mark
 from slicefarm.ledger.pager import Pager
 from slicefarm.ledger.protocol import (
     FOREIGN_MARK,
     MARK_FILE,
     PAGE_KEYS,
     ROLLED_BACK,
+    Admitted,
     Applied,
     Page,
     Reply,
     Request,
     Txn,
 )
-from slicefarm.ledger.watermark import Watermark, kept_watermark
+from slicefarm.ledger.vetting import machine_of
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -67,12 +69,12 @@ class Ledger:
         session: aiohttp.ClientSession,
         urls: list[str],
         caller: str,
-        watermark: Watermark,
+        mark_file: MarkFile,
         machine: str | None = None,
         is_node: bool = False,
     ) -> None:
-        self._urls, self._caller, self._watermark, self._machine = urls, caller, watermark, machine
-        self._is_node = is_node
+        self._urls, self._caller, self._mark_file, self._machine = urls, caller, mark_file, machine
+        self._is_node, self._process = is_node, secrets.randbits(32)
         self._connections = {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
@@ -88,7 +90,7 @@ class Ledger:
     @property
     def last_call(self) -> tuple[str, int]:
         """Its token and stamp."""
-        return self._watermark.token, self._watermark.stamp
+        return self._mark_file.mark.token, self._mark_file.mark.stamp
 
     async def transact(
         self,
@@ -120,6 +122,10 @@ class Ledger:
             if len(page) < limit:
                 return found
             start = max(page) + "\0"
+
+    async def require_served(self) -> None:
+        """Raises unless the ledger serves this node now. Until then, a leader's word may rest on a wrong disk."""
+        await self.transact()
 
     async def keep_checking_mark(self, tell_trouble: Callable[[str], None] = lambda _: None) -> NoReturn:
         """For a node that may have no other cause to call, and so could not show that the ledger has gone backwards.
@@ -177,11 +183,13 @@ class Ledger:
                     raise unavailable(f"The ledger cannot be reached. {failure}")
                 # A slow ledger always gets a long attempt, however the time before it was spent.
                 was_hasty = (timeout_s := self._timeout_s(waited_s)) < _LONG_ATTEMPT_S
-                mark = self._watermark
+                mark = self._mark_file.mark
                 request = Request(
                     caller=self._caller,
                     floor=mark.stamp,
                     token=mark.token,
+                    admitted=mark.admitted,
+                    process=self._process,
                     round=self._round,
                     replicated=len(self._urls) > 1,
                     machine=self._machine,
@@ -201,7 +209,13 @@ class Ledger:
                     mark.stamp, mark.token = reply.stamp, reply.token
                 self._note_standing(is_stranger=False)
                 return reply
-            self._round = max(self._round, reply.round)
+            if isinstance(reply, Admitted):
+                failure = f"This node's disk is slow to save its {MARK_FILE!r}."
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_RETRY_FOR_S):
+                        await self._mark_file.admit(reply.token)
+            else:
+                self._round = max(self._round, reply.round)
 
     async def _give_up(self, member: str, request: Request) -> None:
         """Concurrent calls that fail together move on by one member and one round, not by many.
@@ -265,8 +279,8 @@ async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = 
     urls = [config.url(member, seen_from) for member in config.ledgers]
     is_node = any(each.name == node.name for each in (*config.coordinators, *config.stores))
     async with (
-        kept_watermark(Path(node.data_dir) / MARK_FILE, node.name) as watermark,
+        kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark_file,
         node_session(config) as session,
-        contextlib.aclosing(Ledger(session, urls, node.name, watermark, machine_of(config, node), is_node)) as ledger,
+        contextlib.aclosing(Ledger(session, urls, node.name, mark_file, machine_of(config, node), is_node)) as ledger,
     ):
         yield ledger

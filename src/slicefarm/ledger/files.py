@@ -9,6 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from slicefarm.ledger.checksums import seal, unseal
+from slicefarm.model.paths import exists
 
 T = TypeVar("T")
 
@@ -19,6 +20,18 @@ def write_file(path: Path, content: object) -> None:
     write_synced(draft, seal(path.name.encode(), msgspec.msgpack.encode(content)))
     draft.replace(path)
     sync_directory(path.parent)
+
+
+def overwrite_file(path: Path, content: object) -> None:
+    """For content that keeps its size and fits a sector. It takes one sync, and no more room on a full disk."""
+    if is_new := not exists(path):
+        path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("wb" if is_new else "r+b") as file:
+        file.write(seal(path.name.encode(), msgspec.msgpack.encode(content)))
+        file.truncate()
+        os.fsync(file.fileno())
+    if is_new:
+        sync_directory(path.parent)
 
 
 def read_file(path: Path, kind: type[T]) -> T:

@@ -36,7 +36,8 @@ class Ancestor(msgspec.Struct, frozen=True, array_like=True):
     """SQLite has none."""
     voters: tuple[str, ...] = ()
     """Its last ones. Each had to follow the next generation before that could open."""
-    place: str = ""
+    unused: str = ""
+    """0.8.0 saved a value here."""
     is_put_back: bool = False
     """It was taken over from disks that had been put back from a copy, so it may have gone on for longer."""
 
@@ -45,11 +46,18 @@ class Lineage(msgspec.Struct, frozen=True):
     token: str = LEGACY
     ancestors: tuple[Ancestor, ...] = ()
     """The oldest first."""
-    place: str = ""
-    """A digest of where a SQLite node runs."""
+
+    @property
+    def tokens(self) -> list[str]:
+        """Its ancestors', and then its own."""
+        return [*(each.token for each in self.ancestors), self.token]
+
+    def place_of(self, token: str) -> int | None:
+        """Among `tokens`."""
+        return max((place for place, each in enumerate(self.tokens) if _is_same(each, token)), default=None)
 
     def continued(self, token: str, last_stamp: int, rank: Rank | None = None, voters: Iterable[str] = ()) -> "Lineage":
-        return Lineage(token, (*self.ancestors, Ancestor(self.token, last_stamp, rank, tuple(voters), self.place)))
+        return Lineage(token, (*self.ancestors, Ancestor(self.token, last_stamp, rank, tuple(voters))))
 
     def from_disks_put_back(self) -> "Lineage":
         """The same, with a note on the generation that this one continues."""
@@ -62,11 +70,6 @@ class Lineage(msgspec.Struct, frozen=True):
 
     def ancestor(self, token: str) -> Ancestor | None:
         return next((each for each in reversed(self.ancestors) if _is_same(each.token, token)), None)
-
-    def went_elsewhere_after(self, ancestor: Ancestor) -> bool:
-        """Whether it has since been away from this place, and come back. Earlier releases noted no place."""
-        here, later = ("", self.place), self.ancestors[self.ancestors.index(ancestor) + 1 :]
-        return ancestor.place in here and any(each.place not in here for each in later)
 
 
 class Copy(Protocol):

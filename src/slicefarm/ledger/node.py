@@ -11,11 +11,11 @@ from slicefarm.ledger.archive_owner import Places
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder, stamp_folder
 from slicefarm.ledger.joining import keep_stamped, wait_for_company
-from slicefarm.ledger.marks import MarkJudge
 from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.places import PLACES_CALL, places_of
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
+from slicefarm.ledger.vetting import Vetter
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import Role
@@ -32,7 +32,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
     expiry, handshake, coordinator_called = Expiry(node, config.authority), Handshake(), asyncio.Event()
-    marks, places = MarkJudge(config, back_end), Places(set())
+    vetter, places = Vetter(config, back_end), Places(set())
 
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
@@ -41,7 +41,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         request.txn.checked_size()
         if request.replicated and not config.uses_etcd:
             raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
-        return await back_end.apply(await marks.vetted(request))
+        return await vetter.apply(request)
 
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | Places | None:
         if path == PLACES_CALL:

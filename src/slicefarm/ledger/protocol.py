@@ -12,7 +12,7 @@ MAX_BYTES = 8 << 20
 PAGE_KEYS = 1000
 
 MARK_FILE = "ledger-mark"
-"""In a caller's data_dir: the stamp of its last acknowledged transaction, and the token that came with it."""
+"""In a caller's data_dir. See `marks`."""
 ACCEPT_LOSS_FILE = "accept-loss"
 """An operator creates it in a ledger node's data_dir to carry on with whatever data is left."""
 LOSS_KEY = "loss"
@@ -68,6 +68,10 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """The highest stamp that this caller was given. A ledger that has no such write of the caller's went backwards."""
     token: str = LEGACY
     """Of the generation that gave out `floor`."""
+    admitted: str = ""
+    """The token of the last generation that has admitted this node. It is on the node's disk."""
+    process: int = 0
+    """Random. It tells a node from a copy of it that was asking a moment before."""
     round: int
     """Rises when the caller gives up on an attempt. Lower rounds are then refused, so that no attempt lands late."""
     replicated: bool = False
@@ -92,7 +96,17 @@ class Superseded(msgspec.Struct, frozen=True, tag=True):
     round: int
 
 
-Reply = Applied | Superseded
+class Admitted(msgspec.Struct, frozen=True, tag=True):
+    """Nothing was done. This generation serves the node once it has saved the token in its mark."""
+
+    token: str
+
+
+Reply = Applied | Superseded | Admitted
+
+
+UNNAMED = "?"
+"""Stands for followed clusters whose tokens are not known, since the note is damaged or from 0.8.0."""
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -104,8 +118,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     voters: list[str] = []
     """All who may have voted for the write after this copy's last. Empty if the copy does not say."""
     lineage: Lineage = Lineage()
-    has_followed: bool = False
-    """Since it last served, it has agreed to found or join a cluster."""
+    followed: list[str] = []
+    """The tokens of the clusters that it has agreed to found or join since it last served. See `UNNAMED`."""
     watched: bool = False
     """Its node has run ever since it served from this disk, so this is no old copy that was put back."""
     is_put_back: bool = False
@@ -178,7 +192,7 @@ def key_range(prefix: bytes) -> tuple[bytes, bytes]:
     return prefix, prefix + b"\xff"
 
 
-def loss_mark() -> bytes:
+def loss_record() -> bytes:
     return msgspec.msgpack.encode(time.time())
 
 
@@ -199,4 +213,14 @@ def foreign_mark(caller: str) -> Problem:
         f"The {MARK_FILE!r} of {caller} is from another history than this ledger, so one of them is on a wrong disk. "
         f"If the other nodes are served, it is {caller}: give it its own disk back, or an empty data_dir. If it has "
         "its own, and was once served by wrong ledger disks, delete that file.",
+    )
+
+
+def unproven_history(caller: str, doubt: str) -> Problem:
+    return Problem(
+        503,
+        FOREIGN_MARK,
+        f"The ledger may be on a disk from a trial or another copy of this cluster, so it does not serve {caller}: "
+        f"{doubt}. Start the other stores and coordinators. If they are refused too, put the right ledger disks back. "
+        f"Only if you are sure that the ledger has those, stop {caller} and delete its {MARK_FILE!r}.",
     )

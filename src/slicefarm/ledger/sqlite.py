@@ -8,9 +8,7 @@ checksums, which each commit saves, shows pages that are sound but from differen
 import asyncio
 import contextlib
 import logging
-import os
 import secrets
-import socket
 import sqlite3
 import struct
 from collections.abc import Iterable, Iterator
@@ -38,7 +36,7 @@ from slicefarm.ledger.protocol import (
     Superseded,
     Txn,
     key_range,
-    loss_mark,
+    loss_record,
     rolled_back,
 )
 from slicefarm.ledger.receipts import Receipt, is_put_back, next_receipt
@@ -46,7 +44,6 @@ from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.ledger.sqlite_rescue import sound_records
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
-from slicefarm.model.records import digest_of
 from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
@@ -105,8 +102,8 @@ class SqliteLedger:
     def lineage(self) -> Lineage:
         return self._opened().lineage
 
-    async def last_stamp(self, callers: list[str]) -> int:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, _last_stamp, self._opened(), callers)
+    async def stamps(self) -> dict[str, int]:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, _stamps_unless_alarmed, self._opened())
 
     def _opened(self) -> _Database:
         if self._database is None:
@@ -222,15 +219,14 @@ def _seal_callers(database: _Database) -> None:
 
 
 def _begin_generation(database: _Database, data_dir: Path) -> None:
-    callers = database.execute(_BETWEEN, [_CALLERS, _LINEAGE, -1]).fetchall()
-    database.last_stamp = max((_CALLER.unpack(unseal(key, sealed))[0] for key, sealed in callers), default=0)
+    callers = _stamps(database)
+    database.last_stamp = max(callers.values(), default=0)
     saved, token = _find(database, [_LINEAGE]).get(_LINEAGE), secrets.token_hex(8)
     previous = msgspec.msgpack.decode(saved, type=Lineage) if saved else Lineage()
     lineage = previous.continued(token, database.last_stamp) if saved or callers else Lineage(token)
-    place = digest_of(os.fsencode(f"{data_dir.absolute()} on {socket.gethostname()}"))[:8]
     if (receipt := _saved_receipt(database)) and is_put_back(data_dir, receipt):
         lineage = lineage.from_disks_put_back()
-    database.data_dir, database.lineage = data_dir, msgspec.structs.replace(lineage, place=place)
+    database.data_dir, database.lineage = data_dir, lineage
 
 
 def _saved_receipt(database: _Database) -> Receipt | None:
@@ -248,7 +244,7 @@ def _accept_loss(database: _Database) -> None:
         _save_lineage(database)
         _renew_receipt(database)
         accepted = _CALLER.pack(database.last_stamp + 1, 0)
-        _put(database, {LOSS_KEY.encode(): loss_mark(), _CALLERS + ACCEPTER.encode(): accepted})
+        _put(database, {LOSS_KEY.encode(): loss_record(), _CALLERS + ACCEPTER.encode(): accepted})
         database.execute("DELETE FROM alarm")
 
 
@@ -295,14 +291,18 @@ def _alarm(database: _Database) -> Problem | None:
     return rolled_back(found[0]) if found else None
 
 
-def _last_stamp(database: _Database, callers: list[str]) -> int:
+def _stamps(database: _Database) -> dict[str, int]:
+    callers = database.execute(_BETWEEN, [_CALLERS, _LINEAGE, -1])
+    return {key.removeprefix(_CALLERS).decode(): _CALLER.unpack(unseal(key, sealed))[0] for key, sealed in callers}
+
+
+def _stamps_unless_alarmed(database: _Database) -> dict[str, int]:
     try:
         if alarm := _alarm(database):
             raise alarm
-        known = _find(database, [_CALLERS + caller.encode() for caller in callers])
+        return _stamps(database)
     except (DamagedError, sqlite3.Error) as error:
         raise unavailable(f"The ledger cannot be read: {error}") from error
-    return max((_CALLER.unpack(each)[0] for each in known.values()), default=0)
 
 
 def _answer(database: _Database, request: Request) -> Reply | Problem:

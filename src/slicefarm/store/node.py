@@ -100,7 +100,7 @@ async def _serve(
             )
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
-                *PeerService(disk, intake.receiver, previews, stores).routes(),
+                *PeerService(disk, intake.receiver, previews, stores, ledger).routes(),
                 *parts.routes(),
                 *bands,
                 *readers.routes(),

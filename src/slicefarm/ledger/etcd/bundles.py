@@ -1,6 +1,6 @@
 """Packs callers' requests into few etcd transactions, and unpacks the answers. No I/O.
 
-A bundle holds one nested transaction for each caller, which checks the caller's witness, and inside that one for each
+A bundle holds one nested transaction for each caller, which checks the caller's last call, and inside that one for each
 request. etcd weighs all conditions before it makes any write, and lets a key be written once, so requests share a
 bundle only if none expects or writes a key that another writes.
 """
@@ -9,7 +9,7 @@ import msgspec
 
 from slicefarm.ledger.checksums import seal
 from slicefarm.ledger.etcd import gateway as etcd
-from slicefarm.ledger.etcd.layout import ALARM, DATA, DELETED, Founding, sealed_put, unsealed, witnesses_of
+from slicefarm.ledger.etcd.layout import ALARM, DATA, DELETED, Founding, calls_of, sealed_put, unsealed
 from slicefarm.ledger.protocol import (
     MAX_BYTES,
     MAX_KEYS,
@@ -55,7 +55,7 @@ class Bundle:
         return True
 
     def steps(self, founding: Founding) -> list[etcd.Json]:
-        return [_witnessed(list(requests.values()), founding) for requests in self.by_caller.values()]
+        return [_called(list(requests.values()), founding) for requests in self.by_caller.values()]
 
     def replies(self, committed: etcd.Committed, founding: Founding) -> dict[int, Reply | Problem]:
         stamp, token = founding.stamp(committed.header.revision), founding.lineage.token
@@ -77,24 +77,24 @@ def pack(requests: list[Request]) -> list[Bundle]:
     return bundles
 
 
-def _witnessed(requests: list[Request], founding: Founding) -> etcd.Json:
+def _called(requests: list[Request], founding: Founding) -> etcd.Json:
     caller, round_ = requests[0].caller, requests[0].round
-    witnesses = witnesses_of(caller)
-    witness, next_witness = (b"%s%016x" % (witnesses[0], number) for number in (round_, round_ + 1))
+    calls = calls_of(caller)
+    call, next_round = (b"%s%016x" % (calls[0], number) for number in (round_, round_ + 1))
     least_revision = founding.least_revision(caller, max(request.floor for request in requests))
     no_alarm = etcd.absent(key_range(ALARM))
-    went_backwards = etcd.modified(witnesses, "LESS", least_revision)
+    went_backwards = etcd.modified(calls, "LESS", least_revision)
     return etcd.nest(
-        [no_alarm, etcd.modified(witnesses, "GREATER", least_revision - 1), etcd.absent((next_witness, witnesses[1]))],
+        [no_alarm, etcd.modified(calls, "GREATER", least_revision - 1), etcd.absent((next_round, calls[1]))],
         then=[
-            etcd.delete((witnesses[0], witness)),
-            sealed_put(witness, caller.encode()),
+            etcd.delete((calls[0], call)),
+            sealed_put(call, caller.encode()),
             *(_transaction(request.txn) for request in requests),
         ],
         otherwise=[
             etcd.nest([no_alarm, went_backwards], [sealed_put(ALARM + caller.encode(), caller.encode())]),
             etcd.get(key_range(ALARM), limit=1),
-            etcd.get(witnesses),
+            etcd.get(calls),
         ],
     )
 

@@ -3,7 +3,7 @@
 etcd/        etcd's own files, for one run of one process
 etcd/votes   names the cluster, before the member may vote. Without it, nothing acknowledged depends on these files
 salvaged     what the run before left, kept until the next one serves
-following    the member has agreed to be in a new run, which has not served yet
+following    the clusters that the member has agreed to be in since it last served
 receipt      shows, with `touched-*`, that these files were not put back from a copy
 set-aside/   copies that may hold what the ledger lacks, each in a folder that is a data_dir itself. Never removed
 reserve/     room for the day when the disk is full
@@ -21,7 +21,7 @@ from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import place_aside, read_file, sync_directory, write_file
 from slicefarm.ledger.formats import STAMP_FILE
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED
 from slicefarm.ledger.receipts import Receipt, is_put_back, next_receipt
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.model.errors import invalid
@@ -142,16 +142,20 @@ class Disk:
     async def keep_salvaged(self, contents: Contents) -> None:
         await asyncio.to_thread(write_file, self._salvaged, contents)
 
-    def has_followed(self) -> bool:
-        return exists(self._following)
+    def followed(self) -> list[str]:
+        try:
+            return read_file(self._following, list[str]) if exists(self._following) else []
+        except DamagedError:
+            return [UNNAMED]
 
-    async def note_following(self) -> None:
+    async def note_following(self, cluster: str) -> None:
         """A disk that cannot take the note is a bad one anyway, and must hold nobody up."""
 
         def note() -> None:
             with contextlib.suppress(OSError):
-                self._following.touch()
-                sync_directory(self._data_dir)
+                if cluster not in (followed := self.followed()):
+                    self._reserve.make_room(_SMALL_FILES_BYTES)
+                    write_file(self._following, [*followed, cluster])
 
         await asyncio.to_thread(note)
 

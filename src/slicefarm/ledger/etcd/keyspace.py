@@ -19,21 +19,21 @@ from slicefarm.ledger.etcd.layout import (
     DATA,
     DELETED,
     FOUNDING,
+    LAST_CALL,
     LOSS,
     TICK,
     TICK_BYTES,
-    WITNESS,
     Contents,
     Founding,
+    calls_of,
     roster_in,
     sealed_put,
     unsealed,
-    witnesses_of,
 )
 from slicefarm.ledger.etcd.paging import Listing, Probe, Unread
 from slicefarm.ledger.etcd.replay import SHORT_LOG, Anchor
 from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
-from slicefarm.ledger.protocol import ACCEPTER, MAX_BYTES, MAX_KEYS, Reply, Request, key_range, loss_mark, rolled_back
+from slicefarm.ledger.protocol import ACCEPTER, MAX_BYTES, MAX_KEYS, Reply, Request, key_range, loss_record, rolled_back
 from slicefarm.model.errors import Problem
 from slicefarm.net.loops import Bell
 
@@ -79,16 +79,14 @@ class Keyspace:
         return msgspec.msgpack.decode(found[FOUNDING], type=Founding) if found else None
 
     async def accept_loss(self) -> None:
-        witness = sealed_put(witnesses_of(ACCEPTER)[0], ACCEPTER.encode())
-        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_mark()), witness])
+        call = sealed_put(calls_of(ACCEPTER)[0], ACCEPTER.encode())
+        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_record()), call])
 
-    async def last_stamp(self, callers: list[str], founding: Founding) -> int:
-        reads = [etcd.get(key_range(ALARM), limit=1), *(etcd.get(witnesses_of(caller)) for caller in callers)]
-        found = (await self.commit(reads)).records
+    async def stamps(self, founding: Founding) -> dict[str, int]:
+        found = (await self.commit([etcd.get(key_range(ALARM), limit=1), etcd.get(key_range(LAST_CALL))])).records
         if found and found[0].key.startswith(ALARM):
             raise rolled_back(found[0].key.removeprefix(ALARM).decode())
-        earlier = [founding.stamps.get(caller, 0) for caller in callers]
-        return max(earlier + [founding.stamp(record.mod_revision) for record in found])
+        return founding.stamps_with(found)
 
     async def audit(self, compare: Callable[[Probe, Listing], Awaitable[object]], hurry: bool = False) -> None:
         """Raises `DamagedError` if any record in this member's copy fails its checksum. Has each page compared.
@@ -177,16 +175,11 @@ class Keyspace:
         if TICK not in records or records[TICK].version != revision - 1:
             raise DamagedError("Its revision does not match its count of writes.")
         founding = msgspec.msgpack.decode(values[FOUNDING], type=Founding)
-        stamps = {
-            caller.decode(): founding.stamp(records[key].mod_revision)
-            for key, caller in values.items()
-            if key.startswith(WITNESS)
-        }
         is_legacy = founding.lineage.token == LEGACY
         return Contents(
             Rank(founding.generation, revision - records[FOUNDING].mod_revision),
             {key: value for key, value in values.items() if key.startswith((DATA, ALARM))},
-            founding.stamps | stamps,
+            founding.stamps_with(list(records.values())),
             sorted(set(roster_in(list(records.values())).names.values())),
             Lineage(f"{LEGACY}{pages[-1].header.cluster_id:x}") if is_legacy else founding.lineage,
         )

@@ -33,7 +33,7 @@ from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
-from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_mark
+from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_record
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -100,9 +100,9 @@ class Launcher:
     def lineage(self) -> Lineage:
         return self._running().served_founding().lineage
 
-    async def last_stamp(self, callers: list[str]) -> int:
+    async def stamps(self) -> dict[str, int]:
         incarnation = self._running()
-        return await incarnation.keyspace.last_stamp(callers, incarnation.served_founding())
+        return await incarnation.keyspace.stamps(incarnation.served_founding())
 
     def _running(self) -> Incarnation:
         if self._incarnation is None:
@@ -246,11 +246,11 @@ class Launcher:
     ) -> None:
         if not rules.may_clear(report, report):
             await self._set_aside(report)
-        await self._disk.note_following()
-        self._cluster, self._report = secrets.token_hex(8), None
+        await self._note_following(cluster := secrets.token_hex(8))
+        self._cluster, self._report = cluster, None
         contents = await self._disk.salvaged() if report.rank else Contents()
         if is_loss:
-            contents.records[LOSS] = loss_mark()
+            contents.records[LOSS] = loss_record()
         self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)
@@ -268,15 +268,17 @@ class Launcher:
                 return
         if own and successor:
             await self._keep_if_in_doubt(own, successor, status.serving)
-        if status.cluster != self._cluster:
-            await self._disk.note_following()
-        if self._report:
-            self._report = msgspec.structs.replace(self._report, has_followed=True)
+        # A lone member of a trial says that it serves too. Only a seat shows that a majority is behind it.
+        is_hearsay = own is not None and status.serving
+        if status.cluster != self._cluster and not is_hearsay:
+            await self._note_following(status.cluster)
         self._cluster = status.cluster  # From here on, a founder does not wait for this member.
         if own and own.obstacle and self._disk.is_full():  # Setting its copy aside would take yet more room.
             await self._wait(f"Waiting for room to read this member's copy before it joins. {own.obstacle}")
             return
         self._seat, seats = await self._take_new_seat(peers, sponsor, status.seats)
+        if is_hearsay:
+            await self._note_following(status.cluster)
         if own and not (successor and rules.may_clear(own, successor)):
             await self._set_aside(own)
         self._report, self._gave_up_joining = None, False
@@ -292,6 +294,11 @@ class Launcher:
                     self._incarnation = self._new_incarnation(status.cluster, child, peers, seats)
                     await self._incarnation.run_as_joiner(self._seat, may_restart)
                     return
+
+    async def _note_following(self, cluster: str) -> None:
+        await self._disk.note_following(cluster)
+        if self._report:
+            self._report = msgspec.structs.replace(self._report, followed=[*self._report.followed, cluster])
 
     def _new_incarnation(self, cluster: str, child: Child, peers: Peers, seats: list[Seat]) -> Incarnation:
         return Incarnation(cluster, child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)

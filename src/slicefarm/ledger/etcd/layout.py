@@ -18,7 +18,7 @@ from slicefarm.ledger.etcd import gateway as etcd
 from slicefarm.ledger.lineage import Lineage, Rank
 from slicefarm.ledger.protocol import LOSS_KEY, key_range
 
-DATA, WITNESS, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
+DATA, LAST_CALL, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
 ROSTER, DELETED, LOSS = b"roster", b"deleted", DATA + LOSS_KEY.encode()
 TICK_BYTES = 8
 CONFIRMING_TICK = struct.Struct(f">{TICK_BYTES}x{TICK_BYTES}sQ")
@@ -35,13 +35,18 @@ class Founding(msgspec.Struct, frozen=True):
     def stamp(self, revision: int) -> int:
         return self.generation * _REVISIONS + revision
 
+    def stamps_with(self, records: list[etcd.Record]) -> dict[str, int]:
+        """Each caller's last, given records that include this generation's last calls."""
+        calls = [record for record in records if record.key.startswith(LAST_CALL)]
+        return self.stamps | {unseal(each.key, each.value).decode(): self.stamp(each.mod_revision) for each in calls}
+
     @property
     def rank(self) -> Rank:
         """As a copy, a generation that still serves holds all that any member has of it."""
         return Rank(self.generation, _REVISIONS)
 
     def least_revision(self, caller: str, floor: int) -> int:
-        """How recent the caller's witness must be, for the ledger to hold the write that was stamped `floor`."""
+        """How recent the caller's last call must be, for the ledger to hold the write that was stamped `floor`."""
         generation, revision = divmod(floor, _REVISIONS)
         if generation == self.generation:
             return revision
@@ -73,8 +78,8 @@ class Contents(msgspec.Struct, frozen=True):
         )
 
 
-def witnesses_of(caller: str) -> etcd.Span:
-    return key_range(WITNESS + caller.encode().hex().encode() + b"/")
+def calls_of(caller: str) -> etcd.Span:
+    return key_range(LAST_CALL + caller.encode().hex().encode() + b"/")
 
 
 def sealed_put(key: bytes, value: bytes) -> etcd.Json:

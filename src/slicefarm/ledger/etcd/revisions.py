@@ -22,7 +22,7 @@ from slicefarm.ledger.protocol import key_range
 from slicefarm.model.paths import exists
 
 _REVISION = struct.Struct(">QcQ")
-"""The transaction's revision, a separator, and the place of the change in it. A deletion has a mark after it."""
+"""The transaction's revision, a separator, and the place of the change in it. A deletion has a suffix."""
 _DELETION = b"t"
 _KEY, _CREATED, _MODIFIED, _VERSION, _VALUE = 0x0A, 0x10, 0x18, 0x20, 0x2A
 """The tags of the protobuf message `KeyValue`."""
@@ -55,15 +55,15 @@ def _check_history(database: BoltFile) -> tuple[int, bytes | None]:
     old = _OldChanges()
     for name, message in database.bucket(b"key"):
         revision, separator, place = _REVISION.unpack_from(name)
-        mark, (texts, numbers) = name[_REVISION.size :], fields(message)
+        suffix, (texts, numbers) = name[_REVISION.size :], fields(message)
         require(_TAGS.issuperset([*texts, *numbers]), "An entry has a field of no known kind")
-        require(separator == b"_" and mark in (b"", _DELETION), f"{name!r} is no revision")
+        require(separator == b"_" and suffix in (b"", _DELETION), f"{name!r} is no revision")
         if is_recent := revision > compacted:
             require((revision, place) in ((last[0], last[1] + 1), (last[0] + 1, 0)), f"A change after {last} is lost")
             last = revision, place
         key = texts.get(_KEY, b"")
         version_before = versions.pop(key, 0)
-        if mark:
+        if suffix:
             require(version_before > 0 or not is_recent, f"{key[:200]!r} is deleted, but did not exist")
         else:
             versions[key] = numbers.get(_VERSION, 0)
@@ -73,7 +73,7 @@ def _check_history(database: BoltFile) -> tuple[int, bytes | None]:
             if key == TICK:
                 tick = texts[_VALUE]
         if not is_recent:
-            old.add(revision, key, None if mark else texts[_VALUE])
+            old.add(revision, key, None if suffix else texts[_VALUE])
     old.check_deletions()
     return last[0], tick
 

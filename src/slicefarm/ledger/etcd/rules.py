@@ -5,12 +5,11 @@ names all who could vote for it. A seat lasts for one run of one etcd process, s
 left the seat, that seat never votes again.
 """
 
-import itertools
 from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from slicefarm.ledger.lineage import VOUCHING, Copy, contains, is_guess, may_descend
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Invitation, Seat, Status, Version
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED, DiskReport, Invitation, Seat, Status, Version
 
 SLOW_SYNC_S = 0.03
 _TRIES_AT_FOUNDING = 3
@@ -113,25 +112,28 @@ def _doubt_descent(source: str, names: list[str], disks: Mapping[str, DiskReport
     Either that member's disk is old, or the newest comes from a trial on copied disks. It takes a third to tell.
     """
     newest = disks[source]
-    ancestors = newest.lineage.ancestors
-    places = {token: place for place, token in enumerate([*(each.token for each in ancestors), newest.lineage.token])}
-    ends = {name: places[it.lineage.token] for name, it in disks.items() if it.rank and it.lineage.token in places}
-    due = [name for name in ends if _had_to_follow(name, disks[name], newest, newest.voters)]
-    if not (against := [name for name in due if not disks[name].has_followed]):
+    lapsed = [name for name, disk in disks.items() if _has_lapsed(name, disk, newest, newest.voters)]
+    if not lapsed:
         return None
+    against = [name for name in lapsed if UNNAMED not in disks[name].followed]
     if 2 * len(against) > len(names):
         # Backups outvote nothing before all are heard: a silent member may have the operator's word for the newest.
         is_early = len(disks) < len(names) and 2 * sum(not disks[name].is_put_back for name in against) <= len(names)
         return _wait_between_histories(names, disks) if is_early else Outvoted([source])
-    last = max(ends[name] for name in against)
-    backers = [name for name in ends if ends[name] > last or (ends[name] == last and name in {*due} - {*against})]
+    backers = [name for name, disk in disks.items() if newest.lineage.token in (disk.lineage.token, *disk.followed)]
     return None if newest.watched or backers != [source] else _wait_between_histories(names, disks)
 
 
-def _had_to_follow(name: str, disk: DiskReport, later: Copy, voters: Sequence[str] = ()) -> bool:
-    """Whether the disk ends in an ancestor of the later copy, and its member voted there or since."""
-    since = [*itertools.dropwhile(lambda each: each.token != disk.lineage.token, later.lineage.ancestors)]
-    return bool(since) and (name in voters or any(name in each.voters for each in since))
+def _has_lapsed(name: str, disk: DiskReport, later: Copy, voters: Sequence[str] = ()) -> bool:
+    """Whether the disk ends in an ancestor of the later copy, and lacks a generation that its member had to follow.
+
+    Each voter of a generation has followed that one and the next. `voters` are those of the later copy's own.
+    """
+    tokens = later.lineage.tokens
+    if not disk.rank or disk.lineage.token not in tokens[:-1] or tokens[-1] in disk.followed:
+        return False
+    reached = max(place for place, token in enumerate(tokens) if token in (disk.lineage.token, *disk.followed))
+    return name in voters or any(name in each.voters for each in later.lineage.ancestors[reached:])
 
 
 def _doubt_counts(source: str, names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted | Wait | None:
@@ -200,8 +202,7 @@ def is_worth_keeping(name: str, disk: DiskReport, successor: Copy, serves: bool)
     """Whether a copy that counts as contained could still be the right one: by a guess, or if a trial founds."""
     if not disk.keys or not may_clear(disk, successor):
         return False
-    is_passed_over = not disk.has_followed and _had_to_follow(name, disk, successor)
-    return is_guess(successor, disk) or (is_passed_over and not serves)
+    return is_guess(successor, disk) or (_has_lapsed(name, disk, successor) and not serves)
 
 
 def _copies(names: list[str], disks: Mapping[str, DiskReport]) -> list[DiskReport]:
@@ -218,7 +219,7 @@ def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     copies = _copies(voters, disks)
     bad = [disk for name in voters if (disk := disks.get(name)) and disk.rank is None and not disk.obstacle]
     if len(bad) == 1 and len(copies) == len(voters) - 1 >= 2:
-        return not any(disk.has_followed or disk.is_put_back for disk in copies + bad)
+        return not any(disk.followed or disk.is_put_back for disk in copies + bad)
     return len(copies) == len(voters) or (len(voters) == 2 and any(disk.watched for disk in copies))
 
 

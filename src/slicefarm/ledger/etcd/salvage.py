@@ -42,14 +42,14 @@ async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
                     raise
                 log.warning("Falling back on the copy from before the last run: %s", error)
         contents = await disk.salvaged() if disk.has_salvaged() else Contents()
-        has_followed = disk.has_followed()
+        followed = disk.followed()
     except DamagedError as error:
         log.error("This member's copy of the ledger is damaged: %s", error)
         return DiskReport(damaged=True)
     except (Problem, OSError, _NoStartError) as error:
         log.error("Cannot read this member's copy of the ledger for now: %s", error)
         return DiskReport(obstacle=str(error), unopenable=isinstance(error, _NoStartError))
-    return DiskReport(contents.rank, len(contents.records), contents.voters, contents.lineage, has_followed)
+    return DiskReport(contents.rank, len(contents.records), contents.voters, contents.lineage, followed)
 
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:

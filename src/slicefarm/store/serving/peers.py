@@ -18,6 +18,7 @@ from slicefarm.blobs.protocol import (
     ScanRequest,
     SummaryRequest,
 )
+from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
@@ -32,8 +33,9 @@ _READ_TIMEOUT_S = 15.0
 
 
 class PeerService:
-    def __init__(self, disk: Disk, receiver: Receiver, previews: Previews, stores: Stores) -> None:
+    def __init__(self, disk: Disk, receiver: Receiver, previews: Previews, stores: Stores, ledger: Ledger) -> None:
         self._disk, self._receiver, self._previews, self._stores = disk, receiver, previews, stores
+        self._ledger = ledger
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -109,11 +111,13 @@ class PeerService:
 
     async def _drop(self, request: web.Request) -> web.Response:
         asked = await read_message(request, DropRequest)
+        await self._ledger.require_served()
         await asyncio.to_thread(self._disk.drop, asked.scan_id, asked.blobs, asked.ticket)
         return message_response(None)
 
     async def _erase(self, request: web.Request) -> web.Response:
         asked = await read_message(request, ScanRequest)
+        await self._ledger.require_served()
         self._previews.forget(asked.scan_id)
         await asyncio.to_thread(self._disk.erase, asked.scan_id)
         return message_response(None)

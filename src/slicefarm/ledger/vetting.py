@@ -1,0 +1,181 @@
+"""Which callers the ledger serves, going by their marks, whichever back end holds it.
+
+A mark that the ledger does not hold means that one of the two is on a wrong disk. If the ledger merely ends before the
+mark, it has gone backwards. Otherwise it is one disk's word against another's, and the caller is a *stranger*. It alone
+is refused, until a stranger on a second machine shows that the fault is the ledger's.
+
+A ledger that holds the mark may have gone on elsewhere since. So it admits a node only as `attendance` allows.
+
+Only marks show that a ledger has gone backwards, so a new generation looks at those of all running nodes first.
+One whose disks were put back from a copy waits for those that are down too.
+"""
+
+import logging
+import time
+from collections.abc import Callable, Iterable
+from typing import Protocol
+
+import msgspec
+
+from slicefarm.ledger import attendance
+from slicefarm.ledger.attendance import Stamps
+from slicefarm.ledger.lineage import BEYOND_ALL_STAMPS, Ancestor, Lineage
+from slicefarm.ledger.protocol import ACCEPTER, Admitted, Reply, Request, Txn, foreign_mark, unproven_history
+from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.errors import unavailable
+from slicefarm.net.complaints import Complaints
+
+_REMEMBERED_S = 8.0
+"""A node that is refused keeps calling every member. One that has stopped may have been given its right disk."""
+_ALL_CALL_WITHIN_S, _ALL_START_WITHIN_S = 2.0, 10.0
+
+
+class BackEnd(Protocol):
+    def lineage(self) -> Lineage:
+        """Raises a 503 unless it serves."""
+
+    async def stamps(self) -> Stamps:
+        """Raises if the alarm is on."""
+
+    async def apply(self, request: Request) -> Reply:
+        """Raises the alarm if it never gave out the floor."""
+
+
+class _Applicant(msgspec.Struct):
+    process: int
+    first_stamp: int
+    """The ledger's last when this node began to ask."""
+    began: float
+    asked: float
+
+
+class _Generation(msgspec.Struct):
+    """What this member has seen of one."""
+
+    token: str
+    began: float
+    heard: set[str] = set()
+    is_open: bool = False
+    """The roll call is over."""
+    applicants: dict[str, _Applicant] = {}
+    noted: set[str] = set()
+    """The tokens of the marks for which no note is due any more."""
+
+
+class Vetter:
+    def __init__(self, config: ClusterConfig, back_end: BackEnd, clock: Callable[[], float] = time.monotonic) -> None:
+        self._back_end, self._clock, self._complaints = back_end, clock, Complaints(logging.getLogger(__name__))
+        self._stores = {node.name: machine_of(config, node) for node in config.stores}
+        self._machines = {node.name: machine_of(config, node) for node in config.coordinators} | self._stores
+        self._has_one_disk = not config.uses_etcd
+        self._strangers: dict[str, tuple[float, str | None]] = {}
+        """When each last called, and its machine."""
+        self._generation = _Generation("", 0)
+
+    async def apply(self, request: Request) -> Reply:
+        lineage = self._back_end.lineage()
+        if request.token != lineage.token:
+            ancestor = lineage.ancestor(request.token)
+            if request.floor > (ancestor.last_stamp if ancestor else 0):
+                await self._refuse_if_lone_stranger(request, ancestor)
+                return await self._apply_in(lineage, msgspec.structs.replace(request, floor=BEYOND_ALL_STAMPS))
+        self._strangers.pop(request.caller, None)
+        if self._generation.token != lineage.token:
+            self._generation = _Generation(lineage.token, self._clock())
+        generation = self._generation
+        if request.is_node or request.caller in self._machines:
+            if request.token != lineage.token:  # Otherwise it has been through all this, perhaps at another member.
+                if request.admitted != lineage.token:
+                    return await self._admit(request, lineage, generation)
+                await self._await_the_others(request, lineage, generation)
+                await self._take_notes(request, lineage, generation)
+            generation.is_open = True
+        return await self._apply_in(lineage, request)
+
+    async def _apply_in(self, lineage: Lineage, request: Request) -> Reply:
+        if self._back_end.lineage().token != lineage.token:
+            raise unavailable("The ledger has restarted meanwhile.")
+        return await self._back_end.apply(request)
+
+    async def _refuse_if_lone_stranger(self, request: Request, ancestor: Ancestor | None) -> None:
+        caller, stamps = request.caller, await self._back_end.stamps()
+        if ancestor is None or _last(stamps, [caller, ACCEPTER]) > ancestor.last_stamp:
+            self._strangers[caller] = (now := self._clock()), self._machines.get(caller, request.machine)
+            if len({machine for at, machine in self._strangers.values() if machine and now - at < _REMEMBERED_S}) < 2:
+                self._complaints.add(f"Refusing {caller}", refusal := foreign_mark(caller))
+                raise refusal
+
+    async def _admit(self, request: Request, lineage: Lineage, generation: _Generation) -> Admitted:
+        caller, stamps, now = request.caller, await self._back_end.stamps(), self._clock()
+        applicant = generation.applicants.get(caller)
+        if applicant is None or applicant.process != request.process or now - applicant.asked > _REMEMBERED_S:
+            applicant = generation.applicants[caller] = _Applicant(request.process, _last(stamps, stamps), now, now)
+        applicant.asked = now
+        present = {name for name in self._machines if name != caller and stamps.get(name, 0) > applicant.first_stamp}
+        if (doubt := attendance.doubt(request, lineage, stamps, present, self._stores)) is None:
+            del generation.applicants[caller]
+            return Admitted(lineage.token)
+        generation.heard.add(caller)  # The ledger lacks none of its writes, so the others need not wait for it.
+        if now - applicant.began < _ALL_START_WITHIN_S:
+            raise unavailable(f"The ledger waits for other nodes before it serves {caller}: {doubt}.")
+        self._complaints.add(f"Refusing {caller}", refusal := unproven_history(caller, doubt))
+        raise refusal
+
+    async def _take_notes(self, request: Request, lineage: Lineage, generation: _Generation) -> None:
+        if request.token not in generation.noted:
+            for note in attendance.notes_due(request, lineage, await self._back_end.stamps()):
+                await self._apply_in(lineage, Request(caller=note, floor=0, round=0, txn=Txn()))
+            generation.noted.add(request.token)
+
+    async def _await_the_others(self, request: Request, lineage: Lineage, generation: _Generation) -> None:
+        generation.heard.add(request.caller)
+        missing = [name for name in self._machines if name not in generation.heard]
+        if generation.is_open or not missing:
+            return
+        has_waited = self._clock() - generation.began > self._patience_s(generation.heard, lineage)
+        unheard = f"Not yet heard: {', '.join(missing[:5])}."
+        stamps = await self._back_end.stamps()  # An alarm is the better answer.
+        if not has_waited:
+            raise unavailable(
+                "The ledger has just started, and waits to hear from other nodes that it has not gone backwards. "
+                + unheard
+            )
+        if self._is_unproven(lineage, stamps):
+            refusal = unavailable(
+                "The ledger's files were copied or changed from outside, as by a restore or `chown -R`, and only "
+                f"the nodes' marks can show that it lacks no write. {self._remedy(missing)} {unheard}"
+            )
+            self._complaints.add("Serving no node", refusal)
+            raise refusal
+
+    def _remedy(self, missing: list[str]) -> str:
+        if strangers := [name for name in missing if name in self._strangers]:
+            return (
+                f"That of {strangers[0]} is from a history which it lacks. Unless that node is on a wrong disk, put "
+                "the newest ledger disks back."
+            )
+        return (
+            "Start every store and coordinator. If one is gone for good, start it on an empty data_dir, or take it out "
+            "of the configuration and restart the ledger."
+        )
+
+    def _is_unproven(self, lineage: Lineage, stamps: Stamps) -> bool:
+        """Since its disks were put back, no node has been served and no loss accepted. That outlasts restarts."""
+        ends = [each.last_stamp for each in lineage.ancestors if each.is_put_back]
+        return bool(ends) and _last(stamps, [*self._machines, ACCEPTER]) <= ends[-1]
+
+    def _patience_s(self, heard: set[str], lineage: Lineage) -> float:
+        """Nodes that are down are hardly waited for, unless one mark is all that speaks for SQLite's only disk."""
+        is_alone = self._has_one_disk and len(heard) < 2 and lineage.ancestors
+        return _ALL_START_WITHIN_S if is_alone else _ALL_CALL_WITHIN_S
+
+
+def machine_of(config: ClusterConfig, node: Node) -> str | None:
+    """None for a coordinator alone, whose host may be a second address of any machine."""
+    if len({each.host for each in config.nodes}) == 1:
+        return node.name
+    return {store.host: store.failure_domain for store in config.stores}.get(node.host)
+
+
+def _last(stamps: Stamps, callers: Iterable[str]) -> int:
+    return max((stamps.get(caller, 0) for caller in callers), default=0)

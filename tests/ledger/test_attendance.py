@@ -1,0 +1,165 @@
+"""Seeded lives of a cluster and of trials on its copies, through the real vetter. No processes, and virtual time."""
+
+import contextlib
+import copy
+import random
+
+import pytest
+
+from slicefarm.ledger.lineage import Lineage
+from slicefarm.ledger.marks import Mark
+from slicefarm.ledger.protocol import Admitted, Applied, Request, Txn
+from slicefarm.ledger.vetting import Vetter
+from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.errors import Problem
+
+SEEDS = range(150)
+
+
+class LedgerDisk:
+    def __init__(self):
+        self.history, self.last_calls = Lineage("first"), {}
+
+    def lineage(self):
+        return self.history
+
+    async def stamps(self):
+        return dict(self.last_calls)
+
+    async def apply(self, request):
+        assert request.floor <= self.last_calls.get(request.caller, 0), "A false alarm"
+        self.last_calls[request.caller] = stamp = max(self.last_calls.values(), default=0) + 1
+        return Applied(stamp, self.history.token, True, {})
+
+
+class Cluster:
+    def __init__(self, rng, stores=None):
+        self.rng, self.disk, self.now = rng, LedgerDisk(), 0
+        names = [f"coordinator-{n}" for n in range(rng.randint(1, 2))]
+        self.marks = {name: Mark() for name in names + [f"store-{n}" for n in range(stores or rng.randint(2, 4))]}
+        self.restart_ledger()
+
+    def restart_ledger(self):
+        def nodes(kind, role):
+            listed = enumerate(self.marks, start=10)
+            return [kind(name=name, port=port, data_dir=f"/{name}") for port, name in listed if name.startswith(role)]
+
+        config = ClusterConfig(
+            secret="s" * 32,
+            ledgers=[LedgerNode(name="ledger", port=1, data_dir="/ledger")],
+            coordinators=nodes(Node, "coordinator"),
+            stores=nodes(lambda **node: StoreNode(machine=node["name"], **node), "store"),
+        )
+        last_stamp = max(self.disk.last_calls.values(), default=0)
+        self.disk.history = self.disk.history.continued(self.rng.randbytes(8).hex(), last_stamp)
+        self.vetter = Vetter(config, self.disk, lambda: self.now)
+
+    def some(self):
+        return self.rng.sample(list(self.marks), self.rng.randint(1, len(self.marks)))
+
+    async def run(self, names, seconds=20, saves_stamps=True):
+        """Starts these nodes, and stops them again. Returns those that were served."""
+        served, process = set(), self.rng.getrandbits(32)
+        for _ in range(seconds):
+            self.now += 1
+            for name in self.rng.sample(list(names), len(names)):
+                mark = self.marks[name]
+                said = {"floor": mark.stamp, "token": mark.token, "admitted": mark.admitted, "machine": name}
+                said |= {"process": process}
+                with contextlib.suppress(Problem):
+                    reply = await self.vetter.apply(Request(caller=name, round=0, is_node=True, txn=Txn(), **said))
+                    if isinstance(reply, Admitted):
+                        mark.admitted = reply.token
+                        continue
+                    served.add(name)
+                    if saves_stamps:
+                        mark.stamp, mark.token = reply.stamp, reply.token
+        return served
+
+    async def live(self):
+        """Runs that any nodes miss, some of them cut short or ended by a power cut before a stamp is saved."""
+        for _ in range(self.rng.randint(0, 5)):
+            self.restart_ledger()
+            for _ in range(self.rng.randint(0, 2)):
+                await self.run(self.some(), self.rng.choice([1, 2, 4, 15]), saves_stamps=self.rng.random() < 0.7)
+
+    async def settle(self):
+        assert await self.run(self.marks) == {*self.marks}
+
+
+async def lived(seed, **sizes):
+    cluster = Cluster(random.Random(seed), **sizes)
+    await cluster.settle()
+    await cluster.live()
+    return cluster
+
+
+async def test_no_absences_and_power_cuts_keep_a_node_out_once_all_run():
+    for seed in SEEDS:
+        await (await lived(seed)).settle()
+
+
+@pytest.mark.parametrize("fault", ["old", "empty", "down"])
+async def test_one_node_that_is_down_or_on_an_old_or_empty_disk_keeps_nobody_out(fault):
+    for seed in SEEDS:
+        cluster = await lived(seed)
+        old = copy.copy(cluster.marks[victim := cluster.some()[0]])
+        await cluster.live()
+        await cluster.settle()
+        if cluster.rng.random() < 0.5:
+            cluster.restart_ledger()
+        cluster.marks[victim] = old if fault == "old" else Mark()
+        running = [name for name in cluster.marks if name != victim or fault != "down"]
+        assert await cluster.run(running) == {*running}, seed
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "left running"])
+@pytest.mark.parametrize("nodes", ["copied", "empty", "renamed"])
+async def test_the_ledger_of_a_trial_that_served_any_node_serves_no_real_one(nodes, is_restarted):
+    for seed in SEEDS:
+        cluster = await lived(seed)
+        await cluster.settle()
+        real_marks, real_disk = copy.deepcopy((cluster.marks, cluster.disk))
+        if nodes != "copied":
+            cluster.marks = {name + "-trial" * (nodes == "renamed"): Mark() for name in real_marks}
+        cluster.restart_ledger()
+        assert await cluster.run(cluster.some())
+        await cluster.live()
+
+        cluster.marks = real_marks
+        if is_restarted:
+            await cluster.live()
+            cluster.restart_ledger()
+        assert not await cluster.run(cluster.some()) | await cluster.run(real_marks), seed
+
+        cluster.disk = real_disk
+        cluster.restart_ledger()
+        await cluster.settle()
+
+
+@pytest.mark.parametrize("beside", ["coordinators", "coordinators and a store", "empty folders"])
+async def test_the_nodes_that_share_a_trial_s_disk_with_the_ledger_bring_no_real_store_in(beside):
+    for seed in SEEDS:
+        cluster = await lived(seed, stores=None if beside == "coordinators" else 3)
+        real = copy.deepcopy(cluster.marks)
+        cluster.restart_ledger()
+        await cluster.settle()
+        await cluster.live()
+
+        stores = [name for name in real if name.startswith("store")][beside != "coordinators" :]
+        if beside == "empty folders":
+            cluster.marks = {name: Mark() for name in real}
+        cluster.marks |= {name: real[name] for name in stores}
+        for _ in range(3):
+            cluster.restart_ledger()
+            assert not {*stores} & (await cluster.run(cluster.some()) | await cluster.run(real)), seed
+
+
+async def test_a_trial_of_an_earlier_release_is_known_without_notes():
+    cluster = await lived(0)
+    real = copy.deepcopy(cluster.marks)
+    cluster.restart_ledger()
+    await cluster.settle()
+    cluster.marks, cluster.disk.last_calls = real, {name: cluster.disk.last_calls[name] for name in real}
+    cluster.restart_ledger()
+    assert not await cluster.run(real)

@@ -6,9 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
-    "A ledger that has gone back to a snapshot can be served while a node is down": [
-        Plain("test_answers.py::test_a_ledger_on_a_snapshot_that_has_lost_a_write_serves_nobody"),
-    ],
     "A bridge can mistake unlabelled frames": [
         Plain("test_bridge.py::test_an_unmarked_still_image_of_a_part_of_the_sample_does_not_replace_the_flats"),
         Plain("test_bridge.py::test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart"),

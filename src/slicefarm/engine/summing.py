@@ -1,0 +1,241 @@
+"""What happens to frames on their way into a sum, whichever way that sum is kept."""
+
+import abc
+import itertools
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TypeVar
+
+import numpy as np
+
+from slicefarm.engine.bad_projections import Screen
+from slicefarm.engine.beam_change import BeamChange, halfway
+from slicefarm.engine.flat_field import FlatField, flat_field, no_references
+from slicefarm.engine.full_turn import is_one_sided
+from slicefarm.engine.paganin import Retrieval
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.resampling import Resampler
+from slicefarm.engine.rings import Stripes
+from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
+from slicefarm.engine.threads import Threads
+from slicefarm.engine.verdicts import GOOD, listed
+from slicefarm.engine.zingers import Zingers
+from slicefarm.model.errors import invalid
+from slicefarm.model.phase import decay_pixels, phase_margin
+from slicefarm.model.recipe import Flaws
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+
+NONE = np.empty((0, 0))
+_T = TypeVar("_T")
+View = tuple[float, range | None]
+"""A sum's centre, and its lit columns if opposite projections have different shares of them."""
+
+
+class Summing(abc.ABC):
+    """The sums of `rows` consecutive slices, from the one numbered `first` on.
+
+    Feed it all darks, then all flats, then the projections, each with the rows `band` of the detector.
+    With several `centers`, it has one row's sums about each of those, all as wide as the settings say.
+    """
+
+    def __init__(
+        self, settings: ScanSettings, rows: int, threads: Threads, first: int, centers: Sequence[float]
+    ) -> None:
+        if not (rows >= 1 and 0 <= first <= settings.slices - rows):
+            raise invalid(f"A sum of this scan holds 1 to {settings.slices} rows, not {rows} from row {first} on.")
+        self.band, self._raw = settings.with_margins(range(first, first + rows)), settings
+        self._decay = decay_pixels(settings) / settings.bin
+        margin = phase_margin(self._decay)
+        lines = range(max(0, first - margin), min(settings.slices, first + rows + margin))
+        self._own = slice(first - lines.start, first - lines.start + rows)
+        """Among the lines, which also have the margins that phase retrieval needs."""
+        self._resampler = Resampler(settings, lines, self.band)
+        self._centers = self._resampler.centers(np.array(centers, float))
+        """(centre, line)"""
+        settings = self._resampler.settings
+        self._retrieval: Retrieval | None = None
+        self._zingers: Zingers | None = None
+        self._band_change: BeamChange | None = None
+        self._change: BeamChange | None = None
+        """The first is that of the frames' rows, and this that of the sums."""
+        self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
+        self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
+        settings = settings.chosen  # Frames that are not used are dropped as they come in.
+        self._settings, self._rows, self._threads = settings, rows, threads
+        self._summed = 0
+        self._exposures = no_references(len(lines), settings.columns)
+        self._field: FlatField | None = None
+        self._verdicts: dict[FrameKind, np.ndarray] = {}
+        self._saturated = np.zeros(rows, int)
+        self._clipped = {kind: np.zeros((settings.count(kind), rows), np.uint16) for kind in FRAME_KINDS[1:]}
+        self._first = first
+        self._stripes = Stripes(settings, len(lines)) if settings.remove_rings else None
+        self._count = rows * len(self._centers)
+        self._continued = np.zeros(self._count, int)
+        self._changing = threading.Lock()
+
+    @abc.abstractmethod
+    def _arrange(self, views: list[View]) -> list[Plan]:
+        """Weighs each sum's columns and angles, and returns their plans."""
+
+    @abc.abstractmethod
+    def _spread(
+        self,
+        frames: np.ndarray,
+        first_angle: int,
+        field: FlatField,
+        weights: np.ndarray = NONE,
+        histories: np.ndarray = NONE,
+        measured: np.ndarray = NONE,
+    ) -> np.ndarray:
+        """Returns each line's reading. With `histories`, bad lines are left out. `weights` are (frame, sum).
+
+        Lines are judged by the readings `measured`, if there are any.
+        """
+
+    @abc.abstractmethod
+    def _clear(self) -> None:
+        """The opening is about to be spread again."""
+
+    @abc.abstractmethod
+    def _watch(self, raw: np.ndarray, frames: np.ndarray, field: FlatField) -> None:
+        """Sees each projection once, before and after phase retrieval. It is spread, and not yet counted."""
+
+    @abc.abstractmethod
+    def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
+        """Once the stripes have been watched. Returns the field for the projections to come."""
+
+    @abc.abstractmethod
+    def _stretch_added(self, field: FlatField) -> None: ...
+
+    def _until_next_stop(self) -> int:
+        """Whatever changes the sums besides a projection happens at a fixed one, wherever chunks end."""
+        return self._screen.opening_lacks or (self._stripes.wanted if self._stripes else self._settings.angles)
+
+    def _views(self, lit: list[range]) -> list[View]:
+        """One for each sum, once the flats have shown which columns of each row are lit."""
+        settings = self._settings
+        pairs = list(zip(self._centers[:, self._own].ravel().tolist(), lit * len(self._centers), strict=True))
+        one_sided = {pair: is_one_sided(settings, *pair) for pair in set(pairs)}
+        return [(center, span if one_sided[center, span] else None) for center, span in pairs]
+
+    @property
+    def projections(self) -> int:
+        """How many it was given, with those that are not used."""
+        return self._given["projections"]
+
+    def add(self, kind: FrameKind, frames: np.ndarray) -> None:
+        """Takes the next frames of this kind, (frame, row, column). A refused call changes nothing."""
+        with self._changing:
+            self._check(kind, frames)
+            first, count, used = self._given[kind], len(frames), self._used[kind]
+            wanted = used[slice(*np.searchsorted(used, [first, first + count]))] - first
+            frames = frames if len(wanted) == count else frames[wanted]
+            if self._raw.bin > 1 and kind != "darks":
+                self._count_clipped_before_binning(kind, int(np.searchsorted(used, first)), frames)
+            frames = self._resampler(frames)
+            if kind == "projections":
+                self._add_projections(frames)
+            elif len(frames):
+                self._exposures[kind].append(frames.copy())
+            self._given[kind] += count
+
+    def _count_clipped_before_binning(self, kind: FrameKind, first: int, frames: np.ndarray) -> None:
+        """Sums do not pile up at a full scale."""
+        every, ceiling = EVERY if kind == "projections" else 1, declared_ceiling(self._raw)
+        size = self._raw.bin
+        own = frames[:, self._first * size - self.band.start :: size][:, : self._rows]
+        self._clipped[kind][first:][: len(frames)] = clipped_pixels(first, own, ceiling, every) // size
+
+    def flaws(self, row: int) -> Flaws:
+        """What was mended and left out so far."""
+        self._check_row(row)
+        if not self._field:
+            return Flaws()
+        bad_pixels = np.isnan(self._field.gain[row]).sum()
+        own = row % self._rows
+        verdicts = {kind: some[:, own] for kind, some in self._verdicts.items()}
+        verdicts["projections"] = self._screen.verdicts[:, row]
+        left_out = (some for kind in verdicts for some in listed(kind, verdicts[kind], self._used[kind]))
+        continued = int(self._continued[row])
+        saturated = self._saturated[own]
+        for kind, clipped in self._clipped.items():
+            saturated = clipped[:, own].max(initial=int(saturated), where=verdicts[kind] == GOOD)
+        return Flaws(int(bad_pixels), self._screen.mended(row), int(saturated), tuple(left_out), continued)
+
+    def _check_row(self, row: int) -> None:
+        if not 0 <= row < self._count:
+            raise invalid(f"This sum holds rows 0 to {self._count - 1}, not {row}.")
+
+    def _check(self, kind: FrameKind, frames: np.ndarray) -> None:
+        settings = self._raw
+        if kind not in FRAME_KINDS:
+            raise invalid(f"Frames are {', '.join(FRAME_KINDS)}, not {kind!r}.")
+        if frames.shape[1:] != (len(self.band), settings.columns) or frames.dtype != settings.dtype:
+            raise invalid(
+                f"Expected {settings.dtype} frames shaped (frame, {len(self.band)}, {settings.columns}), "
+                f"but got {frames.dtype} shaped {frames.shape}."
+            )
+        for earlier in FRAME_KINDS[: FRAME_KINDS.index(kind)]:
+            if self._given[earlier] < settings.count(earlier):
+                raise invalid(f"Add all {settings.count(earlier)} {earlier} before any {kind}.")
+        if self._given[kind] + len(frames) > settings.count(kind):
+            raise invalid(f"The scan has {settings.count(kind)} {kind}, not {self._given[kind] + len(frames)}.")
+
+    def _add_projections(self, frames: np.ndarray) -> None:
+        if self._field is None:
+            darks, flats = map(np.concatenate, self._exposures.values())
+            field, verdicts, saturated = flat_field(self._settings, darks, flats)
+            if self._settings.closing_flats:
+                field, self._band_change = halfway(self._declared, field, flats, verdicts["flats"] == GOOD)
+            self._zingers = Zingers(field) if self._settings.remove_zingers else None
+            if self._decay:
+                self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
+                field, saturated = self._retrieval.field, saturated[self._own]
+                verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
+            if change := self._band_change:
+                factors = self._retrieval.blurred(change.factors) if self._retrieval else change.factors
+                self._change = BeamChange.of(np.repeat(factors, len(self._centers), axis=0), change.shares)
+            self._screen = Screen(self._settings, self._arrange(self._views(field.lit())))
+            self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
+            self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
+        frames = self._zingers.removed(frames) if self._zingers else frames
+        while len(frames):
+            count = self._until_next_stop()
+            self._field, frames = self._add_stretch(frames[:count], self._field), frames[count:]
+
+    def _add_stretch(self, frames: np.ndarray, field: FlatField) -> FlatField:
+        """Returns the field for the projections to come."""
+        screen, opening = self._screen, self._screen.opening_lacks
+        ceiling = self._retrieval.ceiling if self._retrieval else field.ceiling[: self._rows]
+        clipped = clipped_pixels(self._summed, frames[:, self._own], ceiling)
+        if self._stripes and self._retrieval:  # The filter would blur them. Margins have no verdicts.
+            every = np.ones((self._summed + len(frames), frames.shape[1]), bool)
+            self._stripes.watch(frames, self._retrieval.raw_field, every, self._band_change)
+        raw = frames
+        frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, NONE)
+        screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
+        counted = self._clipped["projections"][self._summed :][: len(frames)]
+        np.maximum(counted, clipped, out=counted)
+        self._watch(raw, frames, field)
+        self._summed += len(frames)
+        if screen.opening_lacks:
+            return field
+        if opening:
+            frames = screen.judge_opening()
+            if not (good := screen.good).all():
+                self._clear()
+                self._spread(frames, 0, field, good)
+        if self._stripes and not self._retrieval:
+            self._stripes.watch(frames, field.part(slice(self._rows)), screen.good[:, : self._rows], self._band_change)
+        if self._stripes and not self._stripes.wanted:
+            field, self._stripes = self._cancel(self._stripes, field), None
+        self._stretch_added(field)
+        return field
+
+
+def equal_runs(items: Iterable[_T]) -> Iterator[tuple[slice, _T]]:
+    """The places of each run of equal items."""
+    stop = 0
+    for item, run in itertools.groupby(items):
+        yield slice(stop, stop := stop + len(list(run))), item

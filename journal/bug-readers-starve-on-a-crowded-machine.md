@@ -1,6 +1,6 @@
 # Readers starved on a crowded machine, for scans that gained nothing
 
-Found by the fault campaign, seed 2, on three cores of a machine with a load of 110 to 170. It is a regression since 0.7.0, from [the fix for starved stores](bug-starved-stores-collapse.md). **It is fixed only in part.**
+Found by the fault campaign, seed 2, on three cores of a machine with a load of 110 to 170. It is a regression since 0.7.0, from [the fix for starved stores](bug-starved-stores-collapse.md). The shares below were later [replaced by turns at the gate](bulk-path.md#one-queue).
 
 **How it showed.** With one store stopped, most reads timed out for a minute, while frames were saved in 0.5 s. That broke `spare_node_can_go` and `frames_read_back`.
 

@@ -2,11 +2,8 @@
 
 import asyncio
 
-from slicefarm.model.scan import ScanSettings
-from slicefarm.store.receiving.urgency import Timetable
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import STEP_S, Bottleneck
-from tests.store.test_strain import Store
 
 
 @open_bug
@@ -35,15 +32,3 @@ async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth
     assert disk.free_at_s > disk.now_s, "The disk must be the limit."
     with the_bug():
         assert counts[0] > 1.2 * sum(counts) / 8
-
-
-@open_bug
-async def test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself():
-    store, pace = (
-        Store(late_s=0.03),
-        Timetable(ScanSettings(rows=1, columns=2, angles_deg=(0,), darks=0, flats=1, fps=20)),
-    )
-    for index in range(100):  # Ten a second, however soon they are acknowledged.
-        outcomes = await store.play(0.1, 1, timely_a_step=pace.is_kept("projections", index, store.now_s))
-    with the_bug():
-        assert outcomes.count("+") >= 90

@@ -16,9 +16,10 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
-from slicefarm.store.receiving.gate import REQUEST_BYTES, Gate, Turn, Window
+from slicefarm.store.receiving.gate import REQUEST_BYTES, Gate, Turn
 from slicefarm.store.receiving.ingest import Ingest
 from slicefarm.store.receiving.urgency import Timetable, Urgency
+from slicefarm.store.receiving.window import Window
 
 STEP_S = 0.005
 LIVE, BULK = Priority.LIVE, Priority.BULK
@@ -290,6 +291,74 @@ async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
     queue.gate.leave(leaving)
     await asyncio.sleep(0)
     assert queue.tasks[staying].done()
+
+
+async def reads_served(late_s, saving_share, readers, priority=Priority.NEW_READ):
+    """By each reader in 10 s, if a read takes 20 ms. Frames are being saved for that share of every 0.1 s."""
+    now_s, tally, strain, served = 0.0, Tally(), Strain(), [0] * readers
+    gate = Gate(Urgency(), tally, strain, lambda: now_s)
+    for _ in range(50):
+        strain.note(late_s)
+
+    async def keep_reading(number):
+        while True:
+            async with gate.step(priority if number == 0 else Priority.NEW_READ):
+                until_s = now_s + 0.019
+                while now_s < until_s:
+                    await asyncio.sleep(0)
+            served[number] += 1
+
+    tasks = [asyncio.create_task(keep_reading(number)) for number in range(readers)]
+    for step in range(2000):
+        now_s, tally.under_way_bytes = step * STEP_S, int(step % 20 < 20 * saving_share)
+        gate.review()
+        for _ in range(3):
+            await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    return served
+
+
+async def test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself():
+    assert sum(await reads_served(late_s=0.03, saving_share=0.5, readers=6)) >= 200
+
+
+async def test_readers_take_little_from_a_strained_store_that_is_always_saving_and_none_of_them_starves():
+    served = await reads_served(late_s=0.03, saving_share=1, readers=20)
+    assert min(served) >= 2 and 0.02 * sum(served) < 1.25
+
+
+async def test_readers_do_not_wait_for_frames_on_a_store_with_time_to_spare():
+    assert sum(await reads_served(late_s=0, saving_share=1, readers=4)) > 1900
+
+
+async def test_an_answer_that_has_begun_is_not_held_up_by_new_readers():
+    assert (await reads_served(late_s=0.03, saving_share=1, readers=20, priority=Priority.READING))[0] >= 25
+
+
+@pytest.mark.parametrize("as_its_turn_comes", [False, True])
+async def test_readers_who_leave_take_no_turns_with_them(as_its_turn_comes):
+    gate, entered = Queue().gate, []
+
+    async def read():
+        async with gate.step(Priority.NEW_READ):
+            entered.append(asyncio.current_task())
+            await asyncio.Event().wait()
+
+    tasks = [asyncio.create_task(read()) for _ in range(16)]
+    await asyncio.sleep(0)
+    for task in tasks[:4]:
+        task.cancel()
+    if as_its_turn_comes:
+        await asyncio.sleep(0)
+    for task in tasks[4:8]:
+        task.cancel()
+    await asyncio.wait(tasks[:8])
+    assert entered[4:] == tasks[8:12]
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
 
 
 def test_the_leaders_order_wins_and_headers_decide_without_one():

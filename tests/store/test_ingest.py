@@ -51,23 +51,3 @@ async def test_a_small_frame_is_not_saved_if_its_token_was_revoked_while_it_wait
         await Ingest(None, saver, MagicMock(enter=revoke), None, Tally(), None, None, None)._save(request, "g/a", scan)
     assert refusal.value.status == 401
     saver.save.assert_not_called()
-
-
-@pytest.mark.parametrize(("began_ago_s", "timely"), [(0, 1), (60, 0)])
-async def test_only_a_frame_that_keeps_its_scans_pace_is_counted_as_timely(monkeypatch, began_ago_s, timely):
-    class Request(dict):
-        has_arrived, check_size, transport = True, max, types.SimpleNamespace(is_closing=lambda: True)
-
-    monkeypatch.setattr(
-        "slicefarm.store.receiving.ingest.time", types.SimpleNamespace(monotonic=lambda: 100, time=lambda: 100)
-    )
-    request, gate, tally = Request({RECHECK: AsyncMock()}), MagicMock(enter=AsyncMock()), Tally()
-    request.match_info, request.headers = {"group": "g", "kind": "flats", "index": "0"}, {}
-    request.read_body = AsyncMock(return_value=bytes(4))
-    pace = Timetable(settings := ScanSettings(rows=1, columns=2, angles_deg=(0, 90), darks=0, flats=1))
-    pace.priority("flats", 0, now_s=100 - began_ago_s)
-    scan = Header("ab", "active", 1, "engine"), settings, pace, Layout(settings, 1, {})
-    with pytest.raises(ConnectionResetError):
-        await Ingest(None, None, gate, None, tally, None, None, None)._save(request, "g/a", scan)
-    counts = tally.take()  # As a helper process reports them.
-    assert (counts["frames"], counts["timely_frames"]) == (1, timely)

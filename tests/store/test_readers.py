@@ -1,30 +1,31 @@
 """A store's reader service, on a real disk."""
 
 import asyncio
+import contextlib
 import errno
 import io
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
+import aiohttp
 import numpy as np
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestClient, TestServer, make_mocked_request
+from aiohttp.test_utils import make_mocked_request
 
 from checker.lab.copies import StoredCopy
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.pictures import reduced
-from slicefarm.blobs.protocol import Link
+from slicefarm.blobs.protocol import Link, Priority
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
+from slicefarm.net.accepting import accepting
+from slicefarm.net.front import Front, Streamed
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.pack import Extent
-from slicefarm.store.measuring.strain import SpareTime, Strain
-from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.serving.readers import Previews, ReaderService
 
 SCAN, BLOB = "ab", "slices.0.cd"
@@ -45,8 +46,16 @@ def disk(tmp_path):
     return disk
 
 
+@contextlib.asynccontextmanager
+async def served(service, port):
+    node, front = Node(name="here", port=port, data_dir=""), Front(service.routes(), [])
+    with accepting(node, lambda accepted: front.adopt(accepted, None)):
+        async with contextlib.aclosing(front), aiohttp.ClientSession(node.url) as client:
+            yield client
+
+
 @pytest.fixture
-async def read(disk, tmp_path):
+async def read(disk, tmp_path, unused_tcp_port):
     """The picture at this size, or None if the reader is sent to the other store."""
 
     async def read(size, holders=("here", "there"), archived=False):
@@ -55,10 +64,10 @@ async def read(disk, tmp_path):
         return None if reply.status == 307 else np.load(io.BytesIO(await reply.read()))
 
     with ThreadPoolExecutor(2) as pool:
-        app = web.Application()
         archive = ArchiveSource(tmp_path / "archive", lambda _: None)
-        app.add_routes(ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), archive).routes())
-        async with TestClient(TestServer(app)) as client:
+        async with served(
+            ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), archive), unused_tcp_port
+        ) as client:
             yield read
 
 
@@ -67,26 +76,26 @@ async def test_each_size_gets_its_own_picture_also_from_the_cache(read):
         np.testing.assert_array_equal(await read(size), reduced(IMAGE, size or 1100))
 
 
-async def test_a_strained_store_holds_back_both_new_readers_and_the_rest_of_a_large_slice(disk):
-    now = Mock(return_value=0)  # It then stands still, so no debt is ever paid.
-    spare = SpareTime(strain := Strain(), Tally(under_way_bytes=1), now, now, now)
-    now.return_value = 1
+async def test_both_a_new_reader_and_the_rest_of_a_large_slice_wait_for_their_turns(disk, unused_tcp_port):
+    asked = asyncio.Queue()
+
+    @contextlib.asynccontextmanager
+    async def step(priority):
+        asked.put_nowait((priority, granted := asyncio.Event()))
+        await granted.wait()
+        yield
+
     path = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links)
-    for _ in range(50):
-        strain.note(1)
     with ThreadPoolExecutor(2) as pool:
-        (app := web.Application()).add_routes(
-            ReaderService(CONFIG, disk, Previews(), pool, require_kept := AsyncMock(), spare=spare).routes()
-        )
-        async with TestClient(TestServer(app)) as client, asyncio.TaskGroup() as tasks:
-            running, begun = tasks.create_task(spare.run()), await client.get(path)
-            held = [tasks.create_task(begun.read()), asyncio.ensure_future(client.get(path))]
-            assert not (await asyncio.wait(held, timeout=0.5))[0] and require_kept.await_count == 1
-            for _ in range(50):
-                strain.note(0)
-            for content in await held[0], await (await held[1]).read():
-                np.testing.assert_array_equal(np.load(io.BytesIO(content)), IMAGE)
-            running.cancel()
+        service = ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), step=step)
+        async with served(service, unused_tcp_port) as client:
+            beginning = asyncio.ensure_future(client.get(path))
+            priority, granted = await asked.get()
+            assert priority is Priority.NEW_READ and not beginning.done()
+            granted.set()
+            with contextlib.closing(await beginning) as reply:
+                assert (await asked.get())[0] is Priority.READING
+                assert reply.content.total_bytes < reply.content_length
 
 
 async def test_an_erased_slice_is_not_served_from_the_cache(read, disk):
@@ -164,7 +173,7 @@ async def test_a_reader_who_leaves_closes_no_descriptor_under_a_thread(disk, mon
 
 
 async def test_a_failure_of_the_readers_connection_is_no_damage(disk, monkeypatch):
-    monkeypatch.setattr(web.StreamResponse, "prepare", AsyncMock(side_effect=OSError(errno.EIO, "On the wire")))
+    monkeypatch.setattr(Streamed, "prepare", AsyncMock(side_effect=OSError(errno.EIO, "On the wire")))
     link = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links).split("/")[2]
     with ThreadPoolExecutor(1) as pool, pytest.raises(OSError, match="On the wire"):
         request = make_mocked_request("GET", "/", match_info={"link": link})

@@ -8,10 +8,3 @@ def test_a_punctual_frame_is_not_ahead_because_the_first_that_a_store_saw_was_re
     assert pace.priority("projections", 200, now_s=50, age_s=10) is Priority.LIVE
     assert pace.priority("projections", 1100, now_s=51, age_s=11) is Priority.LIVE
     assert pace.priority("projections", 1300, now_s=51, age_s=11) is Priority.BULK
-
-
-def test_a_detector_that_falls_behind_or_catches_up_does_not_keep_its_pace():
-    pace = Timetable(ScanSettings(rows=1, columns=2, angles_deg=(0.0,), darks=0, flats=1, fps=100))
-    assert pace.is_kept("flats", 0, now_s=10) and pace.is_kept("projections", 200, now_s=50)
-    kept = [pace.is_kept("projections", index, now_s=52) for index in (340, 360, 490, 510)]
-    assert kept == [False, True, True, False]

@@ -37,6 +37,9 @@ class Priority(enum.IntEnum):
     """Other slices, and frames that are ahead."""
     EARLY = 3
     """Estimates of slices, sent before their scan has ended."""
+    READING = 4
+    """The rest of an answer that has begun."""
+    NEW_READ = 5
 
 
 class BandRequest(msgspec.Struct, frozen=True):

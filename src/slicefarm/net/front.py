@@ -161,18 +161,24 @@ class Request(_Base):
         lines = [f"{name}: {value}\r\n" for name, value in response.headers.items()]
         return "".join([_STATUS_LINES[response.status], *lines, "\r\n"]).encode()
 
+
+class Streamed(web.StreamResponse):
+    """An answer that this server sends piece by piece. It must be given its length."""
+
+    _connection: Connection | None = None
+
     @property
-    def _payload_writer(self) -> Any:  # type: ignore[override]
-        """This and the next are what `web.StreamResponse` needs. It must be given its length."""
+    def prepared(self) -> bool:
+        return self._connection is not None
 
-        async def write(piece: Bytes) -> None:
-            self.connection.allow(_READER_SILENCE_S)
-            await self.connection.send(b"", piece)
+    async def prepare(self, request: Any) -> None:
+        self._connection = request.connection
+        await self.write(request.head_of(self))
 
-        return SimpleNamespace(write=write, write_headers=lambda *_: asyncio.sleep(0), send_headers=lambda: None)
-
-    async def _prepare_hook(self, response: web.StreamResponse) -> None:
-        await self.connection.send(self.head_of(response))
+    async def write(self, data: Bytes) -> None:
+        assert self._connection
+        self._connection.allow(_READER_SILENCE_S)
+        await self._connection.send(b"", data)
 
 
 def route(method: str, path: str, handler: Callable[[Request], Awaitable[web.StreamResponse]]) -> web.RouteDef:

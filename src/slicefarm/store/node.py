@@ -33,7 +33,6 @@ from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.keeping.recent import RecentFrames
 from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting
 from slicefarm.store.measuring.probes import ProbeService
-from slicefarm.store.measuring.strain import Door, SpareTime
 from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
 from slicefarm.store.receiving.intake import Bounds, Intake
 from slicefarm.store.saving.commits import Committer
@@ -94,9 +93,17 @@ async def _serve(
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool, recent)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
-            deletions, spare = Deletions(ledger), SpareTime(intake.strain, intake.tally)
+            deletions = Deletions(ledger)
             readers = ReaderService(
-                config, disk, previews, read_pool, deletions.require_kept, archived, parts, intake.tally, spare
+                config,
+                disk,
+                previews,
+                read_pool,
+                deletions.require_kept,
+                archived,
+                parts,
+                intake.tally,
+                intake.gate.step,
             )
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
@@ -110,8 +117,7 @@ async def _serve(
             ]
             async with contextlib.aclosing(intake.front(routes)) as front:
                 helpers = Helpers(channels, intake, front, ledger, bands)
-                door = Door(spare, helpers.distribute)
-                with accepting(node, door.take, once_heard=True):
+                with accepting(node, helpers.distribute, once_heard=True):
                     await run_together(
                         _join(node, ledger, stores),
                         ledger.keep_checking_mark(outbox.note_ledger),
@@ -130,9 +136,7 @@ async def _serve(
                         disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
                         readers.keep_expiring(intake.urgency.is_listed),
                         parts.keep_expiring(intake.urgency.is_listed),
-                        keep_scrubbing(disk, lambda: spare.is_short),
-                        spare.run(),
-                        door.run(),
+                        keep_scrubbing(disk, intake.gate.is_short_of_cpu),
                         _keep_greeting(node, stores),
                         leader.keep_greeting(),
                     )

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-_COUNTS = "frames", "timely_frames", "frame_bytes", "bands", "band_bytes", "slice_bytes", "under_way_bytes"
+_COUNTS = "frames", "frame_bytes", "bands", "band_bytes", "slice_bytes", "under_way_bytes"
 
 
 class Stopwatch:
@@ -32,8 +32,6 @@ class Tally:
     """`StoreReport` explains them."""
 
     frames: int = 0
-    timely_frames: int = 0
-    """Those that kept their scan's pace. It is not reported."""
     frame_bytes: int = 0
     bands: int = 0
     band_bytes: int = 0

@@ -1,15 +1,15 @@
-"""Lets frames and slices into a store by priority and then by scan, and only as fast as the store can save them.
+"""A store's one queue. It lets work in by priority and then by scan, and only as fast as the store can do it.
 
 A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be in service, and
-the rest waits here, frames unread. The window follows how long service takes, as in delay-based congestion
-control, and so needs no knowledge of what is scarce: this core, either disk or the network.
+the other frames and slices wait here, frames unread. Readers go step by step, in what those leave over.
 """
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 from slicefarm.blobs.protocol import Priority
@@ -17,15 +17,10 @@ from slicefarm.model.errors import unavailable
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.urgency import Urgency
+from slicefarm.store.receiving.window import Window
 
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
-_LEAST_BYTES, _FIRST_BYTES, _MOST_BYTES = 1 << 18, 4 << 20, 512 << 20
-_TARGET_S = 0.25
-"""Batches and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
-_KEPT_A_TARGET = 0.95
-"""Of a window that is not in use, after each `_TARGET_S`."""
-_LEAST_ROUND_S, _FORGET_AFTER_S = 0.02, 1.0
 _LIVE_SHARE = 0.75
 """Of the window, while an earlier scan waits. Or later scans' frames could starve its slices."""
 _STUCK_S = 3.0
@@ -41,49 +36,9 @@ _MOST_NEEDED_S, _OUTLASTED_S = 2.0, 0.5
 _KEPT_S = 1.0
 """On a strained store, the room that a frame leaves is kept from later scans for so long, for its sender's next."""
 _LOOK_EVERY_S = 0.1
-
-
-class Window:
-    """How many bytes may be in service. It is pure, and changes once a round: when work begun in it has ended."""
-
-    def __init__(self) -> None:
-        self.limit_bytes: float = _FIRST_BYTES
-        self._count = 0
-        self._smallest_took_s = self._unqueued_s = 0.0
-        """How long service takes when the window is at its smallest. No smaller one would make it quicker."""
-        self._round_s = self._ended_s = -math.inf
-        self._peak_count = self._done_bytes = 0
-        self._byte_seconds = 0.0
-
-    def begin(self, now_s: float) -> None:
-        if not self._count and now_s - self._ended_s > _FORGET_AFTER_S:
-            self.limit_bytes, self._round_s = _FIRST_BYTES, now_s
-        self._count += 1
-        if self._count > self._peak_count:
-            self._peak_count = self._count
-
-    def end(self, size_bytes: int, began_s: float, now_s: float, is_strained: bool) -> None:
-        """With no bytes, it teaches nothing. On a strained store, even the smallest window has a queue."""
-        self._count, self._ended_s = self._count - 1, now_s
-        self._done_bytes += size_bytes
-        self._byte_seconds += size_bytes * (now_s - began_s)
-        if not size_bytes or began_s < self._round_s or now_s - self._round_s < _LEAST_ROUND_S:
-            return
-        took_s = self._byte_seconds / self._done_bytes
-        bytes_per_s = self._done_bytes / max(now_s - self._round_s, took_s)  # Answers come in bursts.
-        is_smallest = self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES
-        if is_smallest and not is_strained:  # One such round may have met a stall.
-            self._unqueued_s, self._smallest_took_s = min(now_s - began_s, self._smallest_took_s), now_s - began_s
-        elif took_s < self._unqueued_s:
-            self._unqueued_s += (took_s - self._unqueued_s) / 4
-        elif took_s > 1.4 * self._unqueued_s:  # A lasting queue would hide that the path has become quicker.
-            self._unqueued_s *= 0.97
-        target_s = max(_TARGET_S, 1.5 * self._unqueued_s)
-        # By Little's law, this much on its way takes the target time. A lull is no reason to shut out the next burst.
-        kept = _KEPT_A_TARGET ** ((now_s - self._round_s) / target_s) if took_s < target_s else 0.5
-        wanted_bytes = max(bytes_per_s * target_s, kept * self.limit_bytes)
-        self.limit_bytes = min(max(wanted_bytes, _LEAST_BYTES), _MOST_BYTES)
-        self._round_s, self._done_bytes, self._byte_seconds, self._peak_count = now_s, 0, 0.0, self._count
+_STEPS_AT_ONCE = 4
+_REST_A_STEP, _LONGEST_REST_S = 8, 0.5
+"""While a strained store is saving, each step is followed by a rest of so many times its length."""
 
 
 @dataclass(slots=True, eq=False)
@@ -123,7 +78,14 @@ class Gate:
         """By scan, until when so many bytes are kept."""
         self._passed_over: list[Turn] = []
         """Their senders are about to give up, it seems."""
+        self._steps: dict[asyncio.Future[None], Priority] = {}
+        """Those that wait, the oldest first."""
+        self._stepping, self._rested_s = 0, -math.inf
         self._moved_s, self._needs_review = clock(), asyncio.Event()
+
+    def is_short_of_cpu(self) -> bool:
+        """While it has frames or slices to save."""
+        return bool(self._strain.late_s) and self._clock() - self._moved_s < _STUCK_S
 
     async def enter(self, turn: Turn) -> None:
         """Raises a 503 if the turn does not come in time."""
@@ -155,8 +117,25 @@ class Gate:
             self._uncount(turn)
             if self._queues and turn.priority is Priority.LIVE and self._strain.late_s:
                 self._kept.setdefault(turn.scan_id, deque()).append((self._clock() + _KEPT_S, turn.size_bytes))
-        if self._queues:
+        if self._queues or self._steps:
             self._admit_waiters()
+
+    @contextlib.asynccontextmanager
+    async def step(self, priority: Priority) -> AsyncIterator[None]:
+        """For a few milliseconds of work that no accepted scan needs. It gives way, but never starves."""
+        self._steps[granted := asyncio.get_running_loop().create_future()] = priority
+        self._admit_steps()
+        began_s = None
+        try:
+            await granted
+            began_s = self._clock()
+            yield
+        finally:
+            if self._steps.pop(granted, None) is None:
+                self._stepping -= 1
+                if began_s is not None:
+                    self._rested_s = self._clock() + min(_REST_A_STEP * (self._clock() - began_s), _LONGEST_REST_S)
+                self._admit_steps()
 
     def patience_s(self, group: str | None) -> float:
         """For how long the group's senders wait. It is infinite unless one has lately hung up in the queue."""
@@ -168,7 +147,15 @@ class Gate:
         while await self._needs_review.wait():
             await asyncio.sleep(_LOOK_EVERY_S)
             self.review()
-            if not (self._queues or self._passed_over or self._kept or self._arriving or self._slow or self._quit_s):
+            if not (
+                self._queues
+                or self._steps
+                or self._passed_over
+                or self._kept
+                or self._arriving
+                or self._slow
+                or self._quit_s
+            ):
                 self._needs_review.clear()
 
     def review(self) -> None:
@@ -237,6 +224,19 @@ class Gate:
         # Early layers take only what is spare, so their wait shows no shortage.
         is_holding_back = any(priority < Priority.EARLY for priority, _ in self._queues)
         self._tally.held_back.set_running(is_holding_back or bool(self._passed_over))
+        self._admit_steps()
+
+    def _admit_steps(self) -> None:
+        room = _STEPS_AT_ONCE
+        if self._strain.late_s:
+            room = not (self._queues or self._tally.under_way_bytes) or self._clock() >= self._rested_s
+        while self._steps and self._stepping < room:
+            del self._steps[granted := min(self._steps, key=self._steps.__getitem__)]
+            self._stepping += 1
+            if not granted.cancelled():
+                granted.set_result(None)
+        if self._steps:
+            self._needs_review.set()
 
     def _is_about_to_leave(self, turn: Turn) -> bool:
         """A frame that is saved after its sender has left comes again, and then costs more than the first time."""

@@ -37,7 +37,7 @@ _TINY_BYTES = 1 << 18
 class _Scan(NamedTuple):
     header: Header
     settings: ScanSettings
-    pace: Timetable
+    timetable: Timetable
     plain: Layout
     """That of most requests."""
 
@@ -73,7 +73,7 @@ class Ingest:
             raise
 
     async def _save(self, request: Request, name: str, scan: _Scan) -> web.Response:
-        (header, settings, pace, layout), kind, slots = scan, request.match_info["kind"], list[str]()
+        (header, settings, timetable, layout), kind, slots = scan, request.match_info["kind"], list[str]()
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         for text in request.match_info["index"].split(","):
@@ -82,15 +82,14 @@ class Ingest:
             layout = Layout(settings, len(slots), request.headers)
         request.check_size(layout.most_bytes, layout.is_exact)
         age_s = time.time() - header.accepted_at if header.accepted_at else 0
-        priority = pace.priority(kind, index, time.monotonic(), age_s)
-        is_timely = pace.is_kept(kind, index, time.monotonic())
+        priority = timetable.priority(kind, index, time.monotonic(), age_s)
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
         with contextlib.ExitStack() as in_service:
             in_service.callback(self._gate.leave, turn)
             await self._gate.enter(turn)
             in_service.enter_context(self._tally.under_way(layout.pixel_bytes))
-            frames = await self._receive(request, turn, layout, slots, is_timely)
+            frames = await self._receive(request, turn, layout, slots)
             in_service.callback(frames.clear)
             digests = [frame.digest for frame in frames]
             if request.transport.is_closing():  # Its sender gave up waiting, and sends it elsewhere.
@@ -109,9 +108,7 @@ class Ingest:
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return json_response(answer, 201 if saved.claim(slots) else 200)
 
-    async def _receive(
-        self, request: Request, turn: Turn, layout: Layout, slots: list[str], is_timely: bool
-    ) -> list[Frame]:
+    async def _receive(self, request: Request, turn: Turn, layout: Layout, slots: list[str]) -> list[Frame]:
         if turn.has_arrived:
             body = await request.read_body(layout.most_bytes, layout.is_exact)
         else:
@@ -121,7 +118,6 @@ class Ingest:
                 await self._gate.arrived(turn)
         await require_still_in_force(request)
         self._tally.frames += len(slots)
-        self._tally.timely_frames += len(slots) * is_timely
         self._tally.frame_bytes += layout.pixel_bytes
         if layout.pixel_bytes <= _TINY_BYTES:
             return layout.packed(slots, body)

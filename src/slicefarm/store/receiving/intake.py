@@ -72,13 +72,13 @@ class Intake:
     ) -> None:
         self._stores, self.writer, self.commit, self.meter = stores, writer, commit, meter
         self.urgency, self.tally, self.orders, self.strain = Urgency(), Tally(), StoreOrders([]), Strain()
-        self._gate, self._saver = Gate(self.urgency, self.tally, self.strain), Saver(writer, commit, self.strain)
+        self.gate, self._saver = Gate(self.urgency, self.tally, self.strain), Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of, stores.handshake)
         self._ingest = Ingest(
-            ledger, self._saver, self._gate, self.urgency, self.tally, self._packers, stores, bounds.frames
+            ledger, self._saver, self.gate, self.urgency, self.tally, self._packers, stores, bounds.frames
         )
-        self.receiver = Receiver(self._gate, self.tally, writer, bounds.copies)
+        self.receiver = Receiver(self.gate, self.tally, writer, bounds.copies)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())), bounds.census)
         self.context = showing(node, keys) if node.uses_tls else None
 
@@ -96,4 +96,4 @@ class Intake:
     async def run(self) -> None:
         with self._packers:
             async with contextlib.aclosing(self._register):
-                await run_together(self._saver.run(), self._gate.run())
+                await run_together(self._saver.run(), self.gate.run())

@@ -7,7 +7,6 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.model.scan import ScanSettings
 
 LAST = sys.maxsize
-_BEHIND_BY_S = 0.5
 _AHEAD_BY_S = 1.0
 """Detectors and their bridges send in bursts."""
 _MOST_UNLISTED = 1024
@@ -52,8 +51,3 @@ class Timetable:
         began_s = now_s - index / self._fps
         is_ahead = began_s < self._began_s.setdefault(kind, began_s) - _AHEAD_BY_S
         return Priority.BULK if is_ahead and index / self._fps > age_s + _AHEAD_BY_S else Priority.LIVE
-
-    def is_kept(self, kind: str, index: int, now_s: float) -> bool:
-        """Whether the detector is neither falling behind nor catching up."""
-        began_s = now_s - index / self._fps
-        return -_AHEAD_BY_S <= began_s - self._began_s.setdefault(kind, began_s) <= _BEHIND_BY_S

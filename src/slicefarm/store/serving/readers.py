@@ -1,6 +1,6 @@
 """Serving slices and previews to readers who follow a signed link.
 
-Readers have two threads of their own, each holds one block at a time, and they get little of a CPU that scans need.
+Readers have two threads of their own, each holds one block at a time, and they give way to scans at the store's gate.
 So neither many nor slow ones hold up a scan.
 A reader who asks for packed blobs gets the stored bytes, checked, and does the unpacking itself.
 Pictures are reduced one at a time, which leaves the other thread to those who read whole slices.
@@ -26,18 +26,18 @@ from slicefarm.blobs.batches import LABEL_HEADER, READ_BYTES
 from slicefarm.blobs.format import Bytes, Index, ReadAt
 from slicefarm.blobs.parts import BASE_HEADER, KIND, above, is_part, renamed
 from slicefarm.blobs.pictures import reduced
-from slicefarm.blobs.protocol import Link
+from slicefarm.blobs.protocol import Link, Priority
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS, npy_image
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
+from slicefarm.net.front import Streamed
 from slicefarm.net.server import GROUP, LINK_PATH, require_still_in_force
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.measuring.strain import SpareTime, Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.threads import to_its_end
 
@@ -47,8 +47,6 @@ READER_THREADS = 2
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
 _UNUSED_S = 30.0
-_STEP_S = 0.002
-"""What a step of a read costs the event loop."""
 _PIECE_BYTES, _STRIP_BYTES = 1 << 20, 4 * STRIP_PIXELS
 
 
@@ -86,7 +84,7 @@ class Previews:
 
 
 class _Run(Protocol):
-    async def __call__(self, work: Callable[[], T], /) -> T: ...
+    async def __call__(self, work: Callable[[], T], /, priority: Priority = Priority.NEW_READ) -> T: ...
 
 
 class _Reading(NamedTuple):
@@ -108,13 +106,10 @@ class ReaderService:
         archive: ArchiveSource | None = None,
         parts: PartService | None = None,
         tally: Tally | None = None,
-        spare: SpareTime | None = None,
+        step: Callable[[Priority], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext,
     ) -> None:
         self._tally = tally or Tally()
-        self._spare, self._at_the_pool = (
-            spare or SpareTime(Strain(), self._tally),
-            asyncio.Semaphore(2 * READER_THREADS),
-        )
+        self._step = step
         self._archive, self._parts, self._require_kept = archive, parts, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
@@ -133,8 +128,6 @@ class ReaderService:
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
         self._tally.reads += 1
-        await self._spare.begin()
-        await require_still_in_force(request)
         try:
             await self._require_kept(link.scan_id)
         except Problem as problem:
@@ -147,7 +140,7 @@ class ReaderService:
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
         with self._allowance.holding(owner, size_bytes) as hold:
-            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
+            response = Streamed(headers={"Content-Type": "application/octet-stream", **link.headers})
             source, opening, run = await self._source(link)
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
@@ -172,9 +165,9 @@ class ReaderService:
         archive = self._archive if looks_in_archive and self._archive and not await self._is_here(link) else None
         source = archive or self._disk
 
-        async def run(work: Callable[[], T]) -> T:
+        async def run(work: Callable[[], T], priority: Priority = Priority.NEW_READ) -> T:
             """Only what fails in the thread counts against the copy, and not what fails on the reader's connection."""
-            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), archive)
+            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), priority, archive)
 
         return source, source.opened(link.scan_id, link.blob), run
 
@@ -190,6 +183,7 @@ class ReaderService:
             batch = functools.partial(_batch, reading, request.headers.get(BASE_HEADER))
             response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(batch)
         response.content_length = left_bytes
+        await require_still_in_force(request)
         await response.prepare(request)
         while request.method == "GET" and block:
             try:
@@ -197,7 +191,7 @@ class ReaderService:
             except TimeoutError:
                 return _drop(request, response)
             left_bytes -= len(block)
-            block = await reading.run(lambda: _next_piece(others)) if left_bytes else b""
+            block = await reading.run(lambda: _next_piece(others), Priority.READING) if left_bytes else b""
         return None
 
     async def _content(self, reading: _Reading) -> tuple[int, Bytes, Iterator[Bytes]]:
@@ -233,17 +227,14 @@ class ReaderService:
             self._reductions.keep(*key, file)
             return file
 
-    async def _in_thread(self, work: Callable[[], T], archive: ArchiveSource | None = None) -> T:
-        """Few wait at the pool, since there they no longer give way to scans."""
-
-        def timed() -> tuple[float, T, float]:
-            return time.thread_time(), work(), time.thread_time()
-
-        async with contextlib.nullcontext() if archive else self._at_the_pool:
-            await self._spare.go_on()
-            began_s, outcome, ended_s = await (archive.run(timed) if archive else to_its_end(self._pool, timed))
-        self._spare.spend(_STEP_S + ended_s - began_s)
-        return outcome
+    async def _in_thread(
+        self, work: Callable[[], T], priority: Priority = Priority.NEW_READ, archive: ArchiveSource | None = None
+    ) -> T:
+        """The archive may hang, so its work waits for a turn but does not keep it."""
+        async with self._step(priority):
+            if not archive:
+                return await to_its_end(self._pool, work)
+        return await archive.run(work)
 
     def _archive_fault(self, link: Link, error: NoCopyError) -> str:
         """The scan may have been archived since the link was made."""

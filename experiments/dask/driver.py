@@ -21,7 +21,10 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.model.config import Node
 from slicefarm.model.messages.work import Result
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
-from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys
+from slicefarm.model.old_formats import (
+    decode_header,
+)
+from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.net.calls import node_session
@@ -76,7 +79,7 @@ class _Driver:
             while True:
                 await asyncio.sleep(_NEW_SCANS_S)
                 for value in (await _retrying(lambda: self._ledger.read_prefix(HEADERS_PREFIX))).values():
-                    if not (header := msgspec.msgpack.decode(value, type=Header)).ended and header.id not in taken:
+                    if not (header := decode_header(value)).ended and header.id not in taken:
                         taken.add(header.id)
                         scans.create_task(self._reconstruct(header.id))
 

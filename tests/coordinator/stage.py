@@ -10,8 +10,11 @@ from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Result
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.old_formats import (
+    headers_in,
+)
 from slicefarm.model.recipe import Rerun
-from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys, headers_in
+from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 

@@ -27,7 +27,7 @@ def saved(name, settings, blank=(), missing=()):
     zeros = blank_digest(settings.rows, settings.row_bytes)
     slots = [slot for slot in settings.frame_slots() if slot not in missing]
     records = {slot: Record(zeros if slot in blank else slot.encode().hex(), HOLDERS) for slot in slots}
-    return Scan(name, Header(name, "cancelled", 0, "engine", predates_rounding=False), settings, records)
+    return Scan(name, Header(name, "cancelled", 0, "engine"), settings, records)
 
 
 def projections(numbers):
@@ -129,11 +129,10 @@ def test_what_earlier_releases_made_keeps_its_width():
     skipping = replace(TURN, skip_projections=SECOND_HALF)
     stage = Stage()
     old, _ = stage.accept("g/old", skipping), stage.accept("g/new", skipping)
-    stage.farm.catalog.change_header(old, skips_keep_width=True)
+    stage.farm.catalog.change_header(old, recipe_format=2)
     stage.settle()
     stage.fail_over()
     assert [scan.settings.slice_columns for scan in stage.farm.catalog.active()] == [176, 128]
-    assert stage.farm.catalog.active()[0].was_declared_as(skipping)
     assert [
         plan_rerun(saved(scan.name, scan.declared), Rerun())[0].slice_columns for scan in stage.farm.catalog.active()
     ] == [176, 128]

@@ -12,7 +12,10 @@ from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.work import Failure
-from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, headers_in
+from slicefarm.model.old_formats import (
+    headers_in,
+)
+from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
 from tests.coordinator.stage import HOLDERS, Stage, settings, under
 from tests.coordinator.test_heights import PHASE
 from tests.coordinator.test_simulation import SimulatedWorker, slice_digest

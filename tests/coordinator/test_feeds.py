@@ -5,7 +5,10 @@ import gc
 import msgspec
 
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.records import HEADERS_PREFIX, ScanKeys, headers_in
+from slicefarm.model.old_formats import (
+    headers_in,
+)
+from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
 from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import Stage, settings, under, worker_report
 

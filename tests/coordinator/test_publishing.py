@@ -2,7 +2,10 @@ import msgspec
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, headers_in
+from slicefarm.model.old_formats import (
+    headers_in,
+)
+from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
 from tests.coordinator.stage import Stage, settings, under, worker_report
 
 

@@ -87,11 +87,11 @@ def test_an_off_centre_turn_of_release_0_4_keeps_its_width_and_only_a_rerun_is_s
     stage.farm.lifecycle.search_ended(scan, CenterSearch(center=300, spread=0))
     stage.farm.lifecycle.search_settled(scan)
     assert stage.farm.statuses.of(scan).slice_columns == 1448
-    stage.farm.catalog.change_header(scan, predates_rounding=True)
+    stage.farm.catalog.change_header(scan, recipe_format=1)
     stage.settle()
     stage.fail_over()
     stage.finish(scan := stage.farm.catalog.in_memory(scan.id))
-    assert (stage.farm.statuses.of(scan).slice_columns, scan.was_declared_as(declared)) == (1024, True)
+    assert stage.farm.statuses.of(scan).slice_columns == 1024
 
     assert stage.farm.restoring.audited(scan, scan, ["slices/3"], ())
     assert stage.farm.catalog.restoring[scan.id].declared.slice_columns == 1024

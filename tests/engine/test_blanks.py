@@ -25,7 +25,7 @@ def test_lone_projections_of_zeros_change_no_setting_and_so_restart_no_sum():
 
 def test_a_stored_scan_keeps_the_rule_of_its_engine_until_it_adopts_the_new_one():
     records = {"projections/7": Record(blank_digest(1, SETTINGS.row_bytes), ("a", "b"))}
-    scan = Scan("g/a", Header("id", "active", 1, "fourier-5:0", predates_rounding=False), SETTINGS, records)
+    scan = Scan("g/a", Header("id", "active", 1, "fourier-5:0"), SETTINGS, records)
     assert scan.recipe().settings.skip_projections == (7,)
     scan.header = replace(scan.header, engine="fourier-6:0")
     assert scan.recipe().settings == SETTINGS

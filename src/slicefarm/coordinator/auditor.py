@@ -41,6 +41,9 @@ from slicefarm.coordinator.scrubber import Scrubber
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.watcher import Watcher
 from slicefarm.model.errors import Problem
+from slicefarm.model.old_formats import (
+    predates_archive_owners,
+)
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name, blob_slot
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
@@ -247,7 +250,7 @@ class Auditor:
 
     async def _erase_from_archive(self, header: Header) -> None:
         """If it must stay, the next search of the archive brings it up again."""
-        erasure, kept = ArchiveErasure(header.id, header.skips_keep_width), self._farm.audits.kept_in_archive
+        erasure, kept = ArchiveErasure(header.id, predates_archive_owners(header)), self._farm.audits.kept_in_archive
         since_s = self._erasing_since.setdefault(header.id, self._farm.fleet.now_s)
         try:
             await self._stores.erase_from_archive(self._term.running_tier()[0], erasure)

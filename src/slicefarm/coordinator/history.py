@@ -10,7 +10,10 @@ from collections.abc import AsyncIterator, Iterable
 from slicefarm.coordinator.core.catalog_view import CatalogView
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.pager import Pager
-from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, headers_in, list_prefix
+from slicefarm.model.old_formats import (
+    headers_in,
+)
+from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, list_prefix
 from slicefarm.model.scan import FRAME_KINDS
 
 _KEYS_A_READ = 128

@@ -22,6 +22,9 @@ from slicefarm.coordinator.migration import build_indexes
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.errors import Problem
+from slicefarm.model.old_formats import (
+    headers_in,
+)
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ARCHIVE_KEY,
@@ -38,7 +41,6 @@ from slicefarm.model.records import (
     Header,
     ScanKeys,
     check_format,
-    headers_in,
 )
 from slicefarm.model.scan import ScanSettings
 

@@ -17,7 +17,11 @@ from slicefarm.coordinator.history import read_keys
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
-from slicefarm.model.api import ScanStatus
+from slicefarm.model.old_formats import (
+    headers_in,
+    summary_key,
+    with_summary,
+)
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ENDED_PREFIX,
@@ -30,7 +34,6 @@ from slicefarm.model.records import (
     TOTALS_PREFIX,
     ListName,
     ScanKeys,
-    headers_in,
 )
 
 log = logging.getLogger(__name__)
@@ -46,12 +49,9 @@ async def build_indexes(ledger: Ledger, fence: Fence) -> None:
     indexes, writes = Indexes({}), deque[Write]()
     for first in range(0, len(headers), _SCANS_A_STEP):
         some = headers[first : first + _SCANS_A_STEP]
-        summaries = await fence.keep_during(read_keys(ledger, [ScanKeys(h.id).summary for _, h in some]))
+        summaries = await fence.keep_during(read_keys(ledger, [summary_key(h) for _, h in some]))
         for name, header in some:
-            stored = summaries.get(ScanKeys(header.id).summary)
-            told = msgspec.msgpack.decode(stored, type=ScanStatus) if stored else None
-            summary = told and replace(told, archive=header.archive, slice_columns=told.columns)
-            indexed = replace(header, format=FORMAT, number=header.order, summary=summary)
+            indexed = with_summary(header, summaries.get(summary_key(header)))
             rechecked = replace(header, layout=None)  # So an audit loads it.
             writes.append(Write(*indexes.change(name, None, rechecked if header.number else indexed)))
             if is_rescued and not (header.ended or header.rerun_of):

@@ -23,6 +23,9 @@ from slicefarm.coordinator.reliance import Reliance
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import DRAINS_VALID_S
+from slicefarm.model.old_formats import (
+    has_stale_summary,
+)
 from slicefarm.model.records import ENDED_PREFIX, Header
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
@@ -152,7 +155,7 @@ class Reconciler:
 
     def _has_work(self, name: str, header: Header) -> bool:
         unfinished = bool(header.archive) or (header.ended and not header.manifest)
-        return unfinished or header.has_stale_summary or name in self._farm.losses
+        return unfinished or has_stale_summary(header) or name in self._farm.losses
 
     async def _find_leftovers(self) -> None:
         """Of scans that are deleted or archived: on the stores and in the ledger."""

@@ -12,7 +12,10 @@ from slicefarm.ledger.client import open_ledger
 from slicefarm.local.processes import Supervised
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import ARCHIVE_KEY, HEADERS_PREFIX, Header, headers_in
+from slicefarm.model.old_formats import (
+    headers_in,
+)
+from slicefarm.model.records import ARCHIVE_KEY, HEADERS_PREFIX, Header
 
 _TIMEOUT_S = 60
 

@@ -46,11 +46,9 @@ from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.recipe import Flaws
-from slicefarm.model.summaries import is_long
 
-FORMAT = 4
-"""Format 1 lacks only fields that have defaults. Format 2 lacks the indexes, and keeps all values in the ledger.
-Format 3 lacks the archive's identity."""
+FORMAT, RECIPE_FORMAT = 5, 3
+"""`old_formats` lists the earlier ones."""
 FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
@@ -91,7 +89,7 @@ class Header(msgspec.Struct, frozen=True):
     rerun_of: str | None = None
     flats_from: str | None = None
     reason: str | None = None
-    """Why it failed. Earlier releases called such a scan cancelled."""
+    """Why it failed."""
     size_bytes: float = 0
     """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
     reserved_bytes: int = 0
@@ -104,15 +102,13 @@ class Header(msgspec.Struct, frozen=True):
     summary: ScanStatus | None = None
     """Its status, `shortened` for lists, while it is stalled and once it is compacted."""
     archived_twice: bool = False
-    """The archive was seen to hold two copies of it. Release 0.4.0 wrote one."""
+    """The archive was seen to hold two copies of it."""
     layout: str | None = None
     """A digest of what each store held of it, when an audit last found it whole."""
     contents: dict[str, str] = {}
     """Its `contents_of`, once it is compacted. They tell its own blobs from any others, should its manifest be lost."""
-    predates_rounding: bool = True
-    """It was accepted by 0.4.0 or earlier. Its slices are neither rounded nor stitched, whatever its settings imply."""
-    skips_keep_width: bool = True
-    """It was accepted by 0.7.0 or earlier. Its slices are as wide as if no projection were skipped."""
+    recipe_format: int = RECIPE_FORMAT
+    """What its settings meant when it was accepted. `old_formats` turns older ones into today's."""
 
     def __post_init__(self) -> None:
         check_format(self.format)
@@ -121,24 +117,6 @@ class Header(msgspec.Struct, frozen=True):
     def is_patient(self) -> bool:
         """It lets live scans pass for as long as it has the time."""
         return self.order > PATIENT_ORDER // 2
-
-    @property
-    def skips_blanks(self) -> bool:
-        """The engines up to that of release 0.4.0 used frames of zeros like any others."""
-        return not self.engine.startswith(("float-1:", "fourier-1:", "fourier-2:", "fourier-3:"))
-
-    @property
-    def skips_lone_blanks(self) -> bool:
-        """Later engines than that of release 0.5.0 leave a lone projection of zeros out by themselves."""
-        return self.engine.startswith(("fourier-4:", "fourier-5:"))
-
-    @property
-    def has_stale_summary(self) -> bool:
-        """Loading the scan mends that.
-
-        Release 0.5.0 could store a wrong width and wrong warnings for a scan of 0.4.0. Up to 0.7.0 none was shortened.
-        """
-        return self.summary is not None and ((self.predates_rounding and self.format < 4) or is_long(self.summary))
 
     @property
     def ended(self) -> bool:
@@ -193,8 +171,6 @@ class ScanKeys:
         self.manifest = self.everything + "manifest"
         self.spare = f"spares/{scan_id}/"
         """It outlasts `everything`."""
-        self.summary = self.everything + "summary"
-        """Only in format 2."""
 
     def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
         """The records among ledger values, by slot, whether or not they were compacted. `only` saves decoding.
@@ -215,11 +191,6 @@ class ScanKeys:
 def check_format(found: int) -> None:
     if found > FORMAT:
         raise Problem(500, "newer_format", f"The ledger has format {found}. Upgrade slicefarm to open it.")
-
-
-def headers_in(values: Mapping[str, bytes]) -> dict[str, Header]:
-    """What was read under `HEADERS_PREFIX` or from an index of headers, by the scan's name."""
-    return {key.partition("/")[2].rstrip("/"): msgspec.msgpack.decode(values[key], type=Header) for key in values}
 
 
 def list_prefix(name: ListName, page: int, group: str | None) -> str:

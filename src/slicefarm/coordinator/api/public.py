@@ -26,6 +26,9 @@ from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
+from slicefarm.model.old_formats import (
+    has_stale_summary,
+)
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.model.summaries import is_shortened
@@ -65,7 +68,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         tail_s = farm.accepting.dry_run_requested(name, settings)
     elif new:
         farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time())
-    elif (scan := await term.scan(name)).origin or not scan.was_declared_as(settings):
+    elif (scan := await term.scan(name)).origin or not _is_a_repeat(scan.declared, settings):
         raise _name_taken(name)
     tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
     tier.sort(key=lambda store: not farm.fleet.is_up(store.name))
@@ -120,7 +123,7 @@ async def _lender(term: Term, request: web.Request, name: str | None) -> Scan:
 async def get_scan(term: Term, request: web.Request) -> web.Response:
     entry = await term.entry(requested_scan(request))
     status = term.farm.statuses.stored(entry.header) if entry and entry.header.ended else None
-    whole = entry and status and status.saved_frames == status.frames and not entry.header.has_stale_summary
+    whole = entry and status and status.saved_frames == status.frames and not has_stale_summary(entry.header)
     if status and (whole or status.lost or status.unreachable):
         return json_response((await term.with_sources(await _in_full(term, status)))[0])  # It needs no store.
     scan = await scan_of(term, request)
@@ -202,6 +205,12 @@ async def _status(term: Term, request: web.Request, frames_lag_s: float = STATUS
     await term.look_for_frames(await scan_of(term, request), frames_lag_s)
     (status,) = await term.with_sources(await term.status(requested_scan(request)))
     return json_response(status)
+
+
+def _is_a_repeat(declared: ScanSettings, settings: ScanSettings) -> bool:
+    """Two fields are only hints."""
+    hints = {"flats_last": settings.flats_last, "blank_projections": settings.blank_projections}
+    return declared.skip_projections == settings.skip_projections and replace(declared, **hints) == settings
 
 
 def _is_dry_run(request: web.Request) -> bool:

@@ -28,6 +28,9 @@ from slicefarm.coordinator.core.scan_values import (
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
+from slicefarm.model.old_formats import (
+    has_stale_summary,
+)
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import (
     ARCHIVE_KEY,
@@ -125,7 +128,7 @@ class Catalog(CatalogView):
                 self.change_phase(scan, "active")
             elif (
                 (stalled and not header.reserved_bytes)
-                or header.has_stale_summary
+                or has_stale_summary(header)
                 or (scan.compacted and not header.contents)
             ):
                 self.change_header(scan)
@@ -136,7 +139,6 @@ class Catalog(CatalogView):
         self.free_names.pop(scan.name, None)
         order = self.next_order()
         scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
-        scan.header = replace(scan.header, predates_rounding=False, skips_keep_width=False)
         if scan.source:
             self.unsettled_reruns.add(scan.id)
         for source in scan.sources:

@@ -9,6 +9,9 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
+from slicefarm.model.old_formats import (
+    undone_in_reruns,
+)
 from slicefarm.model.processing import QUANTITIES, given
 from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
@@ -30,7 +33,7 @@ def plan_rerun(
         settings = replace(settings, center=kept.center)
     elif not _moves_center(asked, lender is not None):
         settings = replace(settings, center=source.settings.center)
-    changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
+    changes = undone_in_reruns(source.header) | given(asked)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
     if asked.angles_deg is not None:
         if len(asked.angles_deg) != settings.angles:

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication, ScanState, ScanStatus
-from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.blanks import blank_digest
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
-from slicefarm.model.processing import DEFAULT_TOLERANCE
+from slicefarm.model.old_formats import (
+    skipping_blanks_as,
+)
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, incomplete_first, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
@@ -67,9 +69,9 @@ class ScanRecords:
     @property
     def settings(self) -> ScanSettings:
         """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
-        if self.blanks and self.header.skips_blanks and self._skipping != (len(self.blanks), self.header.engine):
+        if self.blanks and self._skipping != (len(self.blanks), self.header.engine):
             centered = replace(self.declared, center=self._settings.center)
-            self._settings = skipping_blanks(centered, self.blanks, self.header.skips_lone_blanks)
+            self._settings = skipping_blanks_as(self.header.engine, centered, self.blanks)
             self._skipping = len(self.blanks), self.header.engine
         return self._settings
 
@@ -167,17 +169,6 @@ class ScanRecords:
             if place not in self.records:
                 self.remember(place, replace(record, seq=len(self.publications) + 1) if record.seq else record)
         self.header = replace(self.header, contents={})
-
-    def was_declared_as(self, settings: ScanSettings) -> bool:
-        """Two fields are only hints. A sender that began before slices were rounded now has another default."""
-        if self.header.predates_rounding and settings.tolerance == DEFAULT_TOLERANCE:
-            settings = replace(settings, tolerance=0.0)
-        if self.header.predates_rounding and settings.slice_width is None:
-            settings = replace(settings, slice_width=self.declared.slice_width)
-        hints = {"flats_last": settings.flats_last, "blank_projections": settings.blank_projections}
-        return (
-            self.declared.skip_projections == settings.skip_projections and replace(self.declared, **hints) == settings
-        )
 
     def borrow_frames(self, source: Self, lender: Self | None = None) -> None:
         assert self.origin

@@ -4,11 +4,13 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import replace
 
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import Problem
+from slicefarm.model.old_formats import (
+    upgraded_settings,
+)
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import (
     Header,
@@ -30,8 +32,7 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
     try:
         settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
         search = decoded(values.get(keys.search), CenterSearch)
-        settings = settings.as_wide_as_in_0_7() if header.skips_keep_width else settings
-        settings = _as_released(settings, search, header) if header.predates_rounding else settings
+        settings = upgraded_settings(header, settings, search)
         scan = Scan(name, header, settings, keys.records_in(values), decoded(values.get(keys.origin), Origin))
         scan.compacted = header.ended and header.summary is not None
         scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())
@@ -66,18 +67,6 @@ def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:
 def compacted_values(scan: Scan, records: Mapping[str, Record] | None = None) -> dict[str, bytes]:
     """All that `Catalog.load` needs of a compacted scan."""
     return description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(records or scan.records)}
-
-
-def _as_released(settings: ScanSettings, search: CenterSearch | None, header: Header) -> ScanSettings:
-    """Release 0.4.0 neither rounded slices nor made any wider than the detector.
-
-    The result is stored again later, so applying this twice must change nothing.
-    """
-    last = settings.columns - 1
-    centered = replace(settings, center=search.center) if search and 0 <= search.center <= last else settings
-    never_sliced = header.ended and centered.center is None
-    narrowed = centered.slice_columns > settings.columns and not never_sliced
-    return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else settings.slice_width)
 
 
 def description(scan: Scan) -> dict[str, bytes]:

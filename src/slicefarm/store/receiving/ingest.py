@@ -15,6 +15,9 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
+from slicefarm.model.old_formats import (
+    decode_header,
+)
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.allowance import Allowance
@@ -165,10 +168,10 @@ class Ingest:
         key = HEADERS_PREFIX + name
         if not (found := (await self._ledger.transact(read=[key])).values):
             raise unknown_scan(name)
-        keys = ScanKeys(msgspec.msgpack.decode(found[key], type=Header).id)
+        keys = ScanKeys(decode_header(found[key]).id)
         records = [keys.manifest, *(keys.records + slot for slot in slots)] if slots else []
         found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
-        if (header := msgspec.msgpack.decode(found[key], type=Header)).phase == "deleted":
+        if (header := decode_header(found[key])).phase == "deleted":
             raise deleted_scan(name)
         try:
             return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found

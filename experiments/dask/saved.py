@@ -8,7 +8,8 @@ import msgspec
 from slicefarm.blobs.bands import row_shape
 from slicefarm.blobs.format import RowShape
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.records import Record, ScanKeys, blob_name, inputs_digest
+from slicefarm.model.record_set import RecordSet
+from slicefarm.model.records import Record, blob_name, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 
 _KEYS_A_LOOK = 64
@@ -38,9 +39,9 @@ class SavedFrames(msgspec.Struct):
 
     async def look(self, ledger: Ledger, scan_id: str) -> None:
         """Asks for the first few missing frames of each kind, and again for as long as many of them turn up."""
-        keys, found = ScanKeys(scan_id), _KEYS_A_LOOK
+        keys, found = RecordSet(scan_id), _KEYS_A_LOOK
         while found >= _KEYS_A_LOOK / 2 and not self.complete:
-            wanted = [keys.records + place for kind in FRAME_KINDS for place in self._missing(kind)[:_KEYS_A_LOOK]]
+            wanted = keys.keys_of(place for kind in FRAME_KINDS for place in self._missing(kind)[:_KEYS_A_LOOK])
             records = keys.records_in((await ledger.transact(read=wanted)).values)
             self.records |= records
             found = len(records)

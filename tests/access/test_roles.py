@@ -20,6 +20,7 @@ from slicefarm.ledger.client import open_ledger
 from slicefarm.model.config import Node, load_config
 from slicefarm.model.credentials import Credentials, Key, LinkKey, RoleKey
 from slicefarm.model.errors import Problem
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.net.calls import node_session
 from slicefarm.net.certificates import _key
@@ -126,7 +127,7 @@ async def test_stores_and_workers_cannot_speak_for_each_other(farm):
 
 async def test_a_store_can_only_add_a_frames_record_to_the_ledger(farm, tmp_path):
     keys, outsider = ScanKeys("ab"), Node(name=tmp_path.name, port=1, data_dir=str(tmp_path))
-    frame, published = keys.records + "flats/0", keys.records + "slices/0"
+    frame, published = RecordSet("ab").prefix + "flats/0", RecordSet("ab").prefix + "slices/0"
     async with open_ledger(config_of(farm, "store"), outsider) as ledger:
         assert not (await ledger.transact(expect={keys.open: OPEN, frame: None}, put={frame: b"x"})).succeeded
         for refused in (

@@ -8,6 +8,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.old_formats import (
     headers_in,
 )
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
 from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import Stage, settings, under, worker_report
@@ -20,7 +21,7 @@ def exchange(stage, conveyor):
 
 
 def stored(scan):
-    return {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(each) for place, each in scan.records.items()}
+    return {RecordSet(scan.id).prefix + place: msgspec.msgpack.encode(each) for place, each in scan.records.items()}
 
 
 def test_a_worker_that_was_away_while_its_scan_stalled_and_left_memory_hears_of_all_frames(monkeypatch):

@@ -17,7 +17,8 @@ from slicefarm.model import selection
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import Flaws, LeftOut, Sweep
-from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, digest_of
+from slicefarm.model.record_set import RecordSet
+from slicefarm.model.records import HEADERS_PREFIX, Record, digest_of
 from slicefarm.model.scan import MAX_ANGLES, MAX_NOTE_LENGTH, MAX_NOTES, MAX_REFERENCE_FRAMES, MAX_SIDE, ScanSettings
 from slicefarm.model.selection import runs_of
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -69,7 +70,7 @@ def test_left_out_frames_add_up_alike_through_takeovers_repairs_and_records_of_e
         stage.settle()
         if count <= 10:  # As release 0.7.0 wrote it.
             whole = replace(scan.published(row), flaws=flaws)
-            stage.ledger[ScanKeys(scan.id).records + f"slices/{row}"] = msgspec.msgpack.encode(whole)
+            stage.ledger[RecordSet(scan.id).prefix + f"slices/{row}"] = msgspec.msgpack.encode(whole)
         stage.farm.catalog.save_records(scan, [f"slices/{chance.choice(scan.publications).row}"])
         if scan.header.ended:
             stage.farm.catalog.compact(scan)

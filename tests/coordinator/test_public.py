@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from slicefarm.coordinator.api.public import cancel_scan, get_scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
-from slicefarm.model.records import Record, ScanKeys
+from slicefarm.model.record_set import RecordSet
+from slicefarm.model.records import Record
 from tests.coordinator.stage import HOLDERS, Stage, settings, under
 
 
@@ -32,7 +33,7 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
 
     term = SettlingAtOnce(stage.farm, None, Ledger(), None, loaded_at=-math.inf)
     for saved, index in enumerate([5, 9], start=1):
-        stage.ledger[ScanKeys(scan.id).records + f"projections/{index}"] = msgspec.msgpack.encode(Record("d", HOLDERS))
+        stage.ledger[RecordSet(scan.id).prefix + f"projections/{index}"] = msgspec.msgpack.encode(Record("d", HOLDERS))
         now_s += 2  # As in a pause, the farm's own clock stands.
         for handler in (cancel_scan if state == "cancelled" else get_scan, get_scan):
             status = json.loads(

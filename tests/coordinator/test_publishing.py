@@ -5,6 +5,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
     headers_in,
 )
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
 from tests.coordinator.stage import Stage, settings, under, worker_report
 
@@ -60,7 +61,7 @@ def test_the_order_of_publications_survives_compaction_and_takeover(stage):
     again = stage.farm.catalog.in_memory(scan.id)
     assert [p.row for p in again.publications] == rows
     assert again.status().state == "complete"
-    assert not under(stage.ledger, ScanKeys(scan.id).records)
+    assert not under(stage.ledger, RecordSet(scan.id).prefix)
 
 
 def test_a_deleted_name_is_gone_for_ever(stage):
@@ -91,7 +92,7 @@ def test_a_stalled_scan_whose_last_frame_came_during_a_takeover_resumes(stage):
     stage.wait(15.2)
     stage.settle()
     for slot in scan.unsaved:
-        stage.ledger[ScanKeys(scan.id).records + slot] = msgspec.msgpack.encode(Record("d", ("s0", "s1")))
+        stage.ledger[RecordSet(scan.id).prefix + slot] = msgspec.msgpack.encode(Record("d", ("s0", "s1")))
     stage.fail_over()
     stage.wait(1)
     assert stage.farm.catalog.open[scan.id].status().state == "reconstructing"

@@ -5,6 +5,7 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CenterSearch, Sweep
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, OPEN, Record, ScanKeys
 from tests.coordinator.stage import HOLDERS, Stage, settings
 
@@ -101,7 +102,7 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
     header = {"id": "0a", "phase": "active", "order": 1, "engine": "engine-0", "format": 1}
     values = {HEADERS_PREFIX + "g/old": header, keys.settings: old_settings}
     slots = ["flats/0", "projections/0", "projections/1", *["slices/3"] * published]
-    values |= {keys.records + slot: ["d", HOLDERS, int(slot == "slices/3")] for slot in slots}
+    values |= {RecordSet("0a").prefix + slot: ["d", HOLDERS, int(slot == "slices/3")] for slot in slots}
     stage.ledger = {key: msgspec.msgpack.encode(value) for key, value in values.items()} | {keys.open: OPEN}
     stage.fail_over()
     scan = stage.farm.catalog.open["0a"]

@@ -19,6 +19,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import CenterSearch, Origin, Rerun, Sweep
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from tests.coordinator.stage import ENGINE, HOLDERS, apply, config, move_out, settings, take_over, under, values_of
@@ -86,7 +87,7 @@ class Cluster(RuleBasedStateMachine):
         }
 
     def records(self, scan_id):
-        return ScanKeys(scan_id).records_in(self.values(scan_id))
+        return RecordSet(scan_id).records_in(self.values(scan_id))
 
     def scans(self):
         return list(filter(None, (self.farm.catalog.in_memory(f"{n:016x}") for n in range(self.serial + 1))))
@@ -129,7 +130,7 @@ class Cluster(RuleBasedStateMachine):
             saved = self.saved.setdefault(scan.id, {})
             for slot in [slot for slot in SLOTS if slot not in saved][:count]:
                 saved[slot] = self.fresh()
-                self.ledger[ScanKeys(scan.id).records + slot] = msgspec.msgpack.encode(Record(saved[slot], HOLDERS))
+                self.ledger[RecordSet(scan.id).prefix + slot] = msgspec.msgpack.encode(Record(saved[slot], HOLDERS))
             if heard:
                 self.look_for_frames(scan)
 

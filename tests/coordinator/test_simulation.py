@@ -15,6 +15,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames, StoreReport
 from slicefarm.model.messages.work import Result
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, digest_of
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor
@@ -73,7 +74,7 @@ class Cluster(RuleBasedStateMachine):
         return f"{self.serial:016x}"
 
     def records(self, scan_id):
-        return ScanKeys(scan_id).records_in(under(self.ledger, ScanKeys(scan_id).everything))
+        return RecordSet(scan_id).records_in(under(self.ledger, ScanKeys(scan_id).everything))
 
     def settle(self):
         while self.farm.catalog.writes:
@@ -98,7 +99,7 @@ class Cluster(RuleBasedStateMachine):
             if unsaved := self.unsaved():
                 scan_id, slot = unsaved[which % len(unsaved)]
                 record = Record(self.fresh(), HOLDERS)
-                self.ledger[ScanKeys(scan_id).records + slot] = msgspec.msgpack.encode(record)
+                self.ledger[RecordSet(scan_id).prefix + slot] = msgspec.msgpack.encode(record)
                 if heard:
                     self.store_reports("s0", [(scan_id, slot, record)])
 

@@ -17,6 +17,7 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.repair import plan_repairs
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import DRAINS_VALID_S
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import DRAINING_KEY, OPEN, SEALED_KEY, Record, ScanKeys, blob_name
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.commits import Commit, Committer, Saved
@@ -127,7 +128,7 @@ async def test_no_record_names_a_sealed_store_until_its_drain_is_undone():
     assert await outcomes(committer, (1, on_it), (1, elsewhere), (2, on_it)) == [503, {"flats/1"}, 503]
     assert await outcomes(committer, (3, elsewhere), (3, on_it)) == [{"flats/3"}, 503]
     assert await outcomes(committer, (1, on_it)) == [503]  # A resend may stand in for copies that are lost.
-    holders = {slot: record.holders for slot, record in ScanKeys("5c").records_in(ledger.values).items()}
+    holders = {slot: record.holders for slot, record in RecordSet("5c").records_in(ledger.values).items()}
     assert holders == {"flats/0": on_it, "flats/1": elsewhere, "flats/3": elsewhere}
     ledger.values[SEALED_KEY] = msgspec.msgpack.encode([])
     assert await outcomes(committer, (2, on_it)) == [{"flats/2"}]
@@ -229,7 +230,7 @@ async def test_a_write_that_is_paused_while_its_stores_are_drained_and_wiped_kee
 
     def audit(draining=()):
         listings = {store: Listing({blob} if store in having else set(), set(), "") for store in stores}
-        records = ScanKeys("5c").records_in(ledger.values)
+        records = RecordSet("5c").records_in(ledger.values)
         repairs = plan_repairs(records, listings, ample(stores, draining), ended=False, draining=draining)
         having.difference_update(repairs.drops)
         having.update(copy.target for copy in repairs.copies)

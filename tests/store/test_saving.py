@@ -8,6 +8,7 @@ import pytest
 from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.client import Stores
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, Record, ScanKeys
 from slicefarm.net.loops import run_together
 from slicefarm.store.keeping.disk import Disk
@@ -56,7 +57,7 @@ class Store:
         return await asyncio.gather(*(save(*frame) for frame in frames))
 
     async def records(self, scan_id):
-        return ScanKeys(scan_id).records_in(await self.ledger.read_prefix(ScanKeys(scan_id).records))
+        return RecordSet(scan_id).records_in(await self.ledger.read_prefix(RecordSet(scan_id).prefix))
 
 
 @pytest.fixture

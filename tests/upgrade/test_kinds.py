@@ -48,7 +48,11 @@ def test_answers_last_through_an_upgrade_and_two_restarts(tmp_path, releases):
             del told["status"]["archive"]
             assert_holds(without_wording(found[name]), without_wording(told))
         for kind in KINDS:
-            finish(farm, scan_of(kind, "unfinished"))
+            scan = scan_of(kind, "unfinished")
+            if releases.startswith("0.4.0"):  # Its defaults were others.
+                recipe = found[scan.name]["recipe"]["settings"]
+                scan.settings.update(tolerance=recipe["tolerance"], slice_width=recipe["slice_width"])
+            finish(farm, scan)
         first = all_answers(farm)
         assert first["unfinished/zeros"]["recipe"]["settings"]["skip_projections"] == [3, 7]
         idle(farm)

@@ -83,7 +83,7 @@ def main(out):
             farm = Farm(file)
             fixture.writestr("answers.json", json.dumps({s.name: answers_about(farm, s) for s in leave_scans(farm)}))
         # Not the logs, nor the configuration with its secret.
-        for path in sorted([*folder.glob("*-[0-9]/**/*"), *folder.glob("archive/*/*")]):
+        for path in sorted([*folder.glob("*-[0-9]/**/*"), *folder.glob("archive/**/*")]):
             if path.is_file():
                 fixture.write(path, path.relative_to(folder))
 

@@ -13,8 +13,8 @@ from slicefarm.ledger.pager import Pager
 from slicefarm.model.old_formats import (
     headers_in,
 )
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, list_prefix
-from slicefarm.model.scan import FRAME_KINDS
 
 _KEYS_A_READ = 128
 """One header's size says little about the next."""
@@ -96,10 +96,11 @@ class History:
         return [name for name in lines.splitlines() if text in name.casefold()] if text in lines.casefold() else []
 
 
-async def read_values(ledger: Ledger, keys: ScanKeys, with_settings: bool = True) -> dict[str, bytes]:
-    """All that `build_scan` needs. Each kind of record is paged by itself, since their sizes differ."""
+async def read_values(ledger: Ledger, scan_id: str, with_settings: bool = True) -> dict[str, bytes]:
+    """All that `build_scan` needs."""
+    keys = ScanKeys(scan_id)
     described = [keys.origin, keys.search, keys.checks, keys.manifest, *[keys.settings] * with_settings]
-    records = (ledger.read_prefix(f"{keys.records}{kind}/") for kind in (*FRAME_KINDS, "slices"))
+    records = map(ledger.read_prefix, RecordSet(scan_id).parts)
     parts = await asyncio.gather(read_keys(ledger, described), *records)
     return {key: value for part in parts for key, value in part.items()}
 

@@ -151,9 +151,9 @@ class Loader:
     async def _values(self, header: Header) -> tuple[dict[str, bytes], ScanSettings | None]:
         keys = ScanKeys(header.id)
         if not header.ended and (settings := self._settings.get(keys.settings)):
-            return await read_values(self._ledger, keys, with_settings=False), settings
+            return await read_values(self._ledger, header.id, with_settings=False), settings
         async with self._large_reads:
-            return await read_values(self._ledger, keys), None
+            return await read_values(self._ledger, header.id), None
 
 
 def _settings_in(value: bytes) -> ScanSettings | None:

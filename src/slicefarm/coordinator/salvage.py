@@ -20,6 +20,7 @@ from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, ScanKeys, blob_name, blob_slot, contents_of
 
 _FRESH_S = 1.0
@@ -110,7 +111,7 @@ async def _is_of(header: Header, values: dict[str, bytes]) -> bool:
 
 
 def _contents_in(scan_id: str, values: dict[str, bytes]) -> dict[str, str]:
-    return contents_of(blob_name(slot, record.digest) for slot, record in ScanKeys(scan_id).records_in(values).items())
+    return contents_of(blob_name(slot, record.digest) for slot, record in RecordSet(scan_id).records_in(values).items())
 
 
 def _record(blob: str, holders: list[str]) -> Record:

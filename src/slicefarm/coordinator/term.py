@@ -28,7 +28,8 @@ from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import STALLED_PREFIX, ScanKeys
+from slicefarm.model.record_set import RecordSet
+from slicefarm.model.records import STALLED_PREFIX
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -193,7 +194,7 @@ class Term:
         stores, scan_id = self.farm.fleet.stores, entry.header.id
         if not (manifest := entry.header.manifest):
             async with self._loaders:
-                values = await read_values(self.ledger, ScanKeys(scan_id))
+                values = await read_values(self.ledger, scan_id)
             await self.settle()  # Had another leader compacted the scan meanwhile, the pages would not add up.
             return values, False
         running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
@@ -239,7 +240,7 @@ class Term:
         """Finds saved frames whose store never told us, unless a look began in the last `since_s` by the real clock."""
         if not scan.unsaved or scan.compacted:
             return
-        keys, oldest = ScanKeys(scan.id), time.monotonic() - since_s
+        stored, oldest = RecordSet(scan.id), time.monotonic() - since_s
         while self._looked_at.get(scan, self._loaded_at) <= oldest:
             if under_way := self._looking.get(scan):  # A lock would let its waiters through one by one.
                 await under_way.wait()
@@ -247,13 +248,13 @@ class Term:
             began, self._looking[scan] = time.monotonic(), asyncio.Event()
             try:
                 if len(scan.unsaved) <= _FEW_FRAMES:
-                    values = await read_keys(self.ledger, [keys.records + slot for slot in scan.unsaved])
+                    values = await read_keys(self.ledger, stored.keys_of(scan.unsaved))
                 else:
-                    values = await self.ledger.read_prefix(keys.records)
+                    values = await self.ledger.read_prefix(stored.prefix)
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
-            self.farm.frames.looked_for(scan, keys.records_in(values, only=scan.unsaved), time.monotonic() - began)
+            self.farm.frames.looked_for(scan, stored.records_in(values, only=scan.unsaved), time.monotonic() - began)
             self._looked_at[scan] = began
             self.act()
             return
@@ -335,7 +336,7 @@ class Term:
             with self._complaints.noting("Cannot look at the stalled scans"):
                 if self.farm.catalog.indexes.count("stalled"):
                     async for _, header in self.history.indexed(STALLED_PREFIX):
-                        saved = await self.ledger.read_prefix(ScanKeys(header.id).records)
+                        saved = await self.ledger.read_prefix(RecordSet(header.id).prefix)
                         if not (header.summary and header.reserved_bytes) or len(saved) > header.summary.saved_frames:
                             self.farm.frames.to_load.add(header.id)
                         await asyncio.sleep(pause_s)

@@ -1,12 +1,9 @@
 """What a store may change in the ledger: it adds the record of a frame to an open scan, and nothing else."""
 
-import re
-
 from slicefarm.ledger.protocol import Txn
+from slicefarm.model.record_set import scan_with_frames_at
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.model.roles import Role, forbidden
-
-_FRAME_RECORD = re.compile(r"data/(?P<scan_id>[0-9a-f]+)/records/(projections|flats|darks)/[0-9]+")
 
 
 def require_permitted(caller: Role, txn: Txn) -> None:
@@ -15,6 +12,6 @@ def require_permitted(caller: Role, txn: Txn) -> None:
 
 
 def _only_adds_frames(txn: Txn) -> bool:
-    scan_ids = {found and found["scan_id"] for found in map(_FRAME_RECORD.fullmatch, txn.put)}
+    scan_ids = set(map(scan_with_frames_at, txn.put))
     are_open = all(scan_id and txn.expect.get(ScanKeys(scan_id).open) == OPEN for scan_id in scan_ids)
     return are_open and dict.fromkeys(txn.put).items() <= txn.expect.items()

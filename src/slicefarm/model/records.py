@@ -16,7 +16,7 @@ data/ID/origin                for a re-run, the `Origin` of its frames
 data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
 data/ID/checks                the latest `RowCheck` of each row that is checked
 data/ID/open                  exists for as long as frames may be saved
-data/ID/records/KIND/INDEX    a `Record`, whose digest is written once: this frame is saved, or this slice is published
+data/ID/records/              its `RecordSet`, which says that a frame is saved or that a slice is published
 data/ID/manifest              all records in one value, which replaces them once the scan has ended
 spares/ID/                    a copy of its manifest's values, if a backup of its blobs may lack that
 
@@ -35,8 +35,7 @@ totals/GROUP                  the group's `Totals`
 """
 
 import itertools
-import zlib
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -145,9 +144,6 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
         return msgspec.structs.replace(self, flaws=tally.add(self.flaws)) if self.flaws else self
 
 
-_decode_record = msgspec.msgpack.Decoder(Record).decode
-
-
 class Totals(msgspec.Struct):
     """Sums over a group's headers. No count is kept at zero."""
 
@@ -167,25 +163,9 @@ class ScanKeys:
         self.search = self.everything + "search"
         self.checks = self.everything + "checks"
         self.open = self.everything + "open"
-        self.records = self.everything + "records/"
         self.manifest = self.everything + "manifest"
         self.spare = f"spares/{scan_id}/"
         """It outlasts `everything`."""
-
-    def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
-        """The records among ledger values, by slot, whether or not they were compacted. `only` saves decoding.
-
-        Up to release 0.7.0 each slice named all its left-out frames. Decoded at once, those could fill the memory.
-        """
-        encoded: dict[str, bytes | msgspec.Raw] = {
-            slot: value
-            for key, value in values.items()
-            if (slot := key.removeprefix(self.records)) != key and (only is None or slot in only)
-        }
-        if self.manifest in values:
-            encoded |= msgspec.msgpack.decode(zlib.decompress(values[self.manifest]), type=dict[str, msgspec.Raw])
-        tally = FlawTally()
-        return {slot: _decode_record(value).counted_in(tally) for slot, value in encoded.items()}
 
 
 def check_format(found: int) -> None:
@@ -196,10 +176,6 @@ def check_format(found: int) -> None:
 def list_prefix(name: ListName, page: int, group: str | None) -> str:
     """etcd walks over every key of a range, however few are asked for. Pages keep the ranges short."""
     return f"{name}/{page:08x}/" + ("" if group is None else f"{group}/")
-
-
-def encode_manifest(records: Mapping[str, Record]) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(records, order="deterministic"), 1)
 
 
 def digest_of(*parts: bytes | bytearray | memoryview) -> str:

@@ -17,7 +17,8 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.records import Record, ScanKeys, blob_name
+from slicefarm.model.record_set import RecordSet
+from slicefarm.model.records import Record, blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.server import parse, requested_scan
 
@@ -133,5 +134,5 @@ def redirect(
     url = first + link.path(Credentials(config.secret).links)
     response = web.Response(status=307, headers={"Location": url, ALSO_AT_HEADER: " ".join(rest), **headers})
     if record.seq:
-        response[RESTS_ON] = {ScanKeys(scan.header.id).records + each for each in (place, *others)}
+        response[RESTS_ON] = set(RecordSet(scan.header.id).keys_of([place, *others]))
     return response

@@ -32,6 +32,7 @@ from slicefarm.model.old_formats import (
     has_stale_summary,
 )
 from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
@@ -166,15 +167,15 @@ class Catalog(CatalogView):
         if scan.unpublished:
             self.save_records(scan, [place])
         else:
-            last = {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(scan.records[place])}
+            last = RecordSet(scan.id).values_of({place: scan.records[place]})
             self.change_phase(scan, "complete", last)
 
     def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""
         if self._loaded.get(scan.id) is scan:
-            prefix = ScanKeys(scan.id).records
+            stored = RecordSet(scan.id)
             for place in slots:
-                self.writes.append(Write({prefix + place: msgspec.msgpack.encode(scan.records[place])}, keeps=[scan]))
+                self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
 
     def change_phase(self, scan: Scan, phase: Phase, put: Mapping[str, bytes] = {}) -> None:
         """A scan that turns active again queues behind all live ones."""
@@ -202,7 +203,7 @@ class Catalog(CatalogView):
             if (size_bytes := sum(map(len, values.values()))) > _MOST_COMPACTED_BYTES:  # It would hold up every write.
                 raise Problem(503, "unavailable", f"{size_bytes:,} bytes of {scan.name!r} do not fit one transaction.")
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
-            self._save_header(scan, values, [ScanKeys(scan.id).records])
+            self._save_header(scan, values, [RecordSet(scan.id).prefix])
 
     def keep_spare(self, scan: Scan, values: Mapping[str, bytes]) -> None:
         """Until the scan is deleted, for a backup that lacks its manifest. Larger values never leave the ledger."""

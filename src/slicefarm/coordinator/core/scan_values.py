@@ -12,11 +12,11 @@ from slicefarm.model.old_formats import (
     upgraded_settings,
 )
 from slicefarm.model.recipe import CenterSearch, Origin
+from slicefarm.model.record_set import RecordSet, encode_manifest
 from slicefarm.model.records import (
     Header,
     Record,
     ScanKeys,
-    encode_manifest,
 )
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings
@@ -33,7 +33,9 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
         settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
         search = decoded(values.get(keys.search), CenterSearch)
         settings = upgraded_settings(header, settings, search)
-        scan = Scan(name, header, settings, keys.records_in(values), decoded(values.get(keys.origin), Origin))
+        scan = Scan(
+            name, header, settings, RecordSet(header.id).records_in(values), decoded(values.get(keys.origin), Origin)
+        )
         scan.compacted = header.ended and header.summary is not None
         scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())
         if search and (objection := scan.objection_to(search)):  # Up to release 0.7.0 any centre was recorded.

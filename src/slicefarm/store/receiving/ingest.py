@@ -18,6 +18,7 @@ from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.old_formats import (
     decode_header,
 )
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.allowance import Allowance
@@ -128,7 +129,7 @@ class Ingest:
 
     async def _records(self, name: str, slots: list[str]) -> Mapping[str, Record]:
         header, values = await self._read(name, slots)
-        return ScanKeys(header.id).records_in(values)
+        return RecordSet(header.id).records_in(values)
 
     async def _meet(self, name: str) -> _Scan:
         """A scan's first frames come in hundreds, and share one look at its settings.
@@ -168,8 +169,8 @@ class Ingest:
         key = HEADERS_PREFIX + name
         if not (found := (await self._ledger.transact(read=[key])).values):
             raise unknown_scan(name)
-        keys = ScanKeys(decode_header(found[key]).id)
-        records = [keys.manifest, *(keys.records + slot for slot in slots)] if slots else []
+        keys = ScanKeys(scan_id := decode_header(found[key]).id)
+        records = [keys.manifest, *RecordSet(scan_id).keys_of(slots)] if slots else []
         found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
         if (header := decode_header(found[key])).phase == "deleted":
             raise deleted_scan(name)

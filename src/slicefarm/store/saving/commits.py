@@ -12,6 +12,7 @@ import msgspec
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.drains import names_in
@@ -71,13 +72,13 @@ class Committer:
                     lasting[commit.scan_id] |= commit.records
                 break
             scans = {commit.scan_id: ScanKeys(commit.scan_id) for commit in new.values()}
-            slots = [scans[commit.scan_id].records + slot for commit in new.values() for slot in commit.records]
+            slots = [key for commit in new.values() for key in RecordSet(commit.scan_id).keys_of(commit.records)]
             asked = [SEALED_KEY, *(keys.open for keys in scans.values()), *slots]
             values = (await self._ledger.transact(read=asked)).values
             self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}
             refused |= self._on_sealed_stores(commits)
             for scan_id, keys in scans.items():
-                lasting[scan_id] |= (found := keys.records_in(values))
+                lasting[scan_id] |= (found := RecordSet(scan_id).records_in(values))
                 if keys.open in values:
                     self._outbox.frames_saved(scan_id, found)
                 else:
@@ -102,7 +103,7 @@ class Committer:
         for commit in commits:
             keys = ScanKeys(commit.scan_id)
             expect[keys.open] = OPEN
-            put |= {keys.records + slot: msgspec.msgpack.encode(record) for slot, record in commit.records.items()}
+            put |= RecordSet(commit.scan_id).values_of(commit.records)
         if succeeded := (await self._ledger.transact(expect=expect | dict.fromkeys(put), put=put)).succeeded:
             for commit in commits:
                 self._outbox.frames_saved(commit.scan_id, commit.records, just_now=True)

@@ -6,7 +6,7 @@ import pytest
 from h5py.h5s import UNLIMITED
 
 from slicefarm.model.errors import Problem
-from tests.sources.scan_files import ANGLES, DARKS, PROJECTIONS, STACK, STACK_ANGLES, Read, dxchange, write_hdf5
+from tests.sources.scan_files import ANGLES, DARKS, FLATS, PROJECTIONS, STACK, STACK_ANGLES, Read, dxchange, write_hdf5
 
 
 def add_series(path, name, values, block, file_name="part_%b.h5", inner=None):
@@ -111,3 +111,37 @@ def test_a_stray_fill_value_in_a_series_of_angles_is_none_of_them(h5):
     (h5.parent / "cut").mkdir()
     with pytest.raises(Problem, match="the angle -9999 to projections 10 to 11"):
         Read(with_filled_angles(h5.parent / "cut" / h5.name, 4), angle_units="degrees")
+
+
+def test_a_short_last_source_of_flats_has_lost_none(h5):
+    read = Read(add_series(dxchange(h5, data_white=None), "data_white", FLATS, 3))
+    assert read.is_the_scan() and not read.notes
+
+
+@pytest.mark.parametrize("closing", [False, True])
+def test_nor_has_one_of_a_stack_from_which_the_flats_are_picked(h5, closing):
+    stack, angles = (np.roll(some, -4 * closing, axis=0) for some in (STACK, STACK_ANGLES))
+    add_series(dxchange(h5, data=None, theta=(angles, "degrees")), "data", stack, 7)
+    read = Read(h5, **{"darks": "12:14", "flats": "14:"} if closing else {"darks": ":2", "flats": "2:4"})
+    assert read.is_the_scan() and "never" not in read.notes
+
+
+@pytest.mark.parametrize("block", [6, 4])
+def test_a_writer_needs_no_file_if_the_angles_show_that_its_turn_never_came(h5, block):
+    layout = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    for writer in range(3):
+        frames = {"data": PROJECTIONS[block * writer :][:block], "maxshape": (None, 5, 7)}
+        space, source = (h5py.h5s.create_simple((0, 5, 7), (UNLIMITED, 5, 7)) for _ in range(2))
+        space.select_hyperslab((block * writer, 0, 0), (UNLIMITED, 1, 1), (3 * block, 1, 1), (block, 5, 7))
+        source.select_hyperslab((0, 0, 0), (1, 1, 1), None, (UNLIMITED, 5, 7))
+        layout.set_virtual(space, write_hdf5(h5.with_name(f"w{writer}.h5"), {"x": frames}).name.encode(), b"x", source)
+    with h5py.File(dxchange(h5, data=None), "a") as file:
+        h5py.h5d.create(file["exchange"].id, b"data", h5py.h5t.NATIVE_UINT16, source, dcpl=layout)
+    assert Read(h5).is_the_scan()
+    h5.with_name("w2.h5").unlink()
+    for choices in {}, {"angle_range": (0, 165)}:
+        if block == 6:
+            assert Read(h5, **choices).is_the_scan()
+            continue
+        with pytest.raises(Problem, match=r"w2\.h5, which is missing"):
+            Read(h5, **choices)

@@ -298,3 +298,30 @@ def test_retakes_count_although_the_frames_beneath_were_never_written(h5):
 def test_retakes_of_modules_with_a_gap_leave_the_other_frames_whole(h5):
     read = Read(with_retakes(h5, [np.s_[:2], np.s_[3:]], were_written=True))
     np.testing.assert_array_equal(np.delete(read.projections, 2, 1), np.delete(PROJECTIONS, 2, 1))
+
+
+def test_retakes_of_single_modules_count_although_the_frames_beneath_were_never_written(h5):
+    assert Read(with_retakes(h5, [np.s_[:2], np.s_[2:]], were_written=False)).is_the_scan()
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (1, 0, 2)], ids=["frames", "sinograms"])
+@pytest.mark.parametrize("seed", range(15))
+def test_a_frame_counts_if_hdf5_reads_all_its_modules_from_written_sources(h5, seed, order):
+    """Two modules with a gap between them, and then retakes of either or of whole frames, each with holes."""
+    random, modules = np.random.default_rng(seed), [np.s_[:2], np.s_[3:]]
+    layout = h5py.VirtualLayout(PROJECTIONS.transpose(order).shape, "u2")
+    for number, rows in enumerate([*modules, *random.choice([*modules, np.s_[:]], 3)]):
+        frames = np.s_[: 12 - number] if number < 2 else slice(*sorted(random.choice(13, 2, replace=False)))
+        part = PROJECTIONS[frames, rows]
+        with h5py.File(h5.with_name("a.h5"), "a") as file:
+            shape, chunks = (some.transpose(order).shape for some in (part, part[:1]))
+            source = file.create_dataset(str(number), shape, "u2", chunks=chunks)
+            for k in np.flatnonzero(random.random(len(part)) < 0.8):
+                source[np.s_[:, k] if order[0] else k] = part[k]
+            layout[(rows, frames) if order[0] else (frames, rows)] = h5py.VirtualSource(source)
+    with h5py.File(dxchange(h5, data=layout), "a") as file:
+        file["exchange/data"].attrs["axes"] = "y:theta:x" if order[0] else "theta:y:x"
+        whole = np.delete(file["exchange/data"][()].transpose(order), 2, 1).all(axis=(1, 2))
+    read = Read(h5)
+    assert read.settings.angles_deg == tuple(ANGLES[whole])
+    np.testing.assert_array_equal(np.delete(read.projections, 2, 1), np.delete(PROJECTIONS[whole], 2, 1))

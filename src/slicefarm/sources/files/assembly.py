@@ -97,12 +97,14 @@ def assemble(
     """`stored` are the projections. `angles` and the `borrowed` flats or darks replace the file's own."""
     recorded = contents.recorded()
     own = recorded or Recorded()
+    if (spare := _spare(contents, stored, choices)) and _is_picked(len(stored) - spare - 1, len(stored), choices):
+        stored, spare = stored[:-spare], 0  # No projection follows the closing flats or darks.
     picked = _picked(choices, len(stored), contents.notes)
     borrowed = {**borrowed, **{kind: [stored[index] for index in indexes] for kind, indexes in picked.items()}}
     is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
     stored = list(itertools.compress(stored, is_projection))
     present = _present(contents.name, stored)
-    if spare := _unplanned(contents, stored, len(is_projection) - len(stored), choices, angles):
+    if spare := _unplanned(contents, len(stored), spare, len(is_projection) - len(stored), choices, angles):
         stored, is_projection = stored[:-spare], is_projection[: np.flatnonzero(is_projection)[-spare]]
     filled = _without_blanks(stored)
     written = present if recorded else filled
@@ -199,22 +201,31 @@ def _present(name: str, stored: Frames) -> list[int]:
     return present
 
 
-def _unplanned(contents: Contents, stored: Frames, picked: int, choices: Choices, angles: AngleList | None) -> int:
-    """How many empty places at the end were never planned. Only the number of angles shows that."""
-    if stored[-1] or choices.sinograms or not (spare := contents.spare_places()) or any(stored[-spare:]):
+def _spare(contents: Contents, stored: Frames, choices: Choices) -> int:
+    spare = 0 if not stored or stored[-1] or choices.sinograms else contents.spare_places()
+    return 0 if any(stored[-spare:]) else spare
+
+
+def _unplanned(
+    contents: Contents, stored: int, spare: int, picked: int, choices: Choices, angles: AngleList | None
+) -> int:
+    """How many of the spare places at the end were never planned. Only the number of angles shows where a scan ends."""
+    missing, planned = None if choices.stopped_early else contents.missing_end(), None
+    if not spare and not missing:
         return 0
-    planned = None
     with contextlib.suppress(Problem):  # A range may replace a broken list.
         if own := angles or contents.angles():
             planned = len(own.values)
         elif rotation := contents.rotation():
             planned = rotation.count
-    if planned == len(stored) - spare:
+    if planned == stored - spare or (planned == stored - spare + picked != stored and not choices.angle_range):
         return spare
-    if choices.angle_range and (planned != len(stored) or spare == picked):  # The list may count the picked frames.
+    if missing:
+        raise missing
+    if choices.angle_range and (planned != stored or spare == picked):  # The list may count the picked frames.
         raise invalid(
             f"The last source of {contents.name} is {spare} frames short, so the range may be meant for "
-            f"{len(stored) - spare} projections or for {len(stored)}. Give all planned angles with --angles."
+            f"{stored - spare} projections or for {stored}. Give all planned angles with --angles."
         )
     return 0
 
@@ -242,6 +253,10 @@ def _require_alike(first: Stack, frames: Mapping[FrameKind, list[Frame]]) -> Non
     for stack in (frame.stack for frame in frames["projections"]):
         if stack is not first and stack.dtype.name != first.dtype.name:
             raise invalid(f"{stack.name} has {stack.dtype.name} pixels, but {first.name} {first.dtype.name}.")
+
+
+def _is_picked(index: int, count: int, choices: Choices) -> bool:
+    return any(index in some for some in _picked(choices, count, []).values())
 
 
 def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, list[int]]:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.source import Pixels
@@ -140,6 +140,10 @@ class Contents:
     def spare_places(self) -> int:
         """How many of the last projections may only round up the stack's length, and never have been planned."""
         return 0
+
+    def missing_end(self) -> Problem | None:
+        """The refusal for a source that is missing after the last projection, unless the scan had no more."""
+        return None
 
     def angles(self) -> AngleList | None:
         return None

@@ -8,12 +8,12 @@ import h5py
 import msgspec
 import numpy as np
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Recorded
-from slicefarm.sources.files import hdf5
+from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists
 from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
-from slicefarm.sources.files.hdf5_frames import frames_of
+from slicefarm.sources.files.hdf5_frames import frames_of, without_spare_places
 from slicefarm.sources.files.places import places_of
 
 _ROTATION = "/process/acquisition/rotation"
@@ -53,8 +53,10 @@ class Dxchange(Contents):
         dataset = hdf5.find(self._file, FRAMES[kind])
         if dataset is None or (kind != "projections" and dataset.size == 1 and not np.any(dataset)):
             return []
+        if kind != "projections":
+            return without_spare_places(dataset, self._files)
         frames = frames_of(dataset, self._files)
-        if kind == "projections" and (ids := self._ids) and _have_gaps(ids):
+        if (ids := self._ids) and _have_gaps(ids):
             came, spare = frames[: len(ids.projections)], frames[len(ids.projections) :]
             if all(frame is None or frame.is_blank() for frame in spare):  # The stack was sized for the plan.
                 return came
@@ -66,12 +68,15 @@ class Dxchange(Contents):
     def spare_places(self) -> int:
         if (ids := self._ids) and _have_gaps(ids):  # They say where the stack ends.
             return 0
-        return hdf5.spare_places(hdf5.require(self._file, FRAMES["projections"]))
+        return hdf5_ends.spare_places(hdf5.require(self._file, FRAMES["projections"]))
+
+    def missing_end(self) -> Problem | None:
+        return hdf5_ends.missing_end(hdf5.require(self._file, FRAMES["projections"]))
 
     def angles(self) -> AngleList | None:
         if (theta := hdf5.find(self._file, THETA)) is None:
             return None
-        angles = hdf5.angle_list(theta)
+        angles = hdf5_lists.angle_list(theta)
         return dataclasses.replace(angles, fills=frozenset()) if self.recorded() else angles  # Ours are written whole.
 
     def rotation(self) -> Rotation | None:
@@ -97,11 +102,11 @@ class Dxchange(Contents):
         if not isinstance(dataset := hdf5.get(self._file, _IDS), h5py.Dataset) or dataset.dtype.kind not in "uif":
             return None
         with np.errstate(invalid="ignore"):
-            ids = hdf5.values(dataset).astype(np.int64)
+            ids = hdf5_lists.values(dataset).astype(np.int64)
         for name in _DESTINATIONS:
             if isinstance(destinations := hdf5.get(self._file, name), h5py.Dataset) and destinations.size == len(ids):
                 is_projection = np.array(
-                    [hdf5.text(to) == FRAMES["projections"] for to in hdf5.values(destinations)], bool
+                    [hdf5.text(to) == FRAMES["projections"] for to in hdf5_lists.values(destinations)], bool
                 )
                 return FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True)
         if len(came := np.trim_zeros(ids, "b")) > 1 and _have_gaps(own := FrameIds(came.tolist(), [], True)):

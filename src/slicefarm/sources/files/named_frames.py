@@ -11,6 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import labels, names, splits
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
+from slicefarm.sources.files.further_axes import Selection, several_runs
 from slicefarm.sources.files.neighbours import SHARED, STRAYS, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files, places_of
 from slicefarm.sources.files.takings import are_one_taking
@@ -86,6 +87,12 @@ class NamedFrames(Contents):
         if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
             self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
+
+    def refuse_channels(self, axis_of: Callable[[PurePath], str | None], selection: Selection) -> None:
+        """A stack's only axis is its frames', whatever it is called. But not if there is a name for each angle."""
+        files = self.names["projections"]
+        if 1 < (count := self._count(files[:1])) < len(files) and (axis := axis_of(files[0])) and axis not in selection:
+            raise several_runs(self.name, {"file": len(files), axis: count})
 
     def projection_names(self) -> list[PurePath]:
         return self.names["projections"]

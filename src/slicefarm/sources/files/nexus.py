@@ -8,10 +8,10 @@ import h5py
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.model.selection import runs, runs_of
-from slicefarm.sources.files import hdf5, nexus_geometry
+from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists, nexus_geometry
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
@@ -60,11 +60,14 @@ class KeyedFrames(Contents):
         return [PurePath(self._entry.name, self._choices.projections or next(usual))]
 
     def spare_places(self) -> int:
-        return hdf5.spare_places(self._data) if self._key is None else 0
+        return hdf5_ends.spare_places(self._data) if self._key is None else 0
+
+    def missing_end(self) -> Problem | None:
+        return hdf5_ends.missing_end(self._data) if self._key is None else None  # Keys are compared with the stack.
 
     def angles(self) -> AngleList | None:
         dataset = self._dataset(None, "sample/rotation_angle", "data/rotation_angle")
-        return None if dataset is None else hdf5.angle_list(dataset)
+        return None if dataset is None else hdf5_lists.angle_list(dataset)
 
     def labels(self) -> NDArray[np.bool_] | None:
         return np.asarray(self._keys == _KEYS["projections"])
@@ -82,7 +85,7 @@ class KeyedFrames(Contents):
         counter = hdf5.get(self._entry, f"{_DETECTOR}/sequence_number")
         if not hdf5.is_numbers(counter) or counter.dtype.kind == "f" or counter.size != len(self._keys):
             return None
-        numbers = hdf5.values(counter).astype(np.int64)
+        numbers = hdf5_lists.values(counter).astype(np.int64)
         return FrameIds(numbers[own].tolist(), np.delete(numbers, own).tolist())
 
     def pixel_size_um(self) -> float | None:
@@ -133,7 +136,7 @@ class KeyedFrames(Contents):
         if (key := self._key) is None:
             self.notes.append("There is no image key, so every frame is taken as a projection.")
             return np.zeros(self._stored)
-        keys = hdf5.values(key).astype(np.float64)
+        keys = hdf5_lists.values(key).astype(np.float64)
         if not (known := np.isin(keys, [*_KEYS.values(), _INVALID, _ALIGNMENT])).all():
             raise invalid(
                 f"{key.name}[{known.argmin()}] is {keys[known.argmin()]:g}, but keys are 0 (projection), 1 (flat), "
@@ -144,7 +147,7 @@ class KeyedFrames(Contents):
         if control is not None:
             if control.size != len(keys):
                 raise invalid(f"{control.name} has {control.size} keys, but {key.name} has {len(keys)}.")
-            keys[hdf5.values(control) == _ALIGNMENT] = _ALIGNMENT
+            keys[hdf5_lists.values(control) == _ALIGNMENT] = _ALIGNMENT
         for value, what in ((_INVALID, "invalid"), (_ALIGNMENT, "for alignment")):
             if skipped := runs(np.flatnonzero(keys == value)):
                 self.notes.append(f"Frames that are marked {what} are left out: {skipped}.")
@@ -153,7 +156,9 @@ class KeyedFrames(Contents):
     def _check_length(self, name: str, count: int) -> None:
         mismatch = f"{name} labels {count} frames, but {self._data.name} has {self._stored}."
         if count > self._stored and not self._choices.stopped_early:
-            raise invalid(f"{mismatch} If the missing frames are the last ones, give --stopped-early.")
+            raise hdf5_ends.missing_end(self._data) or invalid(
+                f"{mismatch} If the missing frames are the last ones, give --stopped-early."
+            )
         unlabelled = frames_of(self._data, self._files, range(count, self._stored)) if count < self._stored else ()
         if any(frame and not frame.is_blank() for frame in unlabelled):
             raise invalid(f"{mismatch} Name a key for every frame with --image-key.")

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
-from slicefarm.sources.files import hdf5
+from slicefarm.sources.files import hdf5, hdf5_lists
 from slicefarm.sources.files.contents import AS_STORED, Flips, in_micrometres
 
 _TILT_DEG = 10
@@ -21,7 +21,7 @@ def flips(entry: h5py.Group, notes: list[str]) -> Flips:
     _require_links(entry)
     signs = np.ones(2)
     for rotation in _transformations(entry, "instrument/detector", "rotation"):
-        readings = hdf5.floats(rotation)  # There may be one for each frame.
+        readings = hdf5_lists.floats(rotation)  # There may be one for each frame.
         degrees = float(np.median(readings[np.isfinite(readings)])) if np.isfinite(readings).any() else 0.0
         degrees = float(np.degrees(degrees)) if hdf5.units(rotation).lower().startswith("rad") else degrees
         halves, axis = round(degrees / 180), np.ravel(rotation.attrs.get("vector", ())) != 0
@@ -81,7 +81,7 @@ def refuse_motion(entry: h5py.Group, projections: NDArray[np.bool_], pixel_um: f
     for field in (*fields, *_transformations(entry, "sample", "translation")):
         if not hdf5.is_numbers(field) or field.size not in (len(projections), projections.sum()):
             continue
-        places = hdf5.floats(field)
+        places = hdf5_lists.floats(field)
         places = places[projections] if len(places) == len(projections) else places
         if not np.isfinite(places).any() or not (travel := float(np.ptp(places[np.isfinite(places)]))):
             continue

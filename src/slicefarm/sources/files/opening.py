@@ -6,19 +6,20 @@ pattern of the names of TIFF files or datasets, or ranges of the scan's own fram
 
 import contextlib
 import dataclasses
-import fnmatch
 import functools
+import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PurePath
 
 import h5py
 import numpy as np
+from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
-from slicefarm.sources.files import hdf5, tiff
+from slicefarm.sources.files import hdf5, hdf5_lists, hdf5_search, tiff
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.assembly import FRAME_RANGES, FileScan, assemble
 from slicefarm.sources.files.choices import Choices
@@ -26,21 +27,19 @@ from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames,
 from slicefarm.sources.files.coverage import of_projections
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
 from slicefarm.sources.files.further_axes import Selection
-from slicefarm.sources.files.hdf5_frames import frames_of
+from slicefarm.sources.files.hdf5_frames import without_spare_places
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
-from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of, says_only
+from slicefarm.sources.files.names import by_series, pattern_of, says_only
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
 from slicefarm.sources.files.tiff_pages import frames_in
 from slicefarm.sources.files.views import across_sinograms, viewed
 
-_SERIES = 8
-"""With fewer datasets of one frame each, a file is not taken for a scan unless the user says so."""
 _ABSENT = {"flats": "the sample", "darks": "the beam"}
 
 
 @contextlib.contextmanager
 def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
-    with hdf5.Hdf5Files(Selection(choices.select)) as files:
+    with hdf5.Hdf5Files(Selection(choices.select), choices.stopped_early) as files:
         with reading(path, *hdf5.FAILURES):
             scan = _Opening(path, files).scan(choices)
         yield scan
@@ -107,16 +106,19 @@ class _Opening:
     def _hdf5_contents(self, file: h5py.File, choices: Choices, taken: Sequence[str]) -> Contents:
         if choices.entry is not None:
             if not isinstance(entry := hdf5.get(file, choices.entry), h5py.Group):
-                hdf5.find(file, f"{choices.entry}/definition")  # Names the file, if this is a broken link.
+                hdf5.refuse_broken_link(file, choices.entry)
                 raise invalid(f"{file.filename} has no entry {choices.entry}. It has: {listed(file)}.")
             return KeyedFrames(entry, self._files, choices)
         if is_dxchange(file) and not (choices.projections or choices.image_key):
             return Dxchange(file, self._files)
         entries = find_entries(file)
+        if not entries and not choices.projections:
+            choices = replace(choices, projections=hdf5_search.of_master(file))
         if choices.projections and not isinstance(node := hdf5.get(file, choices.projections), h5py.Dataset):
-            if node is None and (chosen := in_turn(choices.projections, functools.partial(_images, file))):
-                return self._named(file, _images(file), chosen, taken)
-            if inside := _images(file, choices.projections):  # Those in a group are still told apart by their names.
+            matching = functools.partial(_reached, file, choices.stopped_early)
+            if node is None and (chosen := in_turn(choices.projections, matching)):
+                return self._named(file, hdf5_search.images(file), chosen, taken)
+            if inside := matching(choices.projections):  # Those in a group are still told apart by their names.
                 return self._named(file, inside, [], taken)
         if choices.projections:  # An entry's keys and angles are for its own frames only.
             frames = hdf5.require(file, choices.projections)
@@ -137,29 +139,35 @@ class _Opening:
                 )
             return only
         for name in file:
-            hdf5.find(file, f"{name}/definition")  # Names the file, if the entry is behind a broken link.
-        images = _images(file)
-        if any(len(series) >= _SERIES for series in by_series(images).values()):
+            hdf5.refuse_broken_link(file, name)
+        images = hdf5_search.images(file)
+        if any(len(series) >= hdf5_search.SERIES for series in by_series(images).values()):
             return self._named(file, images, [], taken)
         raise invalid(
             f"{file.filename} is neither DXchange nor NXtomo. Name its datasets with --projections, --angles, and "
             "either --image-key or --flats and --darks. Its stacks of frames: "
-            f"{listed(_stacks(file).values()) or 'none'}."
+            f"{listed(hdf5_search.stacks(file).values()) or 'none'}."
         )
 
     def _named(
         self, file: h5py.File, names: list[PurePath], chosen: list[Sequence[PurePath]], taken: Sequence[str]
     ) -> Contents:
-        others = [name for locator in taken for name in _images(file, locator)]
-        return NamedFrames(file.filename, names, lambda name: self._frames(file, [name]), chosen, others)
+        others = [name for locator in taken for name in hdf5_search.matching(file, locator)]
+        named = NamedFrames(file.filename, names, lambda name: self._frames(file, [name]), chosen, others)
+        named.refuse_channels(lambda name: "axis1" if file[str(name)].shape[1:-2] > (1,) else None, self._selection)
+        return named
 
     def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:
-        return [frame for name in names for frame in frames_of(hdf5.require(file, str(name)), self._files)]
+        return [frame for name in names for frame in without_spare_places(hdf5.require(file, str(name)), self._files)]
 
     def _references(self, kind: FrameKind, locator: str, flips: Flips | None, notes: list[str]) -> Frames:
         """Flipped as the scan's own frames are stored, if both files say how that is."""
         path, inside = self._split(locator)
-        if is_file(path) and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
+        if (
+            is_file(path)
+            and h5py.is_hdf5(path)
+            and (names := hdf5_search.references(file := self._files.open(path), inside, kind))
+        ):
             if inside is None:
                 found = [PurePath(name) for name in names]
                 self._require_label(kind, path, found, len(self._frames(file, names)), f"{path}::{pattern_of(found)}")
@@ -203,11 +211,11 @@ class _Opening:
     def _angles(self, locator: str) -> AngleList:
         path, inside = self._split(locator)
         if inside is not None:
-            return hdf5.angle_list(hdf5.require(self._files.open(path), inside))
+            return hdf5_lists.angle_list(hdf5.require(self._files.open(path), inside))
         if exists(path) and not is_dir(path) and not h5py.is_hdf5(path):
             self._lists.append(path)
             return read_angles(path)
-        if is_file(path) and _is_plain(self._files.open(path)):
+        if is_file(path) and hdf5_search.is_plain(self._files.open(path)):
             raise invalid(f"{path} is not a scan. Name its list of angles as {path}::/DATASET.")
         other = self._contents(path, Choices())
         if (angles := other.angles()) is None:
@@ -226,7 +234,11 @@ class _Opening:
             return path, inside
         if not exists(path) and is_file(self._path) and h5py.is_hdf5(self._path):
             file = self._files.open(self._path)
-            if hdf5.get(file, locator) is not None or hdf5.broken_link(file, locator) or _images(file, locator):
+            if (
+                hdf5.get(file, locator) is not None
+                or hdf5.broken_link(file, locator)
+                or hdf5_search.matching(file, locator)
+            ):
                 return self._path, locator
             if not self._tiffs(locator):
                 raise invalid(f"{locator} is neither a file nor a dataset of {self._path}.")
@@ -246,6 +258,15 @@ class _Opening:
         return here or there
 
 
+def _reached(file: h5py.File, stopped_early: bool, where: str) -> list[PurePath]:
+    """A master file links every data file that was planned, also those that a stopped scan never began."""
+    names = hdf5_search.matching(file, where)
+    gone = list(itertools.takewhile(lambda name: hdf5.broken_link(file, str(name)), reversed(names[1:])))
+    if gone and not stopped_early:
+        hdf5.refuse_broken_link(file, str(gone[-1]), " If the scan stopped before it, give --stopped-early.")
+    return names[: len(names) - len(gone)]
+
+
 def _known_flips(contents: Contents) -> Flips | None:
     """None if a file is silent about them, as an export is of frames that came as they are."""
     is_upright = (recorded := contents.recorded()) and any(FLIPPED_BACK in note for note in recorded.notes)
@@ -256,51 +277,6 @@ def _flipped_like(own: Flips | None, other: Contents, frames: Frames) -> Frames:
     if own is None or (theirs := _known_flips(other)) is None or own == theirs:
         return frames
     return viewed(list(filter(None, frames)), Flips(own.rows != theirs.rows, own.columns != theirs.columns))
-
-
-def _is_plain(file: h5py.File) -> bool:
-    return not is_dxchange(file) and not find_entries(file)
-
-
-def _plain(file: h5py.File, inside: str | None, kind: FrameKind) -> Sequence[PurePath | str]:
-    """The datasets that `inside` names, or else the only stack or series of a plain file. There are none for a scan."""
-    if inside is not None:
-        if not isinstance(node := hdf5.get(file, inside), h5py.Group):
-            return [inside] if node is not None else _images(file, inside) or [inside]
-        return [] if find_entries(node) or hdf5.get(node, "instrument") is not None else _images(file, inside)
-    if not _is_plain(file):
-        return []
-    stacks, images = _stacks(file), _images(file)
-    if len(stacks) == 1 or (len(by_series(images)) == 1 and len(stacks) in (0, len(images))):
-        return list(stacks) if len(stacks) == 1 else images
-    if len(images) >= _SERIES:
-        return []
-    found = listed(stacks.values() or images) or "none"
-    raise invalid(f"Say which dataset has the {kind}, as {file.filename}::/DATASET. Its stacks of frames: {found}.")
-
-
-def _stacks(file: h5py.File) -> dict[str, str]:
-    """Each by its first path, with words for the user. A broken link may be one too, and comes last."""
-    found: dict[object, tuple[str, str]] = {}
-    for name, dataset in sorted(hdf5.walk(file), key=lambda entry: entry[1] is None):
-        if dataset is None or dataset.ndim == 3:
-            found.setdefault(
-                name if dataset is None else dataset, (name, f"{name} {getattr(dataset, 'shape', '(a broken link)')}")
-            )
-    return dict(found.values())
-
-
-def _images(file: h5py.File, where: str = "") -> list[PurePath]:
-    """The datasets of one frame each that are in a group, or match a pattern."""
-    pattern = f"/{where.strip('/')}".rstrip("/")
-    found = [
-        PurePath(name)
-        for name, dataset in hdf5.walk(file)
-        if (fnmatch.fnmatchcase(name, pattern) or name.startswith(f"{pattern}/"))
-        and hdf5.is_numbers(dataset)
-        and (dataset.ndim == 2 or (dataset.ndim == 3 and len(dataset) == 1))
-    ]
-    return in_natural_order(found)
 
 
 def _at_most_one(**flags: object) -> None:

@@ -13,7 +13,7 @@ from slicefarm.sources.files import splits
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, listed, reading
-from slicefarm.sources.files.further_axes import Selection, several_runs
+from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
 from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of
 from slicefarm.sources.files.tiff_axes import CHANNEL
@@ -89,11 +89,7 @@ class TiffFolder(NamedFrames):
             self._inside(taken),
             choices.sinograms,
         )
-        # tifffile calls the frames of a plain stack channels. So they count as such only in a file for each angle.
-        files = self.names["projections"]
-        channels = channels_in(folder / files[0]) if 1 < self._count(files[:1]) < len(files) else 1
-        if channels > 1 and CHANNEL not in selection:
-            raise several_runs(folder, {"file": len(files), CHANNEL: channels})
+        self.refuse_channels(lambda name: CHANNEL if channels_in(folder / name) > 1 else None, selection)
 
     def projection_names(self) -> list[PurePath]:
         return [self._folder / name for name in self.names["projections"]]

@@ -1,0 +1,56 @@
+"""Which axes of an HDF5 dataset are its frames, its rows and its columns."""
+
+import posixpath
+import re
+from typing import NamedTuple
+
+import h5py
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files import hdf5
+from slicefarm.sources.files.further_axes import Selection
+
+_LABELS = [
+    re.compile(r"theta\w*|\w*angles?|rot(ation)?|omega|phi|(frame|projection)s?"),
+    re.compile(r"y|(detector|pixel)_?y|y_\w+|vertical|rows?|slices?"),
+    re.compile(r"x|(detector|pixel)_?x|x_\w+|horizontal|col(umn)?s?"),
+]
+
+
+class Axes(NamedTuple):
+    frame: int | None
+    """None if the dataset is a single frame."""
+    sides: tuple[int, ...] = ()
+    """Those of the rows and of the columns."""
+    fixed: tuple[tuple[int, int], ...] = ()
+    """Each further axis, with the index that is read on it."""
+
+
+def axes_of(dataset: h5py.Dataset, selection: Selection) -> Axes:
+    if dataset.ndim < 2 or dataset.dtype.kind == "b":
+        raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be counts, as (frame, row, column).")
+    if dataset.ndim == 3:
+        frame, *sides = _by_labels(dataset)
+        return Axes(frame, tuple(sides))
+    leading = range(dataset.ndim - 2)
+    chosen = selection.of(dataset.name, {f"axis{axis}": dataset.shape[axis] for axis in leading})
+    fixed = {axis: chosen[name] for axis in leading if (name := f"axis{axis}") in chosen and dataset.shape[axis]}
+    free = (axis for axis in leading if axis not in fixed)
+    return Axes(next(free, None), (dataset.ndim - 2, dataset.ndim - 1), tuple(fixed.items()))
+
+
+def _by_labels(dataset: h5py.Dataset) -> tuple[int, ...]:
+    """Where the frame, the row and the column are, by the labels of DXchange, of HDF5 itself, of CIL or of NXdata."""
+    attributes = dataset.attrs
+    own = attributes.get("axes"), attributes.get("DIMENSION_LABELS"), [attributes.get(f"dim{k}") for k in range(3)]
+    group = hdf5.get(dataset.file, posixpath.dirname(dataset.name))
+    for labels in (*own, None if group is None else group.attrs.get("axes")):
+        names = re.split("[:,]", ":".join(map(hdf5.text, np.ravel(np.asarray(labels, object)))).lower())
+        frame, row, column = ([k for k, name in enumerate(names) if axis.fullmatch(name.strip())] for axis in _LABELS)
+        if len(names) == 3 and len(frame) == 1:
+            # NeXus calls the last two axes x and y, although its files store rows first.
+            if len(row) == len(column) == 1 and any(labels is some for some in own):
+                return frame[0], row[0], column[0]
+            return frame[0], *(axis for axis in range(3) if axis != frame[0])
+    return 0, 1, 2

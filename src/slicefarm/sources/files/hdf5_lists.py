@@ -1,0 +1,64 @@
+"""HDF5 datasets with one value for each frame, such as angles and keys."""
+
+import functools
+from collections.abc import Sequence
+
+import h5py
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files import hdf5
+from slicefarm.sources.files.contents import AngleList
+from slicefarm.sources.files.hdf5_axes import Axes
+from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
+from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
+
+
+def values(dataset: h5py.Dataset) -> np.ndarray:
+    return _read(dataset, set())[0]
+
+
+def floats(dataset: h5py.Dataset) -> np.ndarray:
+    return angle_list(dataset).values
+
+
+def angle_list(dataset: h5py.Dataset) -> AngleList:
+    """With NaN wherever the file shows that nothing was written. HDF5 would answer with its fill value."""
+    found, written = _read(dataset, fills := set[float]())
+    angles = np.where(written, found.astype(np.float64), np.nan)
+    return AngleList(angles, hdf5.units(dataset), dataset.name, fills=frozenset(fills))
+
+
+def _read(dataset: h5py.Dataset, fills: set[float]) -> tuple[np.ndarray, np.ndarray]:
+    if dataset.size > hdf5.MAX_LIST or sum(side > 1 for side in dataset.shape) > 1:
+        raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
+    hdf5.require_whole(dataset)
+    written, count = _written(dataset, fills), dataset.size - spare_places(dataset)
+    return np.ravel(dataset[:count] if dataset.ndim == 1 else dataset[()])[:count], written[:count]
+
+
+def _written(dataset: h5py.Dataset, fills: set[float], nesting: int = 0) -> np.ndarray:
+    """For each value. `fills` gains the fill values of the list and of its sources."""
+    fills.add(float(dataset.fillvalue) if hdf5.is_numbers(dataset) and hdf5.has_own_fill(dataset) else 0)
+    if not dataset.shape or not (dataset.chunks or dataset.is_virtual):
+        return np.full(dataset.size, bool(dataset.external or dataset.id.get_storage_size()))
+    axis, written = int(np.argmax(dataset.shape)), np.zeros(dataset.size, bool)
+    if dataset.chunks:
+        dataset.id.chunk_iter(lambda chunk: written[chunk.chunk_offset[axis] :][: dataset.chunks[axis]].fill(True))
+        return written
+    of_source = functools.cache(lambda source: _written(source, fills, nesting + 1))
+
+    def look_up(taken: Taken) -> Sequence[bool]:
+        source = taken.source
+        if nesting > MAX_NESTING or source.size > min(hdf5.MAX_LIST, max(source.shape, default=1)):  # It is no list.
+            return [True] * len(taken.numbers)
+        theirs = of_source(source)
+        return [bool(theirs[number]) for number in taken.numbers]
+
+    axes = Axes(axis, (), tuple((other, 0) for other in range(dataset.ndim) if other != axis))
+    # The files close with their last use. `close` would visit every selection.
+    open_file = functools.lru_cache(16)(functools.partial(hdf5.open_like, dataset))
+    written[:] = list(map(bool, resolve(dataset, axes, range(dataset.size), open_file, look_up, lambda place: True)))
+    if problem := missing_end(dataset):
+        raise problem
+    return written

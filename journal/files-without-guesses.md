@@ -58,3 +58,13 @@ Anything else needs a pattern or a dataset, and the refusal prints the one to pa
 ## APS's names
 
 The layouts in `data-exchange/dxfile` have both the long names and the short ones, and four names for the distance. All are read. `detector_motor_stack/setup/z` is not: it is the distance in one layout, and some other motor's position in three.
+
+## Which frames of a virtual dataset were written
+
+0.8.0 added up each frame's mapped pixels, and had a rule for each way in which mappings can overlap. Four kinds of sound file were still refused or called incomplete.
+
+`resolve` now lays the mappings over each other in order, as HDF5 does, and notes for each region whether its source was written. A frame counts if no region is left unwritten or unmapped. A region that smaller ones span is not
+required, since all that it adds is the gaps between modules. Lists of angles go the same way, as frames with no sides. So do sources in sinogram order, whose unwritten chunks were not looked for before.
+A test compares the result with what HDF5 itself reads, for 30 random layouts of modules, retakes and holes.
+
+A missing source beyond the end of a dataset that can grow is another matter. Its writer's turn may never have come, or its file may be lost, and the dataset looks the same. The number of angles or keys decides.

@@ -1,6 +1,6 @@
 # What the inputs cannot show
 
-Six tests were expected to fail because a worker or the engine gave a wrong slice, or the report had no finding. Each asks for a decision between two cases that need
+Seven tests were expected to fail because a worker or the engine gave a wrong slice, or the report had no finding. Each asks for a decision between two cases that need
 different answers, and whose inputs are the same or differ only within the noise. This entry gives the argument for each, and says what is tested in its place.
 
 ## A lone worker that computes wrongly
@@ -24,6 +24,15 @@ A count is B(u, t) exp(-p(u, t)), with the beam B and the sample's line integral
 Any rule gives both readings the same slice, so it is wrong for one of them. Both rules were tried, and both did harm: refusing the first kind [refused sound scans](bug-sound-flats-refused-as-mixed-up.md), and leaving out the second
 [cost a sound scan 335 of its 360 projections](bug-many-flats-among-projections.md). Several rows together can make one reading likelier, but not certain. So the engine follows the labels, and the report names the frames.
 `test_doubtful_frames_are_used_as_they_are_labelled_and_the_warning_names_them` checks both.
+
+## Flats that lead a file whose sample has no pattern
+
+A file can be looked at whole, so `reconstruct` and `submit` usually refuse such a run of flats. What gives it away is a pattern that comes all at once, and then turns. A round, even sample that is five times as wide as the view has none:
+it only multiplies every frame from number 40 on by exp(-g(u)), where g is 1.5 in the middle and 1.47 at the edges.
+
+Now take a sound scan of a sample that is too faint to see in one frame, and put a filter with that g into the beam at frame 40. Each pixel of each frame has the same mean, and so the same Poisson distribution. Any rule refuses the two equally often.
+Sound scans whose beam drops must pass, and a wider rule [refused 4 of 400 of those](bug-flats-before-a-plain-sample.md).
+`test_flats_that_lead_a_sample_with_no_pattern_are_used_as_labelled_until_they_are_skipped` checks that the labels are followed, and that the skips give the bytes of the file without those frames.
 
 ## A tilt, a wrong scale or disorder below the noise
 

@@ -22,15 +22,6 @@ OPEN_BUGS = {
             "test_bridge.py::test_flats_that_neither_a_read_only_spool_nor_the_cluster_took_do_not_give_way_to_older_ones"
         ),
     ],
-    "Slices can be wrong with no warning": [
-        Plain("test_science.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
-    ],
-    "A sound virtual dataset can be refused, or called incomplete": [
-        Plain("test_unfinished_files.py::test_whole_retakes_over_modules_with_a_gap_leave_the_other_frames"),
-        Plain("test_files.py::test_a_writer_whose_turn_never_came_needs_no_file"),
-        Plain("test_files.py::test_retakes_of_single_modules_count_although_the_frames_beneath_were_never_written"),
-        Plain("test_files.py::test_a_short_last_source_of_flats_has_lost_none"),
-    ],
     "The report can mislead": [
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
         Plain("test_science.py::test_a_sound_wide_laminate_has_no_finding"),

@@ -9,7 +9,6 @@ from experiments.checks.mixups import SOUND, Case
 from experiments.checks.scans import random_scan
 from slicefarm import engine
 from tests.engine.test_check import codes, report
-from tests.engine.test_mixups import refusal_of_flats_that_lead_a_wide_ellipse
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -58,10 +57,3 @@ def test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly():
     refusal = Case.of(tiny.but(spoil=lambda transmission: transmission * beam)).refusal()
     with the_bug():
         assert not refusal
-
-
-@open_bug
-def test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused():
-    refusal = refusal_of_flats_that_lead_a_wide_ellipse(0.5, (5, 5), 0.15, counts=1000)
-    with the_bug():
-        assert refusal

@@ -99,14 +99,14 @@ def _dectris(load: Load, frames: list[np.ndarray]) -> Iterator[_Detector]:
 
 @contextlib.contextmanager
 def _pva(load: Load, frames: list[np.ndarray]) -> Iterator[_Detector]:
-    values = [live_detectors.nt_array(frame, load.codec, HDF5FrameLocation="/exchange/data") for frame in frames]
+    values = [live_detectors.nt_array(frame, load.codec, FrameType="Projection", ImageMode=1) for frame in frames]
     plan = f"--angles {load.frames} --rotation-step {180 / load.frames} --flat-mode none --pause-s 20".split()
     with contextlib.closing(live_detectors.AreaDetector()) as camera:
-        camera.post(values[0], unique_id=0, time_s=1.0)  # The stale frame, which shows where the ids stand.
+        camera.post(values[0], unique_id=10**6, time_s=1.0)  # The stale frame, which shows where the ids stand.
         yield _Detector(
-            ["pva", camera.CHANNEL, "--no-live-view", *plan],
+            ["pva", camera.CHANNEL, *plan],
             camera.environment,
-            lambda index: camera.post(values[index % len(values)], index + 1),
+            lambda index: camera.post(values[index % len(values)], 10**6 + index + 1),
         )
 
 

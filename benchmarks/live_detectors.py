@@ -24,6 +24,7 @@ _CHOICES = {
     "StartScan": ["Done", "Acquire"],
     "AbortScan": ["No", "Yes"],
     "InterlacedScan": ["No", "Yes"],
+    "InterlacedMode": ["Uniform", "Timbir", "Golden", "Van der Corput"],
     "ScanType": ["Single", "Mosaic", "Helical"],
 }
 _TYPED_ARRAY_TAGS = {"uint8": 64, "uint16": 69, "uint32": 70, "float32": 85}

@@ -98,6 +98,7 @@ showed, its cause, its fix and its test.
 - [files-without-guesses](files-without-guesses.md): What a list of angles covers, unwritten angles, and choosing among series.
 - [reading-files](reading-files.md): Reading awkward files, and letting the frames choose among readings.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
+- [marked-frames](marked-frames.md): Why neither timing nor brightness decides what a streamed frame is.
 - [synthetic-detector](synthetic-detector.md): How synthetic scans are made and sent.
 - [export](export.md): How exports are written and resumed.
 - [health](health.md): Judging the cluster once, and what a storm of refusals may cost.

@@ -1,5 +1,7 @@
 # pvAccess streams that have two readings
 
+[A later entry](marked-frames.md) ended these cases by requiring a mark on the frames.
+
 Models that tested the bridges from outside found these cases. `tests/bridges/test_twins.py` runs both stories of each row, and checks that the sequencer gets the very same calls.
 
 In each row, both stories give the bridge the same labels, ids, time stamps and words of tomoscan, at the same times. So whatever it does for one, it does for the other.
@@ -18,7 +20,7 @@ Pixels prove nothing either: live view of a sample that stands still looks like 
 
 No fix can be right for both stories of a row, so only the choice between them is open.
 
-- **The last two rows are no bugs.** The other choice would put a frame in a wrong slot of a complete scan. The frames are kept, and [the manual](../docs/detectors.md#where-a-scan-begins) names both limits.
+- **The last two rows are no bugs.** The other choice would put a frame in a wrong slot of a complete scan. The frames are kept, and the manual names both limits.
   Their expected failures demanded that other choice, so the twins' tests have replaced them.
 - **The first four stay open**, as expected failures in `tests/known_issues/test_bridge.py`, since live view does get a slot. The other choice stalls ordinary scans, or in the second row
   holds the last 10 s of every scan, which is 8 GB at the Kestrel's rate. Only a mark on the frames themselves would end them.

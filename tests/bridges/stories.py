@@ -5,14 +5,20 @@ import random
 from collections import deque
 from dataclasses import dataclass, field
 
+from benchmarks.live_detectors import LOCATIONS
 from slicefarm.bridges.assembly import Assembly, Frame
 from slicefarm.bridges.pixels import Shape
+from slicefarm.bridges.pva import numbering
+from slicefarm.bridges.pva.marks import Marking
+from slicefarm.bridges.pva.plan import VARIABLES
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.pva.timeline import Span, Timeline
 
 SHAPE = Shape(2, 4, "uint16")
 MODES = ["Start", "Start", "End", "Both", "None"]
 FAULTS = ("early ends", "lost frames", "late frames", "wraps", "stalls", "restarts", "no room", "unknown labels")
+ATTRIBUTES = ("ImageMode", "NumImagesCounter", "NumImages")
+"""A camera attaches the first, the first two, or all."""
 LOOK_S, EPOCH_S = 0.05, 1e6
 
 
@@ -25,6 +31,8 @@ class Shot:
     """None for live view and dummy frames."""
     index: int
     is_idle: bool = False
+    values: tuple[int, int, int] = (2, 7, 1)
+    """Of `ATTRIBUTES`."""
 
 
 @dataclass
@@ -37,6 +45,7 @@ class Day:
     changes: list[tuple[float, str, object]] = field(default_factory=list)
     angles: list[tuple[float, ...]] = field(default_factory=list)
     now_s: float = 3.0
+    length: int = 1
 
     def __post_init__(self):
         draw = self.draw
@@ -65,19 +74,23 @@ class Day:
 
     def _set(self, **variables):
         self.values |= variables
-        self.changes += [(self.now_s, name, value) for name, value in variables.items()]
+        self.changes += [(self.now_s, name, value) for name, value in variables.items() if name in VARIABLES]
 
-    def _start_camera(self):
+    def _start_camera(self, mode):
+        """Drivers whose ids can restart at 0 count from 0."""
+        self.mode, self.count = mode, -(self.first_id == 0)
         self.number = self.number if self.first_id is None else self.first_id - 1
 
     def _shoot(self, step_s, scan=None, index=0):
         self.now_s, self.number = self.now_s + step_s, (self.number + 1) % 2**16
         self.number += self.skips_zero and not self.number and self.first_id is None
         label = None if scan is not None and self.is_mislabelled else self.label
-        self.shots.append(Shot(self.now_s, self.number, label, scan, index, self.values["StartScan"] == "Done"))
+        self.count += 1
+        is_idle, values = self.values["StartScan"] == "Done", (self.mode, self.count, self.length)
+        self.shots.append(Shot(self.now_s, self.number, label, scan, index, is_idle, values))
 
     def _start_live_view(self, step_s):
-        self._start_camera()
+        self._start_camera(2)
         self.live_step_s, self.next_live_s = step_s, self.now_s + step_s
 
     def _wait(self, duration_s):
@@ -115,7 +128,7 @@ class Day:
         last_phase = draw.randrange(len(phases)) if self._happens("early ends", 0.6) else None
         for phase, (kind, frames) in enumerate(phases):
             self._wait(draw.uniform(0.6, 3))
-            self.label = kind
+            self.label, self.length = kind, frames
             if phase == last_phase:
                 frames = draw.choice([draw.randrange(frames), frames - 1])
             self._acquire(scan, frames, exposure_s)
@@ -134,10 +147,10 @@ class Day:
         draw, is_turning = self.draw, self.label == "projections"
         if is_turning and self.has_dummies:
             for _ in range(3):
-                self._start_camera()
+                self._start_camera(0)
                 self._shoot(exposure_s + draw.uniform(0.1, 0.35))
             self._wait(draw.uniform(0.55, 3))
-        self._start_camera()
+        self._start_camera(1)
         edit_at = draw.randrange(5, 200)
         for index in range(frames):
             move_s = draw.uniform(0.3, 0.8) if self.steps and is_turning else 0
@@ -153,7 +166,8 @@ _REFERENCES = ("darks", "Dark"), ("flats", "Flat")
 class Bridge:
     """Does what the monitor does, on the simulated clock."""
 
-    def __init__(self, day):
+    def __init__(self, day, attributes):
+        self.attributes = ATTRIBUTES[:attributes]
         self.day, self.assembly, self.came, self.unheld = day, Assembly(), {}, 0
         draw, faults, end_s = day.draw, day.faults, day.now_s
         self.camera_offset_s = EPOCH_S + draw.choice([0, draw.uniform(-20, 20), -1e5])
@@ -184,11 +198,16 @@ class Bridge:
         while self.shots and self.shots[0].time_s <= now_s:
             self.last = self.shots.popleft()
         self.timeline, self.arrivals = Timeline({}, {"StartScan": "StartScan"}), deque()
-        self.sequencer, self.heard_s, self.silent_s = Sequencer(self.assembly, "camera", 2), now_s, 0
+        self.sequencer, self.heard_s, self.silent_s = Sequencer(self.assembly, "camera"), now_s, 0
         for name, value in self.values.items():
             self.timeline.hear(name, value, Span(now_s - LOOK_S, now_s))
         stamp_s, frame = self.last.time_s + self.camera_offset_s, Frame(None, self.last.number, SHAPE)
-        self.sequencer.counter.tick(frame, self.last.label, stamp_s, self.timeline.now(now_s), "")
+        marks, plan = self._marks(self.last), self.timeline.now()
+        self.sequencer.numbering.tick(numbering.Shot(frame=frame, marks=marks, plan=plan, stamp_s=stamp_s))
+
+    def _marks(self, shot):
+        label = {"HDF5FrameLocation": LOCATIONS.get(shot.label, "/entry/data")}
+        return Marking().read(label | dict(zip(self.attributes, shot.values, strict=False)))
 
     def _look(self, now_s, images_stall, words_stall):
         self.silent_s += LOOK_S
@@ -198,7 +217,7 @@ class Bridge:
                 serial = None if self.day._happens("no room", 0.02) else len(self.came)
                 self.came |= {} if serial is None else {serial: shot}
                 stamp_s, self.silent_s = shot.time_s + self.camera_offset_s, 0
-                self.arrivals.append((Frame(serial, shot.number, SHAPE), shot.label, stamp_s, now_s))
+                self.arrivals.append((Frame(serial, shot.number, SHAPE), self._marks(shot), stamp_s, now_s))
         if words_stall:
             return
         while self.changes and self.changes[0][0] <= now_s:
@@ -208,13 +227,13 @@ class Bridge:
         self.heard_s = now_s
         self._sort()
         if self.silent_s:
-            self.sequencer.heard_nothing_for(self.silent_s, self.timeline.now(now_s))
+            self.sequencer.heard_nothing_for(self.silent_s)
 
     def _sort(self):
         while self.arrivals:
-            frame, label, stamp_s, came_s = self.arrivals.popleft()
-            plan = self.timeline.plan_at(stamp_s, came_s, came_s + EPOCH_S - stamp_s, label == "projections")
-            self.sequencer.take(frame, label, stamp_s, plan, "")
+            frame, marks, stamp_s, came_s = self.arrivals.popleft()
+            plan = self.timeline.plan_at(stamp_s, came_s, came_s + EPOCH_S - stamp_s, marks.kind == "projections")
+            self.sequencer.take(numbering.Shot(frame=frame, marks=marks, plan=plan, stamp_s=stamp_s))
 
     def _stop(self, now_s):
         self.timeline.lose_touch(Span(self.heard_s, now_s))
@@ -222,11 +241,11 @@ class Bridge:
         self.sequencer.stop()
 
 
-def check(seed, faults=None):
+def check(seed, attributes, faults=None):
     """Asserts what must always hold. Returns how many scans were taken, and how many of them are complete."""
     draw = random.Random(seed)
     day = Day(draw, {fault for fault in FAULTS if draw.random() < 0.3} if faults is None else set(faults))
-    bridge = Bridge(day)
+    bridge = Bridge(day, attributes)
     assembly, came, sources = bridge.assembly, bridge.came, []
     dropped, aside = [serial for serial in assembly.dropped if serial is not None], [a.serial for a in assembly.aside]
     placed = [serial for scan in assembly.scans for *_, serial in scan.unsaved()]

@@ -42,9 +42,10 @@ def test_a_pva_bridge_needs_the_angles():
     )
 
 
-def test_a_pva_bridge_that_could_take_live_view_for_projections_is_refused():
-    plan = "--angles", 12, "--rotation-step", 15, "--flats", 2
-    assert "or --no-live-view" in refusal("bridge", "pva", "camera:Image", *plan, "--cluster", "none", "--group", "g")
+@pytest.mark.parametrize("mistake", [["ImageMode"], ["=2"], ["ImageMode=2", "--no-live-view"]])
+def test_a_mistake_in_the_mark_of_live_view(mistake):
+    words = "bridge", "pva", "camera:Image", "--tomoscan", "tomo:", "--cluster", "none", "--group", "g"
+    assert "--live-view NAME=VALUE" in refusal(*words, "--live-view", *mistake)
 
 
 def test_a_wrong_token(farm, flags, dectris, tmp_path):

@@ -18,6 +18,7 @@ from slicefarm.bridges.dectris.messages import Image, Start, decode, marker
 from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
 from slicefarm.bridges.pva import updates
+from slicefarm.bridges.pva.marks import Marking
 from tests.bridges.test_dectris_bridge import RECORDED_SHA256
 
 PIXELS = np.random.default_rng(0).poisson(30, (9, 21)).astype(np.uint16)
@@ -72,7 +73,7 @@ def test_the_recorded_messages(shared):
 @pytest.mark.parametrize("dtype", ["uint8", "uint16", "uint32", "float32"])
 def test_a_frame_of_many_blocks_and_an_odd_size_unpacks_exactly(codec, dtype):
     pixels = np.random.default_rng(1).poisson(30, (201, 333)).astype(dtype)
-    unpacked = updates.read(nt_array(pixels, codec, FrameType=2), None).pixels.unpack()
+    unpacked = updates.read(nt_array(pixels, codec, FrameType=2), Marking()).pixels.unpack()
     assert unpacked.dtype == pixels.dtype and np.array_equal(unpacked, pixels)
 
 
@@ -172,21 +173,21 @@ def test_tags_that_are_costly_to_evaluate_are_not():
     st.none() | st.integers(0, 3) | st.floats() | st.just(np.arange(3)),
 )
 def test_an_update_whose_fields_lie(sizes, codec, parameters, label):
-    value = nt_array(PIXELS, "lz4", HDF5FrameLocation=label)
+    value = nt_array(PIXELS, "lz4", HDF5FrameLocation=label, ImageMode=label, NumImagesCounter=label)
     value["dimension"], value["codec"] = [{"size": size} for size in sizes], {"name": codec, "parameters": parameters}
     with refusing_within(8192 * 8192 * 4 + (1 << 20)):
-        updates.read(value, None).pixels.unpack()
+        updates.read(value, Marking()).pixels.unpack()
 
 
 def test_time_is_the_iocs_since_a_driver_may_leave_its_own_stamp_at_the_epics_epoch():
     value = nt_array(PIXELS, FrameType=2)
     value["dataTimeStamp.secondsPastEpoch"], value["timeStamp.secondsPastEpoch"] = 631_152_000, 1_800_000_000
-    assert updates.read(value, None).time_s == 1_800_000_000
+    assert updates.read(value, Marking()).time_s == 1_800_000_000
 
 
 def test_a_channel_of_another_type_is_refused():
     with pytest.raises(UnusableError, match="not an NTNDArray"):
-        updates.read(NTScalar("d").wrap(1.0), None)
+        updates.read(NTScalar("d").wrap(1.0), Marking())
 
 
 @pytest.mark.parametrize(
@@ -204,8 +205,3 @@ def test_a_channel_of_another_type_is_refused():
 )
 def test_markers(user_data, kind):
     assert marker(user_data) == kind
-
-
-@pytest.mark.parametrize(("sent", "exposure"), [(0.2, 0.2), (0, None), ("long", None)])
-def test_a_series_has_the_exposure_that_its_start_gives(sent, exposure):
-    assert decode(stream2_message("start", 1, number_of_images=1, count_time=sent), None)[0].count_time == exposure

@@ -115,8 +115,11 @@ def test_consecutive_scans_in_every_codec_and_type_give_the_reference_slices(far
 
 def test_unmarked_series_with_flats_at_both_ends_and_a_second_channel(farm, bridges, dectris):
     flags = "--order", "flats,darks,projections,flats", "--channel", "high", "--center", CENTER, "--scans", 1
-    bridge, scan = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan(flats=5)
-    parts = [scan.frames["flats"][:2], scan.frames["darks"], scan.frames["projections"], scan.frames["flats"][2:]]
+    bridge, scan = (
+        bridges.connect(farm, "dectris", dectris.address, *flags, "--flats", 3, "--darks", 2),
+        new_scan(flats=6),
+    )
+    parts = [scan.frames["flats"][:3], scan.frames["darks"], scan.frames["projections"], scan.frames["flats"][3:]]
     for series_id, frames in enumerate(parts):
         start, *_, end = series(series_id, frames, step=15.0 * (series_id == 2))
         channels = [{"low": stream2_array(frame // 2), "high": stream2_array(frame)} for frame in frames]
@@ -353,15 +356,16 @@ def test_a_stop_keeps_every_image_that_the_detector_has_handed_over(farm, bridge
 
 
 def test_unmarked_flats_that_are_taken_again_and_invalid_images_take_no_wrong_slot(farm, bridges, dectris):
-    flags = "--order", "darks,flats,projections", "--center", CENTER, "--scans", 1
-    bridge, scan, other = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan(), new_scan()
+    flags = "--order", "darks,flats,projections", "--darks", 2, "--flats", 3, "--center", CENTER, "--scans", 1
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags)
+    scan, other = new_scan(flats=3), new_scan(flats=3)
     for series_id, frames in enumerate([scan.frames["darks"], other.frames["flats"], scan.frames["flats"]]):
         send(dectris, series(series_id, frames, codec="bslz4"))
     send(dectris, series(3, other.frames["projections"], {"image_key": 3}, step=15.0) + projections(scan, 4))
     bridge.exits(0)
     bridge.name(scan)
     farm.check(scan)
-    assert "30 frames: " in bridge.log and "14 set aside" in bridge.log
+    assert "32 frames: " in bridge.log and "15 set aside" in bridge.log
 
 
 def test_a_damaged_leading_flat_is_left_out_and_the_closing_ones_move_up(farm, bridges, dectris):

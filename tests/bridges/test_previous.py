@@ -13,7 +13,6 @@ from slicefarm.client import ScanSettings
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, projections, send, series
 from tests.bridges.test_delivery import refuse, run
-from tests.bridges.test_sequence import Beamline, with_tomoscan
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
@@ -194,35 +193,6 @@ def test_a_scan_that_lost_its_leading_flats_lends_only_its_closing_ones(serial, 
     scan.settings = ScanSettings(rows=2, columns=4, angles_deg=(0.0,), flats=1, center=2.0)
     lenders.add(scan, False, [later])
     assert [lender.has_lost_flats for lender in lenders.before(later, "flats", [])] == [not is_closed]
-
-
-@pytest.mark.parametrize("flats", ["Start", "None"])
-def test_flats_that_tomoscan_took_count_as_lost_if_none_came(flats):
-    beamline = with_tomoscan(flats)
-    beamline.scan(lost=[("flats", index) for index in range(3)])
-    beamline.sequencer.stop()
-    assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [flats == "Start"]
-
-
-@pytest.mark.parametrize("darks", ["Start", "Both"])
-def test_without_tomoscan_flats_of_which_no_frame_came_count_as_lost(darks):
-    beamline = Beamline(darks=darks)
-    beamline.scan()
-    beamline.scan(lost=[("flats", index) for index in range(3)])
-    beamline.sequencer.stop()
-    assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [False, True]
-
-
-@pytest.mark.parametrize("unpublished", [0, 300])
-def test_without_tomoscan_flats_for_which_the_ids_leave_no_room_were_not_taken(unpublished):
-    beamline = Beamline()
-    beamline.scan()
-    beamline.next_id += unpublished
-    for kind, indexes in beamline.phases():
-        beamline.pause()
-        beamline.frames(kind, indexes if kind != "flats" else (), 1)
-    beamline.sequencer.stop()
-    assert [scan.has_lost_flats for scan in beamline.assembly.scans] == [False, False]
 
 
 def begin(assembly, label):

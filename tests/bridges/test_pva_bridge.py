@@ -18,19 +18,7 @@ from tests.bridges.rig import CENTER, START_DEG, new_scan
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
-PLAN = (
-    "--no-live-view",
-    "--angles",
-    12,
-    "--rotation-start",
-    START_DEG,
-    "--rotation-step",
-    15,
-    "--flats",
-    2,
-    "--darks",
-    2,
-)
+PLAN = "--angles", 12, "--rotation-start", START_DEG, "--rotation-step", 15, "--flats", 2, "--darks", 2
 
 
 class Shooter:
@@ -38,16 +26,27 @@ class Shooter:
 
     def __init__(self, camera, first_id=1):
         self.camera, self.ids, self.time_s = camera, itertools.count(first_id), time.time() - 1000
+        self.acquisition, self.count, self.has_only_labels = None, 0, False
 
-    def shoot(self, kind, frames, codec="", lost=()):
+    def shoot(self, kind, frames, codec="", lost=(), mode="Multiple", step_s=0.01):
+        """It carries on the last acquisition, if that is of this kind and mode."""
+        self.acquisition, self.count = (kind, mode), self.count * (self.acquisition == (kind, mode))
         for index, frame in enumerate(frames):
-            unique_id, self.time_s = (next(self.ids) + 2**31) % 2**32 - 2**31, self.time_s + 0.01
+            unique_id, self.time_s = (next(self.ids) + 2**31) % 2**32 - 2**31, self.time_s + step_s
+            self.count += 1
+            marks = {} if self.has_only_labels else {"ImageMode": mode, "NumImagesCounter": self.count}
             if index not in lost:
-                self.camera.post(nt_array(frame, codec, HDF5FrameLocation=LOCATIONS[kind]), unique_id, self.time_s)
+                value = nt_array(frame, codec, HDF5FrameLocation=LOCATIONS[kind], **marks)
+                self.camera.post(value, unique_id, self.time_s)
+
+    def live_view(self, count, kind=None, step_s=0.01):
+        frames = new_scan(angles=max(count, 12)).frames["projections"][:count]
+        self.shoot(kind or self.acquisition[0], frames, mode="Continuous", step_s=step_s)
+        return frames
 
     def scan(self, scan, codec="", **lost):
         for kind, frames in scan.frames.items():
-            self.time_s += 5
+            self.time_s, self.acquisition = self.time_s + 5, None
             self.shoot(kind, frames, codec, lost.get(kind, ()))
 
 
@@ -82,12 +81,12 @@ def test_tomoscans_variables_are_followed_and_a_stale_frame_and_live_view_are_le
     counts = {"NumAngles": 12, "NumFlatFields": 2, "NumDarkFields": 2, "StartScan": "Done"}
     modes = {"FlatFieldMode": "Both", "DarkFieldMode": "Both"}
     camera = start_camera(RotationStart=START_DEG, RotationStep=15.0, **counts, **modes)
-    shooter, live = Shooter(camera, first_id=700), new_scan().frames["projections"]
+    shooter = Shooter(camera, first_id=700)
     first, second = new_scan(flats=4, darks=4), new_scan(angles=20, flats=3, darks=2)
-    shooter.shoot("darks", live[:1])
+    shooter.live_view(1, "darks")
     bridge = connect(bridges, farm, camera, "--tomoscan", "tomo:", "--scans", 2)
 
-    shooter.shoot("darks", live)
+    shooter.live_view(12)
     camera.set(StartScan="Acquire")
     shooter.time_s += 60
     for kind, part in ("darks", 0), ("flats", 0), ("projections", None), ("flats", 2), ("darks", 2):
@@ -95,7 +94,7 @@ def test_tomoscans_variables_are_followed_and_a_stale_frame_and_live_view_are_le
     bridge.says("All 20 frames are saved")
     camera.set(StartScan="Done")
     camera.set(NumAngles=20, RotationStep=9.0, NumFlatFields=3, FlatFieldMode="End", DarkFieldMode="Start")
-    shooter.shoot("darks", live[:5])
+    shooter.live_view(5)
     camera.set(StartScan="Acquire")
     shooter.time_s += 60
     for kind in ("darks", "projections", "flats"):
@@ -117,8 +116,7 @@ def test_live_view_straight_after_an_abort_does_not_complete_the_scan(farm, brid
     bridge.name(scan)
     eventually(lambda: farm.status(scan)["saved_frames"] == 13)
     camera.set(AbortScan="Yes")
-    bridge.says("tomoscan was told to abort")
-    shooter.shoot("projections", new_scan().frames["projections"])
+    shooter.live_view(12)
     bridge.says("never came: projections 9-11.")
     bridge.stops(3)
     assert farm.status(scan)["saved_frames"] == 13
@@ -136,36 +134,48 @@ def begin_and_break_off(farm, bridges, shooter, scan):
 def test_without_tomoscan_live_view_after_an_abort_does_not_complete_the_scan(farm, bridges, start_camera):
     bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
     shooter.time_s += 0.3
-    shooter.shoot("projections", new_scan().frames["projections"])
+    shooter.live_view(12)
     bridge.exits(3)
     assert "never came: projections 9-11." in bridge.log and farm.status(scan)["saved_frames"] == 13
 
 
 @pytest.mark.parametrize("pause_s", [0.3, 30])
-def test_a_scan_whose_rest_may_be_live_view_is_not_finished(farm, bridges, start_camera, pause_s):
+def test_a_scan_that_pauses_is_finished(farm, bridges, start_camera, pause_s):
     bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
     shooter.time_s += pause_s
     shooter.shoot("projections", scan.frames["projections"][9:])
-    bridge.exits(3)
-    assert "break 3 projections before the end" in bridge.log and "--incomplete" in bridge.log
-    eventually(lambda: farm.status(scan)["saved_frames"] >= 15)  # A status trails the acknowledgements.
-    assert [farm.status(scan)[field] for field in ("saved_frames", "final_slices")] == [15, 0]
-    assert np.array_equal(frames_aside(bridges), scan.frames["projections"][11:])
+    bridge.exits(0)
+    farm.check(scan)
 
 
-def test_a_doubt_that_comes_during_an_outage_survives_a_stop(start_farm, bridges, start_camera):
+def test_an_abort_that_comes_during_an_outage_survives_a_stop(start_farm, bridges, start_camera):
     farm = start_farm(workers=1)
     bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
     farm.kill("ledger-0")
-    shooter.time_s += 1
-    shooter.shoot("projections", scan.frames["projections"][9:])
-    bridge.says("break 3 projections before the end")
+    shooter.shoot("projections", scan.frames["projections"][9:11])
+    live = shooter.live_view(1)
+    eventually(lambda: list(bridges.spool.glob("aside/**/*.tiff")))
     bridge.stops(3)
     farm.restart("ledger-0")
     bridges.start(farm, "deliver").exits(3)
     eventually(lambda: farm.status(scan)["saved_frames"] == 15)
     assert [farm.status(scan)[field] for field in ("frames", "final_slices")] == [16, 0]
-    assert np.array_equal(frames_aside(bridges), scan.frames["projections"][11:])
+    assert np.array_equal(frames_aside(bridges), live)
+
+
+def test_frames_that_have_only_a_label_are_kept_until_the_user_vouches_for_them(farm, bridges, start_camera):
+    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera)
+    shooter.has_only_labels = True
+    shooter.scan(refused := new_scan())
+    eventually(lambda: len(list(bridges.spool.glob("aside/**/*.tiff"))) == 16)
+    bridge.stops(3)
+    assert "no attribute ImageMode" in bridge.log and "--no-live-view" in bridge.log
+    assert np.array_equal(frames_aside(bridges), np.concatenate(list(refused.frames.values())))
+    bridge = connect(bridges, farm, camera, "--tomoscan", "tomo:", "--no-live-view", "--scans", 1)
+    shooter.scan(scan := new_scan())
+    bridge.exits(0)
+    bridge.name(scan)
+    farm.check(scan)
 
 
 def frames_aside(bridges):
@@ -186,15 +196,15 @@ def test_a_scan_that_ends_without_abort_scan_is_not_completed_by_live_view(
     farm, bridges, start_camera, before_done, after_done
 ):
     camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1)
-    scan, live = new_scan(), new_scan().frames["projections"]
+    scan = new_scan()
     for kind, frames in scan.frames.items():
         shooter.shoot(kind, frames[:9])
     bridge.name(scan)
     eventually(lambda: farm.status(scan)["saved_frames"] == 13)
     shooter.time_s += 0.2
-    shooter.shoot("projections", live[:before_done])
+    shooter.live_view(before_done)
     camera.set(StartScan="Done")
-    shooter.shoot("projections", live[:after_done])
+    shooter.live_view(after_done)
     bridge.exits(3)
     assert "never came: projections 9-11." in bridge.log and farm.status(scan)["saved_frames"] == 13
 
@@ -206,7 +216,7 @@ def test_dummy_frames_are_left_out(farm, bridges, start_camera):
         shooter.shoot(kind, scan.frames[kind])
     for dummy in new_scan().frames["projections"][:3]:
         shooter.time_s += 0.3
-        shooter.shoot("projections", [dummy])
+        shooter.shoot("projections", [dummy], mode="Single")
     shooter.time_s += 0.7
     shooter.shoot("projections", scan.frames["projections"])
     bridge.exits(0)
@@ -215,10 +225,12 @@ def test_dummy_frames_are_left_out(farm, bridges, start_camera):
 
 
 @pytest.mark.parametrize(
-    ("variable", "mode", "usual"), [("ScanType", "Helical", "Mosaic"), ("InterlacedScan", "Yes", "No")]
+    ("variable", "mode", "usual"),
+    [("ScanType", "Helical", "Mosaic"), ("InterlacedScan", "Yes", "No"), ("InterlacedMode", "Golden", "Uniform")],
 )
 def test_a_mode_is_refused_by_name_and_the_next_scan_is_taken(farm, bridges, start_camera, variable, mode, usual):
-    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, **{variable: mode})
+    fpga = {"InterlacedNumAngles": 12, "InterlacedNumberOfRotation": 1.0, "InterlacedRotationStart": 7.0}
+    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, **fpga, **{variable: mode})
     shooter.scan(refused := new_scan())
     bridge.says(f"refused, since {variable} is {mode}")
     eventually(lambda: len(list(bridges.spool.glob("aside/**/*.tiff"))) == 16)
@@ -228,7 +240,10 @@ def test_a_mode_is_refused_by_name_and_the_next_scan_is_taken(farm, bridges, sta
     bridge.exits(3)
     assert np.array_equal(frames_aside(bridges), np.concatenate(list(refused.frames.values())))
     bridge.name(scan)
-    farm.check(scan)
+    if usual == "Uniform":
+        assert recipe_settings(farm, scan)["angles_deg"] == [7 + 30 * index for index in range(12)]
+    else:
+        farm.check(scan)
 
 
 @pytest.mark.parametrize(

@@ -40,7 +40,7 @@ def test_a_late_write_back_refuses_no_scan_whose_first_projection_shows_the_cloc
     began_s = time.time()
     for index, frame in enumerate(scan.frames["projections"]):
         time.sleep(max(began_s + 0.05 * index - time.time(), 0))
-        value = nt_array(frame, HDF5FrameLocation=LOCATIONS["projections"])
+        value = nt_array(frame, HDF5FrameLocation=LOCATIONS["projections"], ImageMode=1)
         camera.post(value, index, began_s + 0.05 * index - 1000)
     bridge.name(scan)
     bridge.exits(0)

@@ -26,7 +26,7 @@ def timeline():
 
 
 def test_a_frame_that_comes_long_after_done_is_not_idle(timeline):
-    assert plan(timeline, 9).is_idle and plan(timeline, 12).running
+    assert plan(timeline, 9).is_idle and not plan(timeline, 12).is_idle
     timeline.hear("StartScan", "Done", at(14))
     assert not plan(timeline, 13, came_s=20).is_idle
     assert plan(timeline, 15, came_s=20).is_idle
@@ -86,6 +86,17 @@ def test_later_frames_that_keep_the_cameras_pace_date_a_late_write_back(timeline
     assert (None if first.refusal else first.step_deg) == step_deg
 
 
+@pytest.mark.parametrize(("name", "value"), [("RotationStart", 180.0), ("RotationStep", -3.0), ("NumAngles", 30)])
+def test_angles_that_are_edited_between_the_start_and_the_first_projection_begin_no_scan(timeline, name, value):
+    """tomoscan reads them at once, unless it is paused or has an FPGA to program."""
+    plan(timeline, 9)
+    timeline.hear(name, value, at(12))
+    assert f"{name} was changed" in plan(timeline, 15).refusal
+    timeline.hear("StartScan", "Done", at(20))
+    timeline.hear("StartScan", "Acquire", at(25))
+    assert not plan(timeline, 28).refusal
+
+
 def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):
     timeline.unreached.add("NumAngles")
     assert "no word from tomo:NumAngles" in plan(timeline, 12).refusal
@@ -94,7 +105,7 @@ def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):
 def test_a_scan_is_the_same_after_a_long_loss_if_its_start_was_not_written_meanwhile(timeline):
     before = plan(timeline, 12)
     timeline.lose_touch(Span(13, 23))
-    assert not plan(timeline, 24).running
+    assert plan(timeline, 24).refusal and not timeline.is_running
     timeline.resume("Acquire")
     timeline.hear("StartScan", "Acquire", at(30), stamp_s=710)
-    assert (after := plan(timeline, 31)).running and after.run == before.run and not after.refusal
+    assert timeline.is_running and (after := plan(timeline, 31)).run == before.run and not after.refusal

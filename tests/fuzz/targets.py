@@ -22,9 +22,12 @@ from slicefarm.blobs.bands import pack_frame, read_band
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.protocol import Link
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry
+from slicefarm.bridges.dectris.memory import Memory, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Start, decode
-from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
+from slicefarm.bridges.dectris.series import Sorter
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
+from slicefarm.bridges.pva.marks import Marking
+from slicefarm.bridges.pva.numbering import Shot
 from slicefarm.bridges.pva.plan import plan_from
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.spool import State, open_spool
@@ -188,7 +191,7 @@ def _series(codec, **marked):
 @target(_series(""), _series("lz4", user_data='{"kind": "flat"}') + b"NEXT" + _series("bslz4"))
 def stream_v2(data):
     order = ("flats", "projections", "flats")[: len(data) % 2 * 3]
-    sorter, serials = Sorter(assembly := Assembly(), SeriesOptions(order=order), Memory()), []
+    sorter, serials = Sorter(assembly := Assembly(), SeriesOptions(order=order, counts={"flats": 1}), Memory()), []
     for encoded in data.split(b"NEXT"):
         with contextlib.suppress(UnusableError):
             match decode(encoded, None):
@@ -211,23 +214,25 @@ def _fates(assembly, held=()):
 
 @target(bytes([0b1010, 0, 0, 1, 0, 1, 0, 2, 0, 2, 0, 2, 0, 1, 0, 1, 0, 0, 0]))
 def pva_story(data):
-    """The modes, then two bytes a frame: its label and what tomoscan says, and what becomes of id and clock."""
-    flats, darks = (["Start", "End", "Both", "None"][sum(data[:1]) >> shift & 3] for shift in (0, 2))
+    """The modes, then two bytes a frame: its marks and what tomoscan says, and what becomes of id and clock."""
+    settings = sum(data[:1])
+    flats, darks = (["Start", "End", "Both", "None"][settings >> shift & 3] for shift in (0, 2))
     counts = {"NumAngles": 3, "RotationStep": 60, "NumDarkFields": 1, "NumFlatFields": 2}
-    sequencer = Sequencer(assembly := Assembly(), "camera", pause_s=2)
+    sequencer = Sequencer(assembly := Assembly(), "camera", pause_s=2 if settings & 16 else None)
     story, number, time_s, run = list(zip(data[1::2], data[2::2], strict=False)), 0, 0.0, 0
     for serial, (said, moved) in enumerate(story):
         number = [number + 1, number + 2, number + 5, 0, 1, number + 1, number, number - 3][moved & 7]
         time_s, run = time_s + (40 if moved & 8 else 0.1), run + (said >> 4 & 1)
-        state = [None, "Acquire", "Done", None][said >> 2 & 3]
-        plan = plan_from(counts | {"FlatFieldMode": flats, "DarkFieldMode": darks, "StartScan": state}, run)
-        plan = dataclasses.replace(plan, is_idle=state == "Done" and bool(said & 32))
+        plan = plan_from(counts | {"FlatFieldMode": flats, "DarkFieldMode": darks})
+        plan = dataclasses.replace(plan, has_runs=True, run=run, is_idle=bool(said & 32)) if settings & 32 else plan
         if moved >> 5 == 1:
-            sequencer.heard_nothing_for(40, plan)
+            sequencer.heard_nothing_for(40)
         elif moved >> 5 == 2:
             sequencer.gave_up_waiting()
-        kind = [*FRAME_KINDS, None][said & 3]
-        sequencer.take(Frame(serial, number, SHAPE), kind, time_s, plan, "now", reconnected=bool(moved & 16))
+        count = said >> 6 if settings & 64 else None
+        attributes = {"FrameType": said & 3, "ImageMode": [1, 0, 2, None][said >> 2 & 3], "NumImagesCounter": count}
+        marks, frame = Marking(has_live_view=not settings & 128).read(attributes), Frame(serial, number, SHAPE)
+        sequencer.take(Shot(frame=frame, marks=marks, plan=plan, stamp_s=time_s, reconnected=bool(moved & 16)))
     sequencer.stop()
     assert _fates(assembly) == list(range(len(story)))
 

@@ -6,16 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
-    "A bridge can mistake unlabelled frames": [
-        Plain("test_bridge.py::test_an_unmarked_still_image_of_a_part_of_the_sample_does_not_replace_the_flats"),
-        Plain("test_bridge.py::test_without_tomoscan_lost_flats_count_as_lost_if_the_ids_restart"),
-        Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
-        Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
-        Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),
-        Plain("test_bridge.py::test_very_slow_live_view_does_not_complete_a_step_scan"),
-        Plain("test_bridge.py::test_an_unmarked_series_in_a_far_stronger_beam_leaves_the_scan_its_flats"),
-        Plain("test_bridge.py::test_a_long_unmarked_test_exposure_after_the_flats_does_not_replace_them"),
-    ],
     "A bridge can lend old flats after its disk was read-only": [
         Plain("test_bridge.py::test_no_centre_or_darks_are_lent_past_a_scan_that_a_read_only_spool_missed"),
         Plain(

@@ -93,7 +93,7 @@ def dectris(
     """Stream a Dectris detector's series (Stream V2) to a cluster, scan after scan."""
     with _needing("dectris"):
         from slicefarm.bridges.dectris.listener import Listener
-        from slicefarm.bridges.dectris.series import SeriesOptions
+        from slicefarm.bridges.dectris.memory import SeriesOptions
 
     counts: dict[FrameKind, int | None] = {"darks": darks, "flats": flats}
     options = SeriesOptions(
@@ -111,8 +111,12 @@ def pva(
     tomoscan: Annotated[
         str | None, typer.Option(metavar="PREFIX", help="Follow tomoscan's variables for whatever is not given here.")
     ] = None,
+    live_view: Annotated[
+        str | None,
+        typer.Option(metavar="NAME=VALUE", help="Drop the frames with this attribute, such as ImageMode=Continuous."),
+    ] = None,
     no_live_view: Annotated[
-        bool, typer.Option("--no-live-view", help="Without tomoscan: the camera publishes nothing but scans.")
+        bool, typer.Option("--no-live-view", help="For frames without ImageMode: the camera publishes only scans.")
     ] = False,
     angles: Annotated[int | None, typer.Option(min=1, max=MAX_ANGLES, help="Projections in a scan.")] = None,
     rotation_start: RotationStart = None,
@@ -124,11 +128,14 @@ def pva(
     attribute: Annotated[
         str | None, typer.Option(help="What labels a frame. Default: HDF5FrameLocation, SaveDest or FrameType.")
     ] = None,
-    pause_s: Annotated[float, typer.Option(min=0.01, help="A frame this late may begin another acquisition.")] = 2,
+    pause_s: Annotated[
+        float | None, typer.Option(min=0.01, help="Without tomoscan: a longer pause always ends an acquisition.")
+    ] = None,
 ) -> "Connect":
     """Stream an areaDetector's frames (pvAccess) to a cluster, scan after scan."""
     with _needing("pva"):
         from slicefarm.bridges.pixels import UnusableError
+        from slicefarm.bridges.pva.marks import Marking
         from slicefarm.bridges.pva.monitor import Monitor
         from slicefarm.bridges.pva.plan import plan_from
 
@@ -144,16 +151,15 @@ def pva(
     given = {name: value for name, value in variables.items() if value is not None}
     if not tomoscan and (angles is None or rotation_step is None or (flats is None and flat_mode != "none")):
         raise invalid("Frames carry no angles or counts. Give --tomoscan, or --angles, --rotation-step and --flats.")
-    if not tomoscan and not no_live_view:
-        raise invalid(
-            "Live view after an abort looks like the rest of the scan, and would give wrong slices. "
-            "Give --tomoscan, which tells them apart, or --no-live-view if the camera publishes nothing but scans."
-        )
+    name, _, value = (part.strip() for part in (live_view or "").partition("="))
+    if live_view is not None and (no_live_view or not (name and value)):
+        raise invalid("Give either --live-view NAME=VALUE, such as ImageMode=Continuous, or --no-live-view.")
+    marking = Marking(label=attribute, live_view=(name, value) if name else None, has_live_view=not no_live_view)
     try:
         plan_from({"NumAngles": 1, "RotationStep": 1} | given)
     except UnusableError as error:
         raise invalid(str(error)) from error
-    return functools.partial(Monitor, channel, attribute, tomoscan, given, not no_live_view, pause_s)
+    return functools.partial(Monitor, channel, marking, tomoscan, given, pause_s)
 
 
 def _kinds(order: str) -> tuple[FrameKind, ...]:

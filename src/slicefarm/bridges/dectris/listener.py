@@ -16,9 +16,9 @@ from zmq.utils.monitor import parse_monitor_message
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
-from slicefarm.bridges.dectris.brightness import level_of
+from slicefarm.bridges.dectris.memory import Memory, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Start, decode
-from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
+from slicefarm.bridges.dectris.series import Sorter
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.model.errors import invalid
 
@@ -53,6 +53,7 @@ class Listener:
     def __init__(self, address: str, channel: str | None, options: SeriesOptions, intake: Intake) -> None:
         self._url, self._channel, self._intake = _url(address), channel, intake
         self._sorter = Sorter(intake.assembly, options, intake.recall(Memory) or Memory())
+        self._sorter.was_away()
         self._connected, self._descriptor = False, -1
         self._taken_bytes = 0
         """Of this connection's whole messages, with their headers."""
@@ -162,9 +163,8 @@ class Listener:
         if isinstance(message, Start):
             self._sorter.started(message, self._intake.now())
         elif isinstance(message, Image) and pixels:
-            level = await asyncio.to_thread(level_of, pixels) if self._sorter.needs_level(message) else None
             frame = await self._intake.hold(pixels, message.image_id)  # The detector keeps the rest.
-            self._sorter.image(message, frame, self._intake.now(), level)
+            self._sorter.image(message, frame, self._intake.now())
         else:
             self._sorter.ended(message)
         self._intake.settle()
@@ -178,6 +178,8 @@ class Listener:
             elif event in (zmq.EVENT_DISCONNECTED, zmq.EVENT_CONNECT_RETRIED):
                 self._taken_bytes = 0
             was_connected, self._connected = self._connected, event == zmq.EVENT_HANDSHAKE_SUCCEEDED
+            if was_connected and not self._connected:
+                self._sorter.was_away()
             if self._connected != was_connected:
                 log.info("Connected to %s." if self._connected else "Lost %s, and trying again.", self._url)
             if event == zmq.EVENT_DISCONNECTED and not await events.poll(_GIVEN_UP_MS):

@@ -44,8 +44,6 @@ class Start(Message, frozen=True, kw_only=True):
     number_of_images: _Natural
     goniometer: dict[str, Axis] = {}
     frame_time: float | None = None
-    count_time: float | None = None
-    """The exposure of each image."""
     pixel_size_x: float | None = None
     saturation_value: float | None = None
     marker: Marker | None = None
@@ -69,7 +67,6 @@ def decode(message: bytes | memoryview, channel: str | None) -> tuple[Message, P
                 described = {
                     "goniometer": _optional(fields.get("goniometer"), dict[str, Axis]) or {},
                     "frame_time": _positive(fields.get("frame_time")),
-                    "count_time": _positive(fields.get("count_time")),
                     "pixel_size_x": _positive(fields.get("pixel_size_x")),
                     "saturation_value": _positive(fields.get("saturation_value")),
                     "marker": marker(fields.get("user_data")),

@@ -8,108 +8,39 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import replace
 from typing import Any, NamedTuple
 
-from p4p import Value
-from p4p.client.raw import Cancelled, Context, Disconnected
+from p4p.client.raw import Context, Disconnected
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
-from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, VARIABLES
+from slicefarm.bridges.pva.marks import Marking, Marks
+from slicefarm.bridges.pva.numbering import Shot
+from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, VARIABLES
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.pva.timeline import Span, Timeline
-from slicefarm.model.scan import FrameKind
+from slicefarm.bridges.pva.tomoscan import Tomoscan
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
 
 _QUEUED_UPDATES = 1024
 """Beyond its queue, pvAccess overwrites one update with the next. The default is 4."""
-_QUEUED_CHANGES = 64
-_LOOK_UP_S = _ASK_EVERY_S = 0.05
-_POSTING_S = 0.02
-"""An IOC may answer a question before it has posted a change that is this recent."""
+_LOOK_UP_S = 0.05
 _ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
-_RECONNECTION_S = 15.0
-"""For this long, a lost channel is taken for a stalled one: frames wait for its word. The library may need 11 s."""
 _SEARCH_EVERY_S = 1.0
 
 
 class _Arrival(NamedTuple):
     frame: Frame
-    kind: FrameKind | None
-    fault: str | None
+    marks: Marks
     stamp_s: float
     came_s: float
     age_s: float
     when: str
     reconnected: bool
-
-
-class _Tomoscan:
-    """Its variables. Silence could be a stalled link, so it is asked all the time: changes come ahead of an answer."""
-
-    def __init__(self, channels: dict[str, str], timeline: Timeline) -> None:
-        self._channels, self._timeline = channels, timeline
-        self._subscriptions: dict[str, Any] = {}
-        self._stamps: dict[str, float | None] = {}
-        self._lost_s: dict[str, float] = {}
-        """Since when each channel has been lost, until it returns or is given up."""
-        self._question: Any = None
-        self._asked_s = self._answered_s = self.heard_until_s = time.monotonic()
-
-    def subscribe(self, context: Any, stack: contextlib.ExitStack, wake: Callable[[], object]) -> None:
-        self._context, self._wake, request = context, wake, f"record[queueSize={_QUEUED_CHANGES}]field()"
-        for name, channel in self._channels.items():
-            self._subscriptions[name] = stack.enter_context(context.monitor(channel, wake, request))
-        stack.callback(lambda: self._question and self._question.close())
-
-    def read(self) -> None:
-        now_s, was_in_touch = time.monotonic(), self._timeline.is_in_touch
-        answered_s = self._answered_s if was_in_touch else now_s
-        for name, subscription in self._subscriptions.items():
-            while (update := subscription.pop()) is not None:
-                span = Span(self.heard_until_s, time.monotonic())
-                if not isinstance(update, Exception):
-                    self._hear(name, _plain(update.get("value")), span, updates.stamp_s(update))
-                elif name in self._stamps and name not in {*self._lost_s, *self._timeline.unreached}:
-                    if not self._lost_s:
-                        log.warning("Lost %s, and trying again. %s", self._channels[name], update)
-                    self._lost_s[name] = now_s
-        for name in [name for name, since_s in self._lost_s.items() if now_s > since_s + _RECONNECTION_S]:
-            del self._lost_s[name]
-            self._timeline.unreached.add(name)
-            if name == "StartScan":
-                self._timeline.lose_touch(Span(self.heard_until_s, now_s))
-        if not self._lost_s:
-            self.heard_until_s = max(self.heard_until_s, answered_s - _POSTING_S)
-        is_due = not was_in_touch or (answered_s >= self._asked_s and now_s > self._asked_s + _ASK_EVERY_S)
-        if is_due and self._timeline.is_in_touch:
-            self._asked_s, answer = now_s, functools.partial(self._answer, now_s)
-            self._question = self._context.get(self._channels["StartScan"], answer, "field(value)")
-
-    def _hear(self, name: str, value: object, span: Span, stamp_s: float | None) -> None:
-        has_returned = self._lost_s.pop(name, None) is not None
-        # Only the same stamp shows that no scan ended or began meanwhile.
-        is_unwritten = bool(stamp_s) and stamp_s == self._stamps.get(name)
-        if name == "StartScan" and has_returned and not is_unwritten:
-            self._timeline.lose_touch(span)
-        elif name == "StartScan" and name in self._timeline.unreached and is_unwritten:
-            self._timeline.resume(value)
-        self._stamps[name] = stamp_s
-        self._asked_s = -math.inf if has_returned else self._asked_s  # The last question may have been lost.
-        self._timeline.unreached.discard(name)
-        if self._timeline.hear(name, value, span, stamp_s) and (name, value) == ("AbortScan", "Yes"):
-            log.info("tomoscan was told to abort.")
-
-    def _answer(self, asked_s: float, reply: object) -> None:
-        """On the library's thread."""
-        if not isinstance(reply, Cancelled):
-            self._answered_s = max(self._answered_s, asked_s)
-            self._wake()
 
 
 class _Search:
@@ -138,19 +69,18 @@ class Monitor:
     def __init__(
         self,
         channel: str,
-        attribute: str | None,
+        marking: Marking,
         tomoscan: str | None,
         given: dict[str, object],
-        has_live_view: bool,
-        pause_s: float,
+        pause_s: float | None,
         intake: Intake,
     ) -> None:
         """`given` has the variables that the user fixed, by tomoscan's names."""
-        self._channel, self._attribute, self._intake = channel, attribute, intake
+        self._channel, self._marking, self._intake = channel, marking, intake
         watched = {name: tomoscan + name for name in VARIABLES if name not in given} if tomoscan else {}
-        optional = set(OPTIONAL_VARIABLES) - ({"StartScan"} if has_live_view else set())
-        self._timeline = Timeline(given, {name: pv for name, pv in watched.items() if name not in optional})
-        self._tomoscan = _Tomoscan(watched, self._timeline)
+        needed = set(NEEDED_VARIABLES) - (set() if marking.has_live_view else {"StartScan"})
+        self._timeline = Timeline(given, {name: pv for name, pv in watched.items() if name in needed})
+        self._tomoscan = Tomoscan(watched, self._timeline)
         self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
         self._backlog: deque[Any] = deque()
         """Updates that came while a frame waited for room."""
@@ -163,7 +93,7 @@ class Monitor:
 
     def memory(self) -> tuple[bytes, list[Frame]]:
         """No restart can carry on, since the ids go on meanwhile. But it must be able to tell what a kill took."""
-        is_idle = self._timeline.now(time.monotonic()).is_idle
+        is_idle = self._timeline.now().is_idle
         return b"", [*self._sequencer.held(), *(arrival.frame for arrival in self._arrivals if not is_idle)]
 
     async def listen(self) -> None:
@@ -233,28 +163,26 @@ class Monitor:
 
     def _sort(self, until_s: float) -> None:
         while self._arrivals:
-            frame, kind, fault, stamp_s, came_s, age_s, when, reconnected = self._arrivals[0]
-            has_angle = kind == "projections"
+            frame, marks, stamp_s, came_s, age_s, when, reconnected = self._arrivals[0]
+            has_angle = marks.kind == "projections"
             wait_s = self._timeline.wait_s(stamp_s, came_s, age_s) if has_angle else 0
             if came_s + wait_s > until_s:
                 return
             self._arrivals.popleft()
             later = ((arrival.stamp_s, arrival.came_s) for arrival in self._arrivals)
             plan = self._timeline.plan_at(stamp_s, came_s, age_s, has_angle, later if wait_s else ())
-            self._sequencer.take(
-                frame, kind, stamp_s, replace(plan, refusal=fault) if fault else plan, when, reconnected
-            )
+            shot = Shot(frame=frame, marks=marks, plan=plan, stamp_s=stamp_s, when=when, reconnected=reconnected)
+            self._sequencer.take(shot)
             self._intake.settle()
 
     def _note_silence(self, silent_s: float) -> None:
-        """It counts only as far as tomoscan has been heard. Without a connection, it shows nothing of the camera."""
+        """Without a connection, it shows nothing of the camera."""
         if self._arrivals:
             return
-        now, is_connected = self._timeline.now(self._tomoscan.heard_until_s), not self._has_reconnected
-        if is_connected:
-            self._sequencer.heard_nothing_for(max(silent_s - (time.monotonic() - self._tomoscan.heard_until_s), 0), now)
-        if silent_s > self._intake.silence_s and not now.running:
-            self._sequencer.gave_up_waiting(is_silent=is_connected)
+        if not self._has_reconnected:
+            self._sequencer.heard_nothing_for(silent_s)
+        if silent_s > self._intake.silence_s and not self._timeline.is_running:
+            self._sequencer.gave_up_waiting()
         self._intake.settle()
 
     async def _take(self, value: Any, queued: Callable[[], int]) -> None:
@@ -267,7 +195,7 @@ class Monitor:
             log.info("Connected to %s.", self._channel)
         has_reconnected, self._has_reconnected = self._has_reconnected, False
         try:
-            update = updates.read(value, self._attribute)
+            update = updates.read(value, self._marking)
         except UnusableError as error:
             if is_first:
                 log.warning("The channel's last frame would be refused: %s", error)
@@ -281,22 +209,16 @@ class Monitor:
         stamp_s, now_s, when = update.time_s or time.time(), time.monotonic(), self._intake.now()
         times_s = stamp_s, now_s, time.time() - stamp_s
         if is_first:  # It may be from any time before. It only shows where the ids stand.
-            if update.fault:
-                log.warning("The channel's last frame would be refused, since %s", update.fault)
+            if update.marks.fault and update.marks.role != "other":
+                log.warning("The channel's last frame would be refused, since %s", update.marks.fault)
             frame = Frame(None, update.unique_id, update.pixels.shape)
-            self._sequencer.counter.tick(frame, update.kind, stamp_s, self._timeline.now(now_s), when)
+            stale = Shot(frame=frame, marks=update.marks, plan=self._timeline.now(), stamp_s=stamp_s)
+            self._sequencer.numbering.tick(stale)
         else:
             frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * queued())
-            self._arrivals.append(_Arrival(frame, update.kind, update.fault, *times_s, when, has_reconnected))
+            self._arrivals.append(_Arrival(frame, update.marks, *times_s, when, has_reconnected))
 
 
 def open_context() -> Any:
     """It searches for channels where the `EPICS_PVA_` variables say. Unless told to, this class ignores them."""
     return Context("pva", useenv=True, nt=False)
-
-
-def _plain(value: Any) -> object:
-    """An enumeration gives its text."""
-    if not isinstance(value, Value) or "choices" not in value:
-        return value
-    return dict(enumerate(value["choices"] or ())).get(value["index"], value["index"])

@@ -12,9 +12,12 @@ from slicefarm.model.scan import MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
 _Mode = Literal["Start", "End", "Both", "None"]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_REFERENCE_FRAMES)]
+_SUBMIT = "Submit the HDF5 file that tomoscan writes."
 
 
-class _Variables(msgspec.Struct, rename="pascal"):
+class _Common(msgspec.Struct, rename="pascal"):
+    """The variables that every tomoscan has."""
+
     rotation_step: float
     num_angles: Annotated[int, msgspec.Meta(ge=1, le=MAX_ANGLES)]
     rotation_start: float = 0.0
@@ -22,32 +25,60 @@ class _Variables(msgspec.Struct, rename="pascal"):
     num_flat_fields: _Count = 0
     dark_field_mode: _Mode = "Start"
     flat_field_mode: _Mode = "Start"
+
+
+class _Optional(msgspec.Struct, rename="pascal"):
+    """Those that only some beamlines or releases have."""
+
     dark_field_value: float = 0.0
     flat_field_value: float = 0.0
-    start_scan: str | None = None
+    different_flat_exposure: str | None = None
     scan_type: str | None = None
-    interlaced_scan: str | None = None
     stream_scan_type: str | None = None
+    interlaced_scan: str | None = None
+    interlaced_mode: str | None = None
+    """Only the classes that trigger through an FPGA have it. They take their angles from the next three alone."""
+    interlaced_rotation_start: float | None = None
+    interlaced_num_angles: int | None = None
+    interlaced_number_of_rotation: Annotated[float, msgspec.Meta(ge=0, le=MAX_ANGLES)] = 0
+    program_pso: str | None = msgspec.field(default=None, name="ProgramPSO")
+    mcs_prefix: str | None = msgspec.field(default=None, name="MCSPVPrefix")
+    micro_ct: str | None = msgspec.field(default=None, name="CollectMicroCTdata")
 
     @property
     def refusal(self) -> str | None:
         if self.scan_type == "Helical":
             return "ScanType is Helical: the sample moves along the axis, so no row of the detector is one slice."
-        if self.interlaced_scan == "Yes":
-            return (
-                "InterlacedScan is Yes: its angles are in a file on tomoscan's machine. "
-                "Submit the HDF5 file that tomoscan writes."
-            )
         if self.stream_scan_type is not None:
             return "StreamScanType shows tomoscan's streaming mode, which turns without end and has no scans."
+        if self.interlaced_scan == "Yes":
+            return f"InterlacedScan is Yes: its angles are in a file on tomoscan's machine. {_SUBMIT}"
+        if self.interlaced_mode not in (None, "Uniform"):
+            return f"InterlacedMode is {self.interlaced_mode}: tomoscan does not publish those angles. {_SUBMIT}"
+        if self.interlaced_mode and self.program_pso == "No":
+            return "ProgramPSO is No, so the FPGA keeps the angles of some earlier scan."
         return None
 
+    @property
+    def turns(self) -> int:
+        return int(self.interlaced_number_of_rotation) if self.interlaced_mode else 1
 
-VARIABLES: tuple[str, ...] = (*_Variables.__struct_encode_fields__, "AbortScan")
+    @property
+    def rotation(self) -> dict[str, object]:
+        """What stands for the common variables in an FPGA's scan."""
+        if not self.interlaced_mode:
+            return {}
+        start, count = self.interlaced_rotation_start, self.interlaced_num_angles
+        if start is None or not count or not self.turns:
+            needed = "InterlacedRotationStart, InterlacedNumAngles and InterlacedNumberOfRotation"
+            raise UnusableError(f"A scan with InterlacedMode needs {needed}.")
+        return {"RotationStart": start, "RotationStep": 360 / count, "NumAngles": count * self.turns}
+
+
+NEEDED_VARIABLES: tuple[str, ...] = (*_Common.__struct_encode_fields__, "StartScan")
+VARIABLES: tuple[str, ...] = (*NEEDED_VARIABLES, *_Optional.__struct_encode_fields__)
 """The names of tomoscan's process variables."""
-SIGNALS = ("StartScan", "AbortScan")
-OPTIONAL_VARIABLES = (*SIGNALS, "DarkFieldValue", "FlatFieldValue", "ScanType", "InterlacedScan", "StreamScanType")
-"""Not every beamline has them."""
+ANGLE_VARIABLES = tuple(name for name in VARIABLES if name.startswith(("Rotation", "Interlaced", "NumAngles")))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,53 +86,63 @@ class Plan:
     start_deg: float = 0.0
     step_deg: float = 0.0
     angles: int = 0
+    turns: int = 1
+    """Each is shifted from the one before by this fraction of a step."""
     before: dict[FrameKind, int] = field(default_factory=dict)
     after: dict[FrameKind, int] = field(default_factory=dict)
     """Counts of flats and darks, in the order taken."""
-    running: bool | None = None
-    """Whether tomoscan's scan had certainly not ended when the frame was taken. None without tomoscan."""
-    is_idle: bool = False
-    """It was certainly running none."""
-    is_early: bool = False
-    """It may not have had the time to stop live view."""
-    is_aborted: bool = False
-    run: int = 0
-    """How many scans tomoscan has been seen to start."""
     dark_value: float | None = None
     flat_value: float | None = None
     """The counts that stand in for darks or flats that the scan does not take."""
-    may_step: bool = False
-    """Only beamlines that take step scans have `InterlacedScan`, and 13-BM has not."""
+    takes_extra_frames: bool = False
+    """tomoscan also takes frames that are no part of the scan, under its labels and in its `ImageMode`."""
+    notes: tuple[str, ...] = ()
     refusal: str | None = None
     """Why no scan can begin with this plan."""
 
+    has_runs: bool = False
+    """tomoscan says when it starts and ends a scan."""
+    run: int = 0
+    """How many it has been seen to start."""
+    is_idle: bool = False
+    """It was certainly running none."""
+
     @property
-    def rotation(self) -> tuple[float, float, int]:
-        return self.start_deg, self.step_deg, self.angles
+    def rotation(self) -> tuple[float, float, int, int]:
+        return self.start_deg, self.step_deg, self.angles, self.turns
+
+    @property
+    def angles_deg(self) -> tuple[float, ...]:
+        shifts = (index * self.turns // self.angles / self.turns for index in range(self.angles))
+        return tuple(self.start_deg + (index + shift) * self.step_deg for index, shift in enumerate(shifts))
 
 
-def plan_from(variables: Mapping[str, object], run: int = 0) -> Plan:
+def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | None = None) -> Plan:
+    """`given` has the user's options by the names of the variables that they replace."""
     try:
-        scan = msgspec.convert(variables, _Variables)
+        optional = msgspec.convert(variables, _Optional)
+        if optional.refusal:
+            return Plan(refusal=optional.refusal)
+        scan = msgspec.convert({**variables, **optional.rotation, **(given or {})}, _Common)
     except msgspec.ValidationError as error:
         raise UnusableError(f"The scan's description is unusable: {error}.") from error
-    if not (scan.refusal or (scan.rotation_step and math.isfinite(scan.rotation_step + scan.rotation_start))):
+    if not (scan.rotation_step and math.isfinite(scan.rotation_step + scan.rotation_start)):
         raise UnusableError(f"The angles cannot start at {scan.rotation_start} in steps of {scan.rotation_step}.")
     phases: list[tuple[FrameKind, int, _Mode]] = [
         ("darks", scan.num_dark_fields, scan.dark_field_mode),
         ("flats", scan.num_flat_fields, scan.flat_field_mode),
     ]
     taken = {kind for kind, count, mode in phases if count and mode != "None"}
+    is_unscaled = "flats" in taken and optional.different_flat_exposure == "Different"
     return Plan(
         start_deg=scan.rotation_start,
         step_deg=scan.rotation_step,
         angles=scan.num_angles,
+        turns=optional.turns,
         before={kind: count for kind, count, mode in phases if count and mode in ("Start", "Both")},
         after={kind: count for kind, count, mode in reversed(phases) if count and mode in ("End", "Both")},
-        running=None if scan.start_scan is None else scan.start_scan != "Done",
-        run=run,
-        dark_value=None if "darks" in taken else scan.dark_field_value or None,
-        flat_value=None if "flats" in taken else scan.flat_field_value or None,
-        may_step=scan.interlaced_scan is not None,
-        refusal=scan.refusal,
+        dark_value=None if "darks" in taken else optional.dark_field_value or None,
+        flat_value=None if "flats" in taken else optional.flat_field_value or None,
+        takes_extra_frames=optional.mcs_prefix is not None or optional.micro_ct == "Yes",
+        notes=("The flats have an exposure of their own (DifferentFlatExposure), and are not scaled.",) * is_unscaled,
     )

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from slicefarm.bridges.pixels import UnusableError
-from slicefarm.bridges.pva.plan import Plan, plan_from
+from slicefarm.bridges.pva.plan import ANGLE_VARIABLES, Plan, plan_from
 
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
@@ -19,7 +19,6 @@ _LATENCY_S = 0.3
 _WRITE_BACK_S = 2.0
 _IDLE_LINK_S, _SAME_DELAY_S = 0.4, 0.06
 _IN_STEP_S = 1.0
-_ANGLE_VARIABLES = ("RotationStart", "RotationStep")
 _DRIFT = 1e-3
 _LONGEST_DELAY_S = 60.0
 """pvAccess gives a connection up before this."""
@@ -72,9 +71,8 @@ class _Run:
     number: int
     start: Span
     end: Span | None = None
-    sure_until_s: float = math.inf
-    """It was certainly going on until then."""
-    is_aborted: bool = False
+    edited: str | None = None
+    """A variable of the angles that was changed after the start. Nothing shows whether tomoscan had read it by then."""
     unseen_delay_s: float = 0
     """How much earlier than they seem its frames may have been taken, if they were the first to show the clock."""
 
@@ -85,8 +83,8 @@ class _Run:
 class Timeline:
     def __init__(self, given: dict[str, object], needed: dict[str, str]) -> None:
         """Variables go by tomoscan's names. `needed` has the channel of each that no scan can do without."""
-        self._needed, self._latest = needed, dict(given)
-        self._settled, self._edits = dict(given), list[tuple[Span, str, object]]()
+        self._needed, self._given, self._latest = needed, given, dict[str, object]()
+        self._settled, self._edits = dict[str, object](), list[tuple[Span, str, object]]()
         """The variables as the last frame had them, and the changes since."""
         self._runs, self._number = list[_Run](), 0
         self._plan: Plan | None = None
@@ -104,39 +102,36 @@ class Timeline:
     def is_in_touch(self) -> bool:
         return "StartScan" in self._latest
 
-    def hear(self, name: str, value: object, span: Span, stamp_s: float | None = None) -> bool:
-        """Says whether it is a change from a known value."""
+    @property
+    def is_running(self) -> bool:
+        return self._latest.get("StartScan", "Done") != "Done"
+
+    def hear(self, name: str, value: object, span: Span, stamp_s: float | None = None) -> None:
+        """An FPGA's scan writes any `RotationStep` back, and does not use it."""
         before, self._latest[name] = self._latest.get(name), value
-        if value == before:
-            return False
+        if value == before or (before is not None and name == "RotationStep" and "InterlacedMode" in self._latest):
+            return
         span = self._narrowed(span, stamp_s if before is not None else None)
         run = self._runs[-1] if self._runs and not self._runs[-1].end else None
         if name == "StartScan":
             self._has_signal = True
             if run:
-                run.end, run.sure_until_s = span, min(run.sure_until_s, span.since_s)
+                run.end = span
             if value != "Done":
                 self._open(span)
-        elif name != "AbortScan" and before is None:
+        elif before is None:
             self._settled[name], self._plan = value, None
-        elif name != "AbortScan":
+        else:
             self._edits.append((span, name, value))
-        elif run and value == "Yes" and before is not None:  # The first value may be old.
-            run.sure_until_s, run.is_aborted = min(run.sure_until_s, span.since_s), True
-        return before is not None
 
     def lose_touch(self, span: Span) -> None:
-        self._latest.pop("AbortScan", None)
         if self._latest.pop("StartScan", None) == "Done":
             self._open(span)
-        if self._runs:
-            self._runs[-1].sure_until_s = min(self._runs[-1].sure_until_s, span.since_s)
 
     def resume(self, value: object) -> None:
         """`StartScan` is back, and has not been written since touch was lost. So a scan that ran then still does."""
-        if value != "Done" and self._runs and not (run := self._runs[-1]).end:
+        if value != "Done" and self._runs and not self._runs[-1].end:
             self._latest["StartScan"] = value
-            run.sure_until_s = run.sure_until_s if run.is_aborted else math.inf
 
     def wait_s(self, stamp_s: float, came_s: float, age_s: float) -> float:
         """How long a projection should wait for later frames, which can show whether it came after a write-back."""
@@ -171,22 +166,22 @@ class Timeline:
         plan = self._plan or self._settled_plan()
         if missing := self.unheard or (["StartScan"] if self._has_signal and not self.is_in_touch else []):
             doubt = f"there is no word from {', '.join(missing)}."
-        is_early = run is not None and taken.since_s - run.unseen_delay_s < run.start.until_s + _LATENCY_S
-        return replace(self._state(run, taken.until_s, plan), is_early=is_early, refusal=doubt or plan.refusal)
+        if run and run.edited and has_angle:
+            doubt = doubt or f"{run.edited} was changed between the scan's start and its first projection."
+        return replace(self._state(run, plan), refusal=doubt or plan.refusal)
 
-    def now(self, now_s: float) -> Plan:
+    def now(self) -> Plan:
         """Only what it says of tomoscan's state is of use."""
         run = self._runs[-1] if self._runs and not self._runs[-1].end else None
-        return replace(self._state(run, now_s, Plan()), run=self._number)
+        return replace(self._state(run, Plan()), run=self._number)
 
-    def _state(self, run: _Run | None, until_s: float, plan: Plan) -> Plan:
+    def _state(self, run: _Run | None, plan: Plan) -> Plan:
         if not self._has_signal:
             return plan
         if run is None:
             number = self._runs[0].number - 1 if self._runs else self._number
-            return replace(plan, running=False, run=number, is_idle=True)
-        is_running = until_s < run.sure_until_s
-        return replace(plan, running=is_running, run=run.number, is_aborted=run.is_aborted and not is_running)
+            return replace(plan, has_runs=True, run=number, is_idle=True)
+        return replace(plan, has_runs=True, run=run.number)
 
     def _open(self, start: Span) -> None:
         self._number += 1
@@ -221,8 +216,10 @@ class Timeline:
             if span.until_s <= before_s:
                 self._settled |= {name: value for _, name, value in self._edits[applied:count]}
                 doubt, applied, self._plan = None, count, None
+                if run and is_for_next and name in ANGLE_VARIABLES:
+                    run.edited = name
             elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
-                matters = has_angle or name not in _ANGLE_VARIABLES
+                matters = has_angle or name not in ANGLE_VARIABLES
                 doubt = f"{name} was changed at about the time of the first projection." if matters else doubt
         del self._edits[:applied]
         return doubt
@@ -235,7 +232,7 @@ class Timeline:
 
     def _settled_plan(self) -> Plan:
         try:
-            self._plan = plan_from(self._settled)
+            self._plan = plan_from(self._settled, self._given)
         except UnusableError as error:
             self._plan = Plan(refusal=str(error)[0].lower() + str(error)[1:])
         return self._plan

@@ -6,21 +6,9 @@ from typing import Any
 import numpy as np
 
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
-from slicefarm.model.scan import PIXEL_BYTES, FrameKind, PixelType
+from slicefarm.bridges.pva.marks import Marking, Marks
+from slicefarm.model.scan import PIXEL_BYTES, PixelType
 
-_LABEL_ATTRIBUTES = ("HDF5FrameLocation", "SaveDest", "FrameType")
-_KINDS: dict[str, FrameKind] = {
-    "/exchange/data_dark": "darks",
-    "/exchange/data_white": "flats",
-    "/exchange/data": "projections",
-    "DarkField": "darks",
-    "FlatField": "flats",
-    "Projection": "projections",
-    "0": "darks",  # tomoscan's FrameType, which is not NXtomo's image_key.
-    "1": "flats",
-    "2": "projections",
-}
-_PAUSE = "/exchange/Pause"
 _SCALAR_TYPES = ("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64", "float32", "float64")
 
 
@@ -29,20 +17,18 @@ class Update:
     unique_id: int
     time_s: float | None
     """By the IOC's clock, or else by the driver's, which may be a camera's that restarts or stands still."""
-    kind: FrameKind | None
-    fault: str | None
-    """Why it has no kind."""
+    marks: Marks
     pixels: Packed
 
 
-def read(value: Any, attribute: str | None) -> Update | None:
+def read(value: Any, marking: Marking) -> Update | None:
     """None for the empty value of a channel that has had no frame yet. `value` is a `p4p.Value`."""
     try:
         if (array := value["value"]) is None or not np.size(array):
             return None
         attributes = {entry["name"]: entry["value"] for entry in value["attribute"] or ()}
         pixels = _pixels(array, [entry["size"] for entry in value["dimension"] or ()], value["codec"])
-        return Update(int(value["uniqueId"]), stamp_s(value), *_kind(attributes, attribute), pixels)
+        return Update(int(value["uniqueId"]), stamp_s(value), marking.read(attributes), pixels)
     except (LookupError, TypeError, ValueError, AttributeError) as error:
         raise UnusableError(f"An update is not an NTNDArray: {error}") from error
 
@@ -55,18 +41,6 @@ def _pixels(array: Any, sizes: list[int], codec: Any) -> Packed:
     if known is None and codec["name"] != "jpeg":
         raise UnusableError(f"Pixels are {dtype or 'of no stated type'}, but must be one of {', '.join(PIXEL_BYTES)}.")
     return Packed(Shape(sizes[1], sizes[0], known or "uint8"), codec["name"], array.view(np.uint8).data)
-
-
-def _kind(attributes: dict[str, Any], attribute: str | None) -> tuple[FrameKind | None, str | None]:
-    names = (attribute,) if attribute else _LABEL_ATTRIBUTES
-    labels = {name: str(attributes[name]).strip() for name in names if name in attributes}
-    if not labels:
-        advice = "Add it to the camera's attributes file, or give --attribute."
-        return None, f"the frames have no attribute {' or '.join(names)} to say what they are. {advice}"
-    if (kinds := [_KINDS[label] for label in labels.values() if label in _KINDS]) and _PAUSE not in labels.values():
-        return kinds[0], None
-    name, label = next(iter(labels.items()))
-    return None, f"their {name} is {label[:80]!r}, which is not the label of darks, flats or projections."
 
 
 def stamp_s(value: Any) -> float | None:

@@ -1,0 +1,77 @@
+# Telling what a streamed frame is, without timing or brightness
+
+## The problem
+
+Up to 0.8.0 the pvAccess bridge told live view from a scan by the frames' rhythm, and the Dectris bridge told unmarked flats from
+darks and test exposures by their brightness. Each had been mended many times, and eight expected failures still showed
+wrong frames in a scan. [Twin streams](bug-pva-streams-with-two-readings.md) had proved that no rule of rhythm could end them.
+Separately, a golden-angle scan got even angles, because tomoscan's `InterlacedMode` was not watched.
+
+## What the sources show
+
+Read: tomography/tomoscan at b8264fe, the attributes files in data-exchange/dxfile, and areaDetector's ADCore, ADSpinnaker, ADAravis and ADSimDetector.
+
+- Every class of tomoscan but the streaming ones takes darks, flats and projections with `ImageMode` `Multiple`, and live view with `Continuous`.
+- The dummy frames of 13-BM's PSO class and of 6-BM-B, and 7-BM's gain frames, are `Single`. Those of 13-BM's MCS class are a `Multiple` of three,
+  and 32-ID starts the camera once more in `Multiple` for `CollectMicroCTdata`.
+- The trigger mode is `Off` for flats, darks and live view alike, but for the MCS class. It is `On` for dummy frames.
+- Today's attributes files have the label and no mode. Two old ones of 2-BM have `ImageMode` and `NumImages`, whose names we kept.
+- ADSpinnaker attaches attributes before it counts the frame, and the other two drivers after. So `NIMAGES_COUNTER` begins at 0 or at 1.
+- The FPGA classes ignore `RotationStart`, `RotationStep` and `NumAngles`, even in the mode `Uniform`. There, turn k of K is shifted by k/K of a step.
+
+## Live view: the options
+
+| Option | Verdict |
+|---|---|
+| Require the trigger mode | It cannot tell closing flats from the live view after them, or dummy frames from projections |
+| Require `ImageMode` | Chosen. It is one line in a file that the beamline already has, and is taken with the frame, so it cannot race |
+| Labels and tomoscan's state alone, holding the last projection until a normal end is reported | There is no such report. See below |
+| Labels and `ImagesCollected` | It is sampled five times a second, and not again once the camera stops, so a sound scan can end below N/N. It also does not say which N frames were meant, where dummy frames lead and live view follows. Not built |
+| Monitor the camera's own `ImageMode_RBV` | It needs no change at the beamline, but the order of a record's stamp and a frame's would again decide. It cannot be checked without a real IOC. Not built |
+
+**Why tomoscan's state is no proof.** `fly_scan` catches an abort and a camera's timeout, and calls `end_scan` in every case. That starts live view, writes
+`Scan complete` and sets `StartScan` to `Done`. A write error aborts without touching `AbortScan`. So take a scan that ends k projections early, and live view that
+is stopped after k frames. Its labels, ids, `ScanStatus`, `StartScan` and `AbortScan` are those of the sound scan. Every stream with labels alone has such a twin,
+so a bridge that completes the one completes the other. `test_without_image_mode_a_sound_scan_cannot_be_told_from_one_that_live_view_completes` builds the pair.
+Only the user can rule the twin out, which is what `--no-live-view` says.
+
+## Where an acquisition begins
+
+Timing had also found the first projection. Now `Numbering.lost_before` gives the range of frames that may have been lost before the first that came, from the ids and
+the counter, and the acquisition's length narrows it. Frames are sent once one value is left. Whether ids restart, and whether the counter begins at 0, is learnt from
+acquisitions that were proved.
+
+Of 2,036 scans in 1,000 simulated days for each row (`tests/bridges/stories.py`), these were complete. The counts were the same with one, two or three attributes,
+but for restarts. No frame had a wrong slot.
+
+| Fault | Complete |
+|---|---|
+| None, or late frames | 2,036 |
+| The id wraps | 1,996 of 1,996 |
+| Links that stall for up to 8 s | 1,969 |
+| The bridge restarts | 1,623 |
+
+A marked scan's last frame is now sent at once. It used to wait for a step and a quarter plus 0.25 s, or up to 10 s in a step scan, which all counted in the tail.
+
+Three uses of time remain. tomoscan's changes are ordered against the frames by their stamps. Under `--no-live-view` the last frame waits briefly to see whether the camera
+runs on, which can only withhold it. And `--pause-s`, which has no default now, is the user's own statement of where acquisitions part.
+
+## Unmarked Dectris series
+
+A series is flats or darks if it has the place and the length that the options give. The place alone is not enough: one still of the sample moves every series by one.
+If darks and flats are equally many, the series before the projections must be exactly those of `--order`.
+
+A stricter rule was considered, which also refuses flats that are taken twice in a row. It would catch a test exposure of just the flats' length in just their place. But that stream is
+the same as a retake, the options do say what is in that place, and one such exposure without any flats before it would pass all the same. So it is a limit, and the scan's warnings name the series.
+
+## Wrong guesses
+
+- We let consecutive counts outweigh tomoscan's start of another scan. Where ids restart too, the last closing dark of one scan and the second leading dark of the next are consecutive. The property test found it.
+- We let a full count prove a scan that the bridge had joined in its middle. By then the variables may be the next scan's, and two days in 1,000 got wrong angles.
+- `InterlacedMode` `Uniform` first looked like an ordinary scan.
+
+## Left to do
+
+- No real IOC has been tried.
+- The FPGA's golden, Timbir and van der Corput angles could be computed from its variables. They are refused, since nothing would show if tomoscan changed its formulas.
+- An edit of `RotationStep` alone, during the leading flats, passes for tomoscan's rounding. `PSOEncoderCountsPerStep` could tell them apart at most beamlines.

@@ -1,0 +1,46 @@
+"""Choosing a scan's flats and darks among the series that came before it. Pure.
+
+A marked series is what it says. An unmarked one is what the user's options say, if it has just the place and the
+length that they give. Pixels decide nothing: a test exposure or a still of the sample can be as bright as any flat.
+"""
+
+from slicefarm.bridges.dectris.memory import Part, SeriesOptions
+from slicefarm.model.scan import FRAME_KINDS, FrameKind
+
+_MOST_UNMARKED = 16
+
+
+def superseded(waiting: list[Part], given: SeriesOptions) -> list[Part]:
+    """The latest marked series of each kind stays, and earlier ones only as far as they make up the given count."""
+    room: dict[FrameKind | None, int] = {None: _MOST_UNMARKED}
+    room.update({kind: given.counts.get(kind, 1) for kind in FRAME_KINDS})
+    spare = list[Part]()
+    for part in reversed(waiting):
+        spare += [] if room[part.kind] > 0 else [part]
+        room[part.kind] -= len(part.ids) if part.kind else 1
+    return spare[::-1]
+
+
+def in_place(waiting: list[Part], series_id: int, given: SeriesOptions) -> dict[FrameKind, Part]:
+    """The unmarked series that lead the projections with this series id."""
+    by_id = {part.series_id + part.invalid_after: part for part in waiting}
+    lengths = [given.counts.get(kind) for kind in given.before]
+    are_alike = len(set(lengths)) < len(lengths)
+
+    def fitting(kind: FrameKind) -> Part | None:
+        part = by_id.get(series_id)
+        return part if part and (part.kind == kind if part.kind else len(part.ids) == given.counts.get(kind)) else None
+
+    found = dict[FrameKind, Part]()
+    for kind in reversed(given.before):
+        series_id -= 1
+        if part := fitting(kind):
+            found[kind] = part
+        if part and not are_alike:  # Those that it was taken in place of.
+            while fitting(kind):
+                series_id -= 1
+            series_id += 1
+    # If darks and flats are equally many, one series more or less would make each pass for the other.
+    is_exact = len(found) == len(lengths) and all(part.kind or part in found.values() for part in waiting)
+    marked = {part.kind for part in waiting}
+    return {kind: part for kind, part in found.items() if kind not in marked and (is_exact or not are_alike)}

@@ -13,13 +13,16 @@ TIMED_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 16 ? 3 : 1)))
 # The scripts of open bugs that depend on timing mostly wait. They get about four cores each.
 BUG_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 32 ? 8 : n >= 8 ? n / 4 : 1)))
 
-.PHONY: demo tools test lint
+.PHONY: demo tools quick test lint
 
 demo: $(RUNNABLE)
 	$(BIN)/slicefarm demo
 
 tools:
 	sh .ci/install-tools
+
+quick: $(INSTALLED)
+	$(BIN)/pytest -n auto --maxprocesses 24 --dist worksteal -rfE --quick -m 'not timed'
 
 # pytest exits with 5 if it finds no test, as when no timed bug is open.
 test: tools $(INSTALLED)

@@ -118,6 +118,7 @@ showed, its cause, its fix and its test.
 ## Checking
 
 - [checker](checker.md): The outside checker, and what it found.
+- [steady-tests](steady-tests.md): Virtual time, stated capacities and the quick tier.
 - [fault-runs](fault-runs.md): Results of fault runs.
 - [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.
 - [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.

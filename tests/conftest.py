@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
 from tests import tidying
-from tests.clocks import patient_hedgers, steady_clock  # noqa: F401
+from tests.plans import steady_plan
 
 SHARED = Path(__file__).resolve().parents[2] / "shared"
 
@@ -32,7 +32,7 @@ def shared():
 @pytest.fixture(scope="session")
 def cluster_file(tmp_path_factory):
     """The cluster.json of a cluster that many tests use. Give scans names of their own, and harm no node."""
-    with local_cluster(tmp_path_factory.mktemp("cluster"), LocalPlan(workers=2, worker_cores=2)) as file:
+    with local_cluster(tmp_path_factory.mktemp("cluster"), steady_plan(workers=2, worker_cores=2)) as file:
         yield file
 
 
@@ -41,4 +41,4 @@ def start_cluster(tmp_path):
     """Starts a cluster for this test alone, from fields of `LocalPlan`, and returns its cluster.json."""
     folders = (tmp_path / f"cluster-{index}" for index in itertools.count())
     with contextlib.ExitStack() as stack:
-        yield lambda **plan: stack.enter_context(local_cluster(next(folders), LocalPlan(**{"worker_cores": 1} | plan)))
+        yield lambda **plan: stack.enter_context(local_cluster(next(folders), steady_plan(**plan)))

@@ -14,8 +14,9 @@ import requests
 from slicefarm import Client, Problem
 from slicefarm.access.tokens import TRUST_S
 from slicefarm.coordinator.api.public import ROUTES
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
 from slicefarm.model.config import load_config
+from tests.plans import steady_plan
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
@@ -176,7 +177,7 @@ def test_issuing_is_safe_to_repeat(farm):
 
 
 def test_a_new_secret_ends_every_token_and_keeps_the_scans(tmp_path):
-    plan, config = LocalPlan(coordinators=2, worker_cores=1), tmp_path / "config.toml"
+    plan, config = steady_plan(coordinators=2), tmp_path / "config.toml"
     with local_cluster(tmp_path, plan) as file, contextlib.closing(Farm(file)) as farm, member(farm, "g01") as own:
         own.run(scan := random_scan("g01/kept"))
         old = [own.http.headers["Authorization"], farm.http.headers["Authorization"]]

@@ -12,17 +12,18 @@ import pytest
 import requests
 
 from slicefarm.coordinator.api.public import ROUTES
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from tests.access.test_groups import member
+from tests.plans import steady_plan
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
 
 
 @pytest.fixture(scope="module")
 def pair(tmp_path_factory):
-    plan = LocalPlan(coordinators=2, worker_cores=1)
+    plan = steady_plan(coordinators=2)
     with local_cluster(tmp_path_factory.mktemp("pair"), plan) as file, contextlib.closing(Farm(file)) as farm:
         yield farm
 

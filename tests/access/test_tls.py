@@ -11,7 +11,7 @@ import requests
 from aiohttp import web
 
 from slicefarm import Client, Problem, ScanSettings
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
@@ -19,6 +19,7 @@ from slicefarm.net.calls import call, node_session, open_session
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.keys import keys_of
 from slicefarm.net.server import message_response, serving
+from tests.plans import steady_plan
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.scans import random_scan
 
@@ -27,7 +28,7 @@ SECRET = "s" * 32
 
 @pytest.fixture(scope="module")
 def secure(tmp_path_factory):
-    plan = LocalPlan(tls=True, coordinators=2, worker_cores=1, placement="nodes", link_mb_s=500)
+    plan = steady_plan(tls=True, coordinators=2, placement="nodes", link_mb_s=500)
     with local_cluster(tmp_path_factory.mktemp("secure"), plan) as file:
         yield file
 

@@ -76,7 +76,6 @@ async def test_a_store_that_refused_is_asked_again_while_another_is_paused(fakes
     assert busy.bodies == {"/v1/scans/g/s/flats/0": FRAME.tobytes()}
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_conflict_is_raised_and_not_taken_elsewhere(fakes):
     first, second = await fakes.store(), await fakes.store()
     first.script, second.script = [problem(409, "conflict")], [problem(409, "conflict")]  # Either may be asked.

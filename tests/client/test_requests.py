@@ -14,8 +14,6 @@ from slicefarm.blobs.format import pack_blocks
 from slicefarm.client.packed import slice_digest
 from tests.client.fakes import problem, status
 
-pytestmark = pytest.mark.usefixtures("steady_clock")  # Or a stall of a second is taken for a silent endpoint.
-
 IMAGE = np.arange(16, dtype=np.float32).reshape(4, 4)
 
 

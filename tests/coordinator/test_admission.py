@@ -279,6 +279,7 @@ def test_a_kestrel_scan_fits_on_sixteen_workers():
 
 
 @pytest.mark.parametrize("scarce", ["compute", "link"])
+@pytest.mark.slow
 def test_a_shift_is_refused_nothing_at_60_percent_and_misses_no_deadline_at_200(scarce):
     assert play_shift(0, 0.6, scarce)[1] == []
     stage, refused = play_shift(0, 2, scarce)
@@ -288,6 +289,7 @@ def test_a_shift_is_refused_nothing_at_60_percent_and_misses_no_deadline_at_200(
 
 
 @pytest.mark.parametrize(("seed", "load"), [(17, 4), (19, 2), (20, 2)])
+@pytest.mark.slow
 def test_scans_whose_few_rows_each_take_seconds_meet_their_deadlines_in_an_overloaded_shift(seed, load):
     stage, refused = play_shift(seed, load, "compute")
     assert refused

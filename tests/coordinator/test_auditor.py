@@ -66,7 +66,6 @@ class StoresThatCannotDrop(Stores):
         self.copied.set()
 
 
-@pytest.mark.usefixtures("patient_hedgers")
 async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
     stage = Stage()
     stage.save(scan := stage.accept("g/a", settings()), ["flats/0"])

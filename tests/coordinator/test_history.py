@@ -188,7 +188,6 @@ async def test_readers_of_a_manifest_that_is_out_of_reach_share_one_attempt(monk
     assert len(attempts) == 1
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_names_that_many_await_are_read_once_together_and_are_no_longer_free_once_taken():
     stage = with_history()
     async with leading(stage) as term:

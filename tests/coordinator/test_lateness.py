@@ -34,6 +34,7 @@ def calm_s():
         (("returning", 0.1), 0),
     ],
 )
+@pytest.mark.slow
 def test_a_worker_that_reports_but_is_slow_or_stuck_costs_little(calm_s, trouble, at_s):
     tail_s, backups = kestrel_tail_s(trouble, at_s)
     assert tail_s < calm_s + 3 and 0 < backups <= 32

@@ -52,7 +52,6 @@ async def takeover():
     return await Takeover().prepare()
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_standby_has_the_catalog_when_it_wins_without_another_call(takeover):
     fence = await takeover.win()
     calls = len(takeover.ledger.history)

@@ -4,6 +4,7 @@ import pytest
 
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.measuring.probes import joint_rate
+from slicefarm.model.config import Capacities
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import Probed
 from slicefarm.model.messages.stores import StoreReport
@@ -70,6 +71,20 @@ def test_a_newly_stated_link_overrules_an_earlier_leaders_measure():
     stage.fail_over()
     stage.wait(1)
     assert (stage.farm.fleet.link_bytes_per_s(), stage.farm.fleet.meters.disk.rate) == (1e9, 1e12)
+
+
+def test_stated_capacities_are_never_probed_and_no_reading_changes_them():
+    stated = Capacities(link_mb_s=1000, disk_mb_s=200, core_megapixels_s=100)
+    stage, fast = (
+        Stage(workers=8, measured=False, capacities=stated),
+        settings(rows=256, columns=256, angles=6000, fps=400),
+    )
+    workers_return(stage, 12, lambda tick: tick * 1000)
+    stage.workers = {name: {"gups": 1e-3} for name in stage.workers}
+    stores_work(stage, 15, disk_busy_s=1, disk_bytes=5e5, held_back_s=1, frames=10, cpu_s=0.1, runnable_s=1)
+    assert stage.accept("g/a", fast)
+    assert refusal(stage, "g/b", kestrel())["resource"] in ("disk", "stores")
+    assert not stage.farm.probes.wanted
 
 
 @pytest.mark.parametrize("seconds", [3.5, 7])

@@ -49,6 +49,7 @@ def test_an_urgent_rerun_passes_patient_ones_and_is_passed_in_turn():
     assert names(stage) == ["g/live", "g/urgent", *backlog]
 
 
+@pytest.mark.slow
 def test_a_rerun_meets_its_deadline_however_many_live_scans_come():
     stage, live = BusyStage(3, gups=50), settings(rows=32, angles=3000, fps=3000)
     stage.again("g/again", source := with_source(stage), deadline_s=30)

@@ -137,6 +137,7 @@ def test_every_slice_of_a_sweep_is_as_wide_as_that_of_its_middle_centre():
 
 
 @pytest.mark.parametrize("axis", [0.1, 0.85])
+@pytest.mark.slow
 def test_algotom_finds_the_same_centre_and_stitches_the_same_slice(axis):
     """Its stitched sinogram of half a turn is reconstructed as an ordinary scan."""
     calculation, conversion = (pytest.importorskip(f"algotom.prep.{name}") for name in ("calculation", "conversion"))

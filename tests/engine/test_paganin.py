@@ -40,6 +40,7 @@ def test_a_soft_sample_stands_out_of_the_noise_with_its_true_attenuation():
 
 @pytest.mark.parametrize("instruction_set", engine.instruction_sets())
 @pytest.mark.parametrize(("paganin", "dtype", "columns"), [(1, "uint8", 45), (20, "float32", 2), (500, "uint16", 70)])
+@pytest.mark.slow
 def test_the_bytes_depend_on_no_task_chunk_thread_or_cpu(instruction_set, paganin, dtype, columns):
     settings, frames = noisy_scan(41, columns, 20, dtype, paganin=paganin, remove_rings=True, tolerance=0, **OPTICS)
     frames["projections"][3], frames["projections"][7, 18:22], frames["flats"][:, 30] = 0, 99, 0

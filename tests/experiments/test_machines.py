@@ -3,6 +3,8 @@ import asyncio
 import dataclasses
 import socket
 
+import pytest
+
 from benchmarks.flags import parser_for
 from benchmarks.machines.faults import Fault
 from benchmarks.machines.layout import Layout
@@ -36,6 +38,7 @@ class IdleMachine(_Machine):
         pass
 
 
+@pytest.mark.slow
 async def test_no_machine_goes_on_to_the_next_run_while_a_node_of_the_last_could_answer_it(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1] - 4

@@ -18,8 +18,6 @@ from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.turns import Turns
 
-pytestmark = pytest.mark.usefixtures("steady_clock")  # Or a stall is taken for a silent member.
-
 
 @contextlib.asynccontextmanager
 async def caller_of(member, names, connections=None):

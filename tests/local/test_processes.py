@@ -8,6 +8,8 @@ from slicefarm.local.processes import Program, supervising
 from slicefarm.model.errors import Problem
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.slow  # A thread starts the processes, so `--quick` could not stop the test.
+
 
 def shell(folder, script):
     return Program("node", ["sh", "-c", script], folder / "node.log")

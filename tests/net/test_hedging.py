@@ -81,7 +81,7 @@ async def test_a_slow_path_gets_few_turns_until_it_recovers_and_a_quick_one_no_m
     assert (await turns(100))["slow"] == pytest.approx(20, abs=2)
 
 
-async def test_peers_that_are_all_slow_get_only_a_few_second_requests(steady_clock):
+async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
     hedger, asked, answer = Hedger(least_delay_s=0.1), [], asyncio.Event()
 
     async def slow(peer):
@@ -96,7 +96,7 @@ async def test_peers_that_are_all_slow_get_only_a_few_second_requests(steady_clo
     assert Counter(asked) == {"a": 100, "b": 4}
 
 
-async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later(steady_clock):
+async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later():
     crowded = {"a": 2}
     hedger, peers = Hedger(crowding=lambda peer: crowded.get(peer, 1)), Peers()
     for _ in range(1000):
@@ -112,7 +112,7 @@ async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later
     assert firsts["a"] < 100
 
 
-async def test_a_size_that_is_new_is_judged_by_its_neighbours(steady_clock):
+async def test_a_size_that_is_new_is_judged_by_its_neighbours():
     hedger = Hedger(least_delay_s=0.1, first_guess_bytes_per_s=1)
     for _ in range(4):
         await hedger.ask(["a"], Peers().ask, 1500)

@@ -39,7 +39,6 @@ async def line_to(first, second):
             yield leader
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_slow_leader_gets_each_call_once_and_no_new_connection():
     async def after_the_standby_was_asked_often():
         while standby.calls < 8:
@@ -55,7 +54,6 @@ async def test_a_slow_leader_gets_each_call_once_and_no_new_connection():
     assert (slow.calls, slow.connections, standby.connections) == (1, 1, 1)
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_paused_leaders_successor_is_found_and_then_asked_first():
     paused, successor = Coordinator(asyncio.Future), Coordinator(lambda: asyncio.sleep(0, "heard"))
     async with line_to(paused, successor) as leader:

@@ -137,7 +137,6 @@ async def test_a_busy_disk_reads_for_the_earlier_scan_first(stores, fetch, monke
     assert await asyncio.gather(*fetches) == [EVERY] * 3 and read == ["6d", "5c", "5c"]
 
 
-@pytest.mark.usefixtures("patient_hedgers")
 async def test_stores_share_the_reading_of_archived_frames_and_use_either_copy(stores, fetch, tmp_path, monkeypatch):
     for folder in ("archive/7e", "archive/second-copies/7e"):
         (tmp_path / folder).mkdir(parents=True)

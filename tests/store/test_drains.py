@@ -91,7 +91,6 @@ async def test_no_copy_goes_to_a_sealed_store_while_the_others_restart():
 
 
 @pytest.mark.parametrize(("failing", "holders"), [("", {"s1", "s2"}), ("s1", {"s0", "s2"})])
-@pytest.mark.usefixtures("patient_hedgers")
 async def test_a_draining_store_keeps_a_copy_only_if_two_others_do_not_take_one(failing, holders):
     cluster, drains = config(stores=3), Drains(ledger_with(DRAINING_KEY, "s0").transact)
 
@@ -103,7 +102,6 @@ async def test_a_draining_store_keeps_a_copy_only_if_two_others_do_not_take_one(
     assert set(await writer.on_two(write, 1)) == holders
 
 
-@pytest.mark.usefixtures("patient_hedgers")
 async def test_a_draining_store_gets_no_copy_for_a_store_that_let_a_write_down_just_before():
     cluster, drains, failures = config(stores=3), Drains(ledger_with(DRAINING_KEY, "s0").transact), ["s1"]
 
@@ -165,7 +163,6 @@ def writer_that_prefers(order, machines, marks, down=()):
 
 
 @pytest.mark.parametrize("order", list(permutations(["s0", "s1", "s2"])))
-@pytest.mark.usefixtures("patient_hedgers")
 async def test_a_draining_store_takes_every_frame_for_a_dead_one_on_its_machine(order):
     asked = []
 

@@ -34,7 +34,7 @@ class Peers(Stores):
 
 
 @pytest.fixture
-def store(tmp_path, patient_hedgers):
+def store(tmp_path):
     async def put(route, layer, peer="s1"):
         handler = next(each.handler for each in service.routes() if each.path.startswith(route))
         request = SimpleNamespace(batch=BlobBatch.of({layer.name: layer.blob}), query={"peer": peer}, path="")

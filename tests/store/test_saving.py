@@ -61,7 +61,7 @@ class Store:
 
 
 @pytest.fixture
-async def store(tmp_path, patient_hedgers):
+async def store(tmp_path):
     with Threads(2) as pool:
         store = Store(tmp_path, pool)
         await store.ledger.transact(put={ScanKeys(scan_id).open: OPEN for scan_id in ("5c", "6d", "bad")})

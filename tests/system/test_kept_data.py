@@ -12,7 +12,8 @@ import requests
 
 from slicefarm.ledger.archive_owner import owner_of
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
+from tests.plans import steady_plan
 from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of
@@ -27,7 +28,7 @@ NEXT_SEARCH_S = 240
 
 @contextlib.contextmanager
 def running(folder, archive):
-    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=archive)
+    plan = steady_plan(workers=1, stores=2, archive_dir=archive)
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
         yield farm
 

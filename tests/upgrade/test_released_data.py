@@ -10,7 +10,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
+from tests.plans import steady_plan
 from tests.system.farm import Farm, found_in, problem_code, scan_path
 from tests.system.scans import Scan
 from tests.system.test_reruns import as_if_sent, rerun
@@ -27,7 +28,7 @@ def folder(request, tmp_path):
 @contextlib.contextmanager
 def reopened(folder):
     """A scan that the release left acquiring stays so, however long a test takes."""
-    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=folder / "archive", stall_after_s=3600)
+    plan = steady_plan(workers=1, stores=2, archive_dir=folder / "archive", stall_after_s=3600)
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
         yield farm
 

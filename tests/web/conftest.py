@@ -8,7 +8,8 @@ import pytest
 from playwright.sync_api import expect
 
 from benchmarks.browser import PROGRAMS, launched
-from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.local.cluster import local_cluster
+from tests.plans import steady_plan
 from tests.system.conftest import farm, start_farm  # noqa: F401
 from tests.system.farm import Farm
 from tests.waiting import eventually
@@ -42,7 +43,7 @@ def visitor(browser, rig):
 
 @pytest.fixture(scope="module")
 def module_farm(rig, browser, tmp_path_factory):
-    plan = LocalPlan(coordinators=2, worker_cores=1, stall_after_s=1, tls="tls" in rig)
+    plan = steady_plan(coordinators=2, stall_after_s=1, tls="tls" in rig)
     with local_cluster(tmp_path_factory.mktemp("cluster"), plan) as file, contextlib.closing(Farm(file)) as farm:  # noqa: F811
         yield farm
 

@@ -53,6 +53,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         placement=plan.placement,
         link_mb_s=plan.link_mb_s,
         link_shared=plan.shared_link,
+        capacities=plan.capacities,
         task_rows=plan.task_rows,
         archive_dir=choose_archive(directory, plan.archive_dir, previous),
         archive_after_s=plan.archive_after_s,

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
-from slicefarm.model.config import GROUP_SHARE, Placement, WorkerSettings
+from slicefarm.model.config import GROUP_SHARE, Capacities, Placement, WorkerSettings
 from slicefarm.model.errors import invalid
 
 MAX_NODES_IN_A_ROLE = 1024
@@ -39,6 +39,7 @@ class LocalPlan:
     """Where it leaves cores, memory or gups open, they follow from the fields above and the machine."""
     store_cores: int | None = None
     """Defaults to an even share of the machine's."""
+    capacities: Capacities | None = None
     task_rows: int | None = None
     stall_after_s: float | None = None
     archive_after_s: float | None = None

@@ -106,6 +106,17 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     so by default there is only `staging_mb`. Set it to compare ways of staging. See journal/task-and-chunk-sizes.md."""
 
 
+class Capacities(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What the leader plans with, in place of anything that it could measure. Stores count with all their cores."""
+
+    link_mb_s: Positive
+    """The cluster's own `link_mb_s` overrides this."""
+    disk_mb_s: Positive
+    """For each store."""
+    core_megapixels_s: Positive
+    """Millions of detector pixels that one core of a worker adds in a second."""
+
+
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     secret: Annotated[str, msgspec.Meta(min_length=32)] = ""
     """Every token and certificate is derived from it. Of the nodes, only coordinators need it."""
@@ -128,6 +139,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """Whether the link's two directions share `link_mb_s`, so that admission adds up their traffic from the start. It
     is off because most links are duplex, and a probe finds the others. Turn it on with `link_mb_s` for such a link.
     See journal/placement.md."""
+    capacities: Capacities | None = None
+    """Makes admission the same however busy the machine is. It is off because a cluster that is slower than stated
+    accepts scans that will be late. Set it to test software against a cluster. See journal/steady-tests.md."""
     task_rows: Count | None = None
     """The most rows in a lease. Fewer return a cold scan's first slices sooner, and cost the stores more reads. It is
     off because the scheduler sizes tasks for each scan, so set it only in tests and to measure that choice.

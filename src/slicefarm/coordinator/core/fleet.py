@@ -155,6 +155,7 @@ class Fleet:
         self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
 
     def worker_reported(self, report: WorkerReport) -> Worker:
+        report = replace(report, speed=self.meters.speed_of(report))
         if report.boot not in self.workers and not report.term:
             for earlier in self.workers.values():
                 if earlier.report.name == report.name:

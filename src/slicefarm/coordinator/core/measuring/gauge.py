@@ -31,3 +31,13 @@ class Gauge:
         if rate > self.rate or (is_limit and rate > 0):
             self.rate *= max(rate / self.rate, _STEEPEST_FALL) ** -math.expm1(-elapsed_s / _SMOOTHING_S)
             self.measured |= is_limit
+
+
+class Stated(Gauge):
+    """A capacity that no reading changes."""
+
+    def set(self, rate: float) -> None:
+        pass
+
+    def observe(self, rate: float, saturated: bool, elapsed_s: float) -> None:
+        pass

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.measuring.flows import Flows
-from slicefarm.coordinator.core.measuring.gauge import Gauge
+from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.measuring.starvation import Starvation
 from slicefarm.model.config import ClusterConfig
@@ -13,7 +13,7 @@ from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING
-from slicefarm.model.speed import CORE_BYTES_PER_S
+from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
 """Gigabit Ethernet and a spinning disk."""
@@ -47,16 +47,19 @@ def serving_s(frames: float, bands: float, moved_bytes: float) -> float:
 class Meters:
     def __init__(self, config: ClusterConfig) -> None:
         self._config = config
-        link = config.link_mb_s * 1e6 if config.link_mb_s else _ASSUMED_LINK_BYTES_PER_S
-        self.fetching, self.returning = (Gauge(link, settling_s=_LINK_SETTLING_S) for _ in range(2))
+        gauge, link, disk = Gauge, _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S
+        if stated := config.capacities:
+            gauge, link, disk = Stated, stated.link_mb_s * 1e6, stated.disk_mb_s * 1e6
+        link = config.link_mb_s * 1e6 if config.link_mb_s else link
+        self.fetching, self.returning = (gauge(link, settling_s=_LINK_SETTLING_S) for _ in range(2))
         """The link's two directions, in bytes a second."""
         self.link_is_shared = config.link_shared
-        self.disk = Gauge(_ASSUMED_DISK_BYTES_PER_S)
+        self.disk = gauge(disk)
         """Bytes a second on the average store of the tier, while all of them write."""
         self.archive = ArchiveSpeed()
-        self.store_cores = Gauge(1, settling_s=_STORES_WINDOW_S)
+        self.store_cores = gauge(1, settling_s=_STORES_WINDOW_S)
         """The share of their cores that the stores get to use."""
-        self.store_speed = Gauge(1)
+        self.store_speed = gauge(1)
         """The seconds of `serving_s` that they do in a second of CPU time."""
         self.starvation = Starvation()
         self._left_by_readers = 1.0
@@ -82,6 +85,11 @@ class Meters:
         """What these stores take for that."""
         cost = self.starvation.request_cost
         return serving_s(cost * frames, cost * bands, moved_bytes) / self.serving_speed
+
+    def speed_of(self, report: WorkerReport) -> Speed:
+        if not (stated := self._config.capacities):
+            return report.speed
+        return Speed(stated.core_megapixels_s * 1e6 * report.cores, (self._config.workers.gups or math.inf) * 1e9)
 
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
         self.workers.add_growth(before.usage, report.usage, "compute_s")
@@ -153,6 +161,8 @@ class Meters:
         starvation = self.starvation
         cores_each = starvation.observe(elapsed_s, flow["cpu_s"] / stores, flow["runnable_s"] / stores)
         self.stores_are_busy = held_back > _OFTEN or computing > _MOSTLY or starvation.is_seen
+        if self._config.capacities:
+            return
         queueing = held_back > _MOSTLY and not troubled and not starvation.is_seen
         for_disk = queueing and writing > _MOSTLY and computing < _OFTEN * self.store_cores.rate
         self.disk.observe(flow["disk_bytes"] / stores, for_disk, elapsed_s)

@@ -32,6 +32,7 @@ def joint_rate(results: Collection[Probed]) -> float:
 class Probes:
     def __init__(self, fleet: Fleet, config: ClusterConfig) -> None:
         self._fleet, self._link_is_stated = fleet, config.link_mb_s is not None
+        self._subjects = {} if config.capacities else _SUBJECTS
         self._is_spread = len({store.host for store in config.stores}) > 1
         """Its disks and link may be too fast for a short probe, so a thorough one follows."""
         self._nodes: tuple[set[str], int] = set(), 0
@@ -56,7 +57,7 @@ class Probes:
 
     def doubt(self, resource: str) -> bool:
         """Even an idle cluster would refuse a scan for this. Returns whether a better look at it is to come."""
-        subject = _SUBJECTS.get(resource)
+        subject = self._subjects.get(resource)
         if subject and self._fleet.now_s - self._thorough_at_s.get(subject, -math.inf) > _SURE_FOR_S:
             self._doubted.add(subject)
         return subject in self._doubted
@@ -68,7 +69,8 @@ class Probes:
         due: dict[Subject, bool] = {"disk": not stores <= self._probed_stores, "link": grown}
         is_old = self._fleet.meters.starvation.holds and self._fleet.now_s - self._cores_at_s > _STARVED_FOR_S
         due["cores"] = is_old or not stores <= self._probed_cores
-        return [subject for subject in due if stores and (due[subject] or subject in self._doubted)]
+        measurable = (subject for subject in due if stores and subject in self._subjects.values())
+        return [subject for subject in measurable if due[subject] or subject in self._doubted]
 
     def next(self) -> tuple[Subject, Probe] | None:
         if self._fleet.now_s - self._changed_s < _STEADY_S or not (wanted := self.wanted):

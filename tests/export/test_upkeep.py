@@ -75,3 +75,9 @@ def test_archived_scans_are_marked_and_can_be_exported(start_farm, tmp_path):
     assert says(farm, "scans").count("complete, archived") == 2
     says(farm, "export", scans[1].name, tmp_path / "volume.h5")
     assert_holds(tmp_path / "volume.h5", scans[1].reference)
+
+
+def test_ready_passes_on_a_cluster_that_is_whole(start_farm):
+    farm = start_farm(workers=1, stores=2)
+    result = slicefarm("ready", "--config", farm.file.with_name("config.toml"), "--patience-s", "60")
+    assert result.returncode == 0, result.stderr

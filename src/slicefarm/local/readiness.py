@@ -19,6 +19,7 @@ from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.health import Retirement
+from slicefarm.net.handshake import VERSION_HEADER, Handshake
 from slicefarm.net.tls import trusting
 
 log = logging.getLogger(__name__)
@@ -125,7 +126,8 @@ def _ask(node: Node, access: Access, method: str, path: str, body: bytes | None 
     )
     try:
         with contextlib.closing(connection):
-            connection.request(method, path, body, headers={"Authorization": f"Bearer {access.token}"})
+            headers = {"Authorization": f"Bearer {access.token}", VERSION_HEADER: Handshake().header}
+            connection.request(method, path, body, headers)
             with connection.getresponse() as response:
                 if response.status == 200:
                     return response.read()

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.gateway import Gateway, put
-from slicefarm.ledger.etcd.process import member_flags, salvage_flags, version_in
+from slicefarm.ledger.etcd.process import version_in
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import TIMEOUT_S, running_rig
 from tests.ledger.test_revisions import lone_etcd
@@ -18,20 +18,17 @@ def banner(version):
     return f"etcd Version: {version}\nGit SHA: d19fbe541\nGo Version: go1.19.8\n"
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.4.28", "3.4.45", "3.5.0", "3.5.2"])
-def test_an_etcd_that_cannot_keep_the_ledger_is_refused(version):
+@pytest.mark.parametrize(
+    "version", ["3.3.25", "3.4.16", "3.4.28", "3.4.45", "3.5.0", "3.5.2", "3.5.31", "3.6.0", "4.0.0"]
+)
+def test_an_etcd_that_cannot_keep_the_ledger_or_was_never_tried_is_refused(version):
     with pytest.raises(Problem, match=f"is {version}. The ledger needs"):
         version_in(banner(version))
 
 
-@pytest.mark.parametrize(("version", "prefix"), [("3.4.27", "--exp"), ("3.5.16", "--exp"), ("3.7.1", "--peer")])
-def test_a_flag_that_etcd_renamed_goes_by_the_name_that_it_knows(version, prefix):
-    (flag,) = [flag for flag in member_flags(version_in(banner(version))) if "skip-client-san" in flag]
-    assert flag.startswith(prefix)
-
-
-def test_an_etcd_that_counts_learners_may_open_files_that_list_every_member_as_one():
-    assert set(salvage_flags((3, 6, 0))) - set(salvage_flags((3, 5, 30))) == {"--max-learners=5"}
+@pytest.mark.parametrize("version", [(3, 4, 17), (3, 4, 27), (3, 5, 3), (3, 5, 30)])
+def test_the_ends_of_the_usable_ranges_are_taken(version):
+    assert version_in(banner("{}.{}.{}".format(*version))) == version
 
 
 async def test_a_call_that_outlives_etcd_is_unavailable():

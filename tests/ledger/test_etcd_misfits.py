@@ -8,7 +8,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.launcher import Launcher
+from slicefarm.ledger.etcd.layout import Contents
+from slicefarm.ledger.lineage import VOUCHING
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, Seat, Status
 from slicefarm.ledger.reserve import Reserve
 from slicefarm.ledger.spares import fit_members
@@ -147,3 +150,17 @@ async def test_members_serve_on_ipv6_addresses(tmp_path):
         async with rig.caller() as ledger:
             records = await write_records(ledger, "k", 1)
             assert await everything(ledger) == records
+
+
+async def test_a_member_that_dies_as_it_clears_its_files_to_rejoin_is_no_blank_disk(tmp_path, monkeypatch):
+    async def clear_and_die(disk, clear=Disk.clear_etcd_dir):
+        await clear(disk)
+        raise InterruptedError
+
+    monkeypatch.setattr(Disk, "clear_etcd_dir", clear_and_die)
+    with running_rig(tmp_path, 3, start=False) as rig:
+        await Disk(rig.data_dir(0)).note_voting("cluster")
+        with pytest.raises(InterruptedError):
+            await Launcher(rig.config, rig.config.ledgers[0])._start_afresh(Contents(VOUCHING))
+        await (restarted := Launcher(rig.config, rig.config.ledgers[0]))._survey_disk()
+        assert (await restarted.status()).disk.rank == VOUCHING

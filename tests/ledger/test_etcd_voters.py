@@ -148,30 +148,22 @@ async def test_the_oldest_etcd_founds_the_cluster_although_its_disk_is_blank(etc
         records = await write_records(ledger, "k", 3)
     etcd.kill(*ALL)
     etcd.wipe(2)
-    for member in (0, 1):
-        etcd.wrap_etcd(member, '[ "$1" = --version ] && echo etcd Version: 3.5.16 || exec $ETCD "$@"')
+    for member, version in enumerate(["3.5.16", "3.5.16", "3.4.23"]):
+        etcd.wrap_etcd(member, f'[ "$1" = --version ] && echo etcd Version: {version} || exec $ETCD "$@"')
     etcd.start(*ALL)
     await assert_every_member_has(etcd, records)
     assert "Founding an etcd cluster from this disk: 3 keys" in etcd.log(2)
 
 
-async def test_a_member_whose_etcd_would_clash_with_the_others_says_so_and_keeps_its_disk(tmp_path):
-    def posing_as(version):
-        return f'[ "$1" = --version ] && echo etcd Version: {version} || exec $ETCD "$@"'
-
-    with running_rig(tmp_path, 3) as rig:
-        rig.kill(*ALL)
-        for member in ALL:
-            rig.wrap_etcd(member, posing_as("3.5.16"))
-        rig.start(*ALL)
-        await rig.serving()
-        rig.kill(2)
-        rig.wrap_etcd(2, posing_as("3.6.4"))
-        rig.start(2)
-        await rig.says(2, "(ledger-2) cannot share a cluster with 3.5 before 3.5.24 (ledger-0, ledger-1)")
-        assert (rig.data_dir(2) / "etcd" / "votes").exists()
-        async with rig.caller() as ledger:
-            assert await write_records(ledger, "k", 3) == await everything(ledger)
+async def test_a_member_whose_etcd_was_upgraded_too_far_says_so_and_keeps_its_disk(etcd):
+    etcd.kill(2)
+    etcd.wrap_etcd(2, '[ "$1" = --version ] && echo etcd Version: 3.6.4 || exec $ETCD "$@"')
+    etcd.start(2)
+    assert await asyncio.to_thread(etcd.processes.pop(2).wait)
+    assert "The etcd on PATH is 3.6.4. The ledger needs" in etcd.log(2)
+    assert (etcd.data_dir(2) / "etcd" / "votes").exists()
+    async with etcd.caller() as ledger:
+        assert await write_records(ledger, "k", 3) == await everything(ledger)
 
 
 async def test_a_quota_alarm_ends_by_itself(etcd):

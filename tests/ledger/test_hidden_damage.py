@@ -34,6 +34,7 @@ async def salvaged_keys(disk):
     with contextlib.suppress(DamagedError):
         revisions.check_database(disk.database, disk.log)
         anchor = revisions.find_anchor(disk.log)
+        revisions.fit_to_log(disk.database, disk.log)
         async with lone_etcd(disk) as gateway:
             return {key.removeprefix(DATA).decode() for key in (await Keyspace(gateway).dump(anchor)).records}
     return None

@@ -1,18 +1,22 @@
 """Whether a stopped etcd's database and log fit together: on a real etcd's files, and on logs that take rare timing."""
 
+import contextlib
 import struct
+from types import SimpleNamespace
 
 import pytest
 
 from slicefarm.ledger.checksums import DamagedError, seal
+from slicefarm.ledger.etcd import wal
 from slicefarm.ledger.etcd.bolt import BoltFile
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import TICK, Contents
 from slicefarm.ledger.etcd.replay import resumes_in_place
-from slicefarm.ledger.etcd.revisions import check_database
+from slicefarm.ledger.etcd.revisions import check_database, fit_to_log
 from slicefarm.ledger.etcd.wal import entries_backwards
 from slicefarm.model.errors import Problem
+from tests.ledger.rig import eventually, everything, write_records
 from tests.ledger.test_revisions import lone_etcd
 
 PLACE = b"consistent_index"
@@ -63,9 +67,59 @@ async def test_a_place_from_which_etcd_would_repeat_or_skip_writes_is_damage(dis
 
 async def test_a_place_beyond_the_log_gives_an_old_copy_that_ranks_as_such(disk):
     move_place(disk, 1024)
+    assert await salvaged_revision(disk) == 1 + 20
+
+
+async def salvaged_revision(disk):
     check_database(disk.database, disk.log)
+    fit_to_log(disk.database, disk.log)
+    assert place(disk) <= next(entries_backwards(disk.log)).index  # Or etcd panics, from 3.5.22 on.
     async with lone_etcd(disk) as gateway:
-        assert (await gateway.read_own_copy((TICK, b""))).header.revision == 1 + 20
+        return (await gateway.read_own_copy((TICK, b""))).header.revision
+
+
+def cut_log(disk, records, sector_bytes=1):
+    (segment,) = disk.log.glob("*.wal")
+    content = segment.read_bytes()
+    end = wal._starts(content)[-records] - wal._FRAME.size
+    segment.write_bytes(content[: end - end % sector_bytes].ljust(len(content), b"\0"))
+
+
+@pytest.mark.parametrize(("records", "sector_bytes"), [(9, 1), (90, 1), (31, 512), (60, 512)])
+async def test_a_database_that_is_ahead_of_its_log_gives_all_its_writes_however_often_it_is_opened(
+    tmp_path, records, sector_bytes
+):
+    async with lone_etcd(disk := Disk(tmp_path)) as gateway:
+        await write(gateway, 60)
+        await flush(gateway)
+    cut_log(disk, records, sector_bytes)
+    assert place(disk) > next(entries_backwards(disk.log)).index
+    assert [await salvaged_revision(disk) for _ in range(3)] == [1 + 60] * 3
+
+
+async def test_a_database_that_is_ahead_of_its_log_is_no_second_bad_disk(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 20)
+        disk = Disk(etcd.data_dir(1))
+        written = next(entries_backwards(disk.log)).index
+        while written_back(disk) < written:
+            await eventually(lambda: ledger.transact(put=records))
+        etcd.kill(*etcd.members)
+        while (end := next(entries_backwards(disk.log)).index) >= place(disk):
+            cut_log(disk, 10)
+        etcd.wipe(2)
+        seen = etcd.folder / "seen"
+        etcd.wrap_etcd(1, f'case "$*" in *force-new-cluster*) cp -n {disk.database} {seen};; esac; exec $ETCD "$@"')
+        etcd.start(*etcd.members)
+        assert await everything(ledger) == records
+    assert place(SimpleNamespace(database=seen)) <= end  # Whichever etcd this is, a later one could open the files.
+
+
+def written_back(disk):
+    """The place of a database that is in use."""
+    with contextlib.suppress(DamagedError, struct.error):
+        return place(disk)
+    return 0
 
 
 async def test_writes_that_were_refused_for_lack_of_space_are_not_missed(tmp_path):

@@ -170,12 +170,6 @@ def test_whatever_links_are_cut_only_a_member_that_is_beyond_a_majority_s_reach_
         assert away == (beyond if 2 * len(near) > len(names) else set())
 
 
-@pytest.mark.parametrize(("patch", "clashes"), [(3, True), (23, True), (24, False)])
-def test_etcd_3_6_stays_apart_from_releases_that_list_voters_as_learners(patch, clashes):
-    assert not rules.clash_of_versions({"a": (3, 4, 23), "b": (3, 5, patch)})
-    assert bool(rules.clash_of_versions({"a": (3, 6, 0), "b": (3, 5, patch), "c": (3, 5, 30)})) == clashes
-
-
 def test_a_quorum_is_gone_only_when_enough_voters_say_that_they_left():
     left, stays = Status(), Status(seat_id=2)
     assert not rules.quorum_is_gone(SEATS, OWNERS, {})

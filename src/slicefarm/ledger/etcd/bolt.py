@@ -29,17 +29,28 @@ class BoltFile:
 
     def __init__(self, file: BinaryIO) -> None:
         self._file, self._file_bytes = file, file.seek(0, os.SEEK_END)
+        self._last_page = 0, b""
         first = _header(self._read(0, _PAGE.size + _HEADER.size))
         second = _header(self._read(first[1] if first else mmap.PAGESIZE, _PAGE.size + _HEADER.size))
         require(bool(first or second), "Neither header passes its checksum")
-        _, self._page_bytes, root = max(filter(None, (first, second)))
-        self._buckets = dict(self._below(root))
+        _, self._page_bytes, self._root = max(filter(None, (first, second)))
+        self._buckets = dict(self._below(self._root))
 
     def bucket(self, name: bytes) -> Entries:
         """In the order of the keys. A small bucket has its page within its own entry."""
         require(name in self._buckets, f"It has no bucket {name!r}")
         (root,) = _BUCKET.unpack_from(entry := self._buckets[name])
         return self._below(root) if root else self._entries(entry[_BUCKET.size :])
+
+    def offset_of(self, bucket: bytes, key: bytes) -> int:
+        """Where in the file that key's value is. It reads the whole bucket."""
+        entry = key + dict(self.bucket(bucket))[key]
+        (root,) = _BUCKET.unpack_from(self._buckets[bucket])
+        for _ in self._below(root or self._root):
+            at, content = self._last_page
+            if (found := content.find(entry)) >= 0:
+                return at + found + len(key)
+        raise KeyError(key)
 
     def _read(self, at: int, size: int) -> bytes:
         require(at + size <= self._file_bytes, "A page lies beyond its end")
@@ -50,7 +61,8 @@ class BoltFile:
         at = page * self._page_bytes
         number, _, _, further = _PAGE.unpack(self._read(at, _PAGE.size))
         require(number == page, f"Page {page} is lost")
-        return self._entries(self._read(at, (1 + further) * self._page_bytes))
+        self._last_page = at, self._read(at, (1 + further) * self._page_bytes)
+        return self._entries(self._last_page[1])
 
     def _entries(self, content: bytes) -> Entries:
         """bbolt packs keys and values right behind the elements, so a wrong count, place or size shows as a gap."""

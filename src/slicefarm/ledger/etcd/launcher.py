@@ -33,7 +33,7 @@ from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
-from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_record
+from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, loss_record
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -144,10 +144,7 @@ class Launcher:
         statuses, report = await peers.statuses(), self._report
         sponsors = rules.sponsors(self._node.name, report, statuses)
         sponsor = random.choice(sponsors) if sponsors else None
-        voters = {name: status for name, status in statuses.items() if status.seats}
-        if sponsor and (clash := rules.clash_of_versions(self._versions(voters))):
-            await self._wait(clash)
-        elif sponsor and self._disk.voted_in(statuses[sponsor].cluster):
+        if sponsor and self._disk.voted_in(statuses[sponsor].cluster):
             await self._join(peers, sponsor, statuses[sponsor], None)  # Its files are of that very cluster.
         elif report is None or (report.obstacle and time.monotonic() > self._survey_again_at):
             await self._survey_disk()
@@ -187,9 +184,6 @@ class Launcher:
         except Exception:
             self._failed_foundings += 1
             raise
-
-    def _versions(self, statuses: dict[str, Status]) -> dict[str, Version]:
-        return {name: each.etcd_version for name, each in statuses.items()} | {self._node.name: self._spawner.version}
 
     async def _wait(self, reason: str) -> None:
         self._explain(reason)
@@ -340,6 +334,10 @@ class Launcher:
         """Clears etcd's files. If the coming run is cut short, the disk counts as what was salvaged, or `fallback`."""
         is_kept = self._disk.has_salvaged() and fallback.rank != VOUCHING
         copy_bytes = self._disk.copy_bytes()
+        if fallback.rank == VOUCHING:  # First, or a crash in between would leave a good disk blank.
+            with contextlib.suppress(OSError):  # A full disk has room only afterwards.
+                await self._disk.keep_salvaged(fallback)
+                is_kept = True
         await self._disk.clear_etcd_dir()
         await self._disk.make_room(copy_bytes)
         if not is_kept:

@@ -24,6 +24,10 @@ from slicefarm.net.tls import memory_file
 
 log = logging.getLogger(__name__)
 
+_USABLE = ((3, 4, 17), (3, 4, 27)), ((3, 5, 3), (3, 5, 30))
+"""Older gateways cut answers at 4 MiB, so that no disk could be read. Later ones of 3.4 cannot dial their own socket.
+The first of 3.5 diverge after a crash. Even patches have changed how etcd opens a dead member's files, which shows only
+after a crash. So raise the last version only once `tests/ledger` and the soak have passed with it on PATH."""
 _MOST_LOGGED_BYTES = 1 << 16
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
 _CLIENT_SOCKET = "client:0"
@@ -47,6 +51,8 @@ _MEMBER_FLAGS = (
     # The check makes a joiner wait 5 s, and `rules.may_remove` stands in for it.
     "--strict-reconfig-check=false",
     "--peer-client-cert-auth=true",
+    # The certificate is the credential. The address that a peer dials from need not be the one it listens on.
+    "--experimental-peer-skip-client-san-verification=true",
 )
 _SALVAGE_FLAGS = (
     "--force-new-cluster=true",
@@ -65,22 +71,16 @@ def peer_url(node: LedgerNode) -> str:
 def version_in(banner: str) -> Version:
     """Of the etcd that prints this for `--version`. Refuses one that cannot keep the ledger."""
     major, minor, patch, *_ = *map(int, re.findall(r"\d+", banner)), 0, 0, 0
-    # Older gateways cut answers at 4 MiB, so that no disk could be read. Later ones of 3.4 cannot dial their own
-    # socket. The first of 3.5 diverge after a crash.
-    if (version := (major, minor, patch)) < (3, 4, 17) or (3, 4, 28) <= version < (3, 5, 3):
-        found = f"{major}.{minor}.{patch}" if major else "of no known version"
-        raise invalid(f"The etcd on PATH is {found}. The ledger needs 3.4.17 to 3.4.27, or 3.5.3 or later.")
+    version = major, minor, patch
+    if not any(oldest <= version <= newest for oldest, newest in _USABLE):
+        found = _dotted(version) if major else "of no known version"
+        usable = ", or ".join(f"{_dotted(oldest)} to {_dotted(newest)}" for oldest, newest in _USABLE)
+        raise invalid(f"The etcd on PATH is {found}. The ledger needs {usable}.")
     return version
 
 
-def member_flags(version: Version) -> tuple[str, ...]:
-    # The certificate is the credential. The address that a peer dials from need not be the one it listens on.
-    return *_MEMBER_FLAGS, f"--{'experimental-' * (version < (3, 6))}peer-skip-client-san-verification=true"
-
-
-def salvage_flags(version: Version) -> tuple[str, ...]:
-    """Before 3.5.20, a promoted member stayed a learner on disk. From 3.6 on, etcd opens files with only one."""
-    return *_SALVAGE_FLAGS, *["--max-learners=5"] * (version >= (3, 6))
+def _dotted(version: Version) -> str:
+    return ".".join(map(str, version))
 
 
 @dataclass(frozen=True)
@@ -125,7 +125,7 @@ class Spawner:
             memory_file(self._keys.identity.encode()) as identity,
         ):
             flags = (
-                *member_flags(self.version),
+                *_MEMBER_FLAGS,
                 f"--listen-peer-urls=https://{listening}:{node.peer_port}",
                 f"--initial-advertise-peer-urls={peer_url(node)}",
                 f"--initial-cluster={','.join(f'{name}={url}' for name, url in peer_urls.items())}",
@@ -140,7 +140,7 @@ class Spawner:
 
     def salvager(self) -> contextlib.AbstractAsyncContextManager[Child]:
         """Opens what a dead member left, alone. With no peer port and no certificate it can disturb nobody."""
-        return self._running(salvage_flags(self.version), ())
+        return self._running(_SALVAGE_FLAGS, ())
 
     @contextlib.asynccontextmanager
     async def _running(self, flags: tuple[str, ...], descriptors: tuple[int, ...]) -> AsyncIterator[Child]:

@@ -10,6 +10,7 @@ Just after a member was sent a whole copy, its log lacks that last write. The wr
 """
 
 import contextlib
+import itertools
 import re
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -47,6 +48,11 @@ def resumes_in_place(applied: int, last_tick: bytes | None, entries_backwards: I
             applies_more |= entry.is_committed
             repeats |= tick == last_tick and bool(unseal(TICK, tick))  # The ticks of 0.3.0 are all empty.
     return not (applies_more and repeats)
+
+
+def has_writes_after(applied: int, entries_backwards: Iterable[Entry]) -> bool:
+    later = itertools.takewhile(lambda entry: entry.index > applied, entries_backwards)
+    return any(entry.is_committed and _sealed_tick(entry.request) is not None for entry in later)
 
 
 def anchor_of(entries: Sequence[Entry], requests: Iterable[bytes]) -> Anchor | None:

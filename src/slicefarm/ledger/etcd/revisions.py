@@ -6,6 +6,7 @@ record, or a deletion, where no read through etcd would meet a wrong checksum.
 
 import bisect
 import itertools
+import os
 import struct
 from collections import defaultdict
 from pathlib import Path
@@ -16,14 +17,15 @@ from slicefarm.ledger.checksums import DamagedError, unseal
 from slicefarm.ledger.etcd.bolt import BoltFile, require
 from slicefarm.ledger.etcd.layout import DATA, DELETED, TICK
 from slicefarm.ledger.etcd.protobuf import fields
-from slicefarm.ledger.etcd.replay import SHORT_LOG, Anchor, anchor_of, resumes_in_place
-from slicefarm.ledger.etcd.wal import entries_backwards, requests_since
+from slicefarm.ledger.etcd.replay import SHORT_LOG, Anchor, anchor_of, has_writes_after, resumes_in_place
+from slicefarm.ledger.etcd.wal import entries_backwards, last_index, requests_since
 from slicefarm.ledger.protocol import key_range
 from slicefarm.model.paths import exists
 
 _REVISION = struct.Struct(">QcQ")
 """The transaction's revision, a separator, and the place of the change in it. A deletion has a suffix."""
 _DELETION = b"t"
+_PLACE = b"consistent_index"
 _KEY, _CREATED, _MODIFIED, _VERSION, _VALUE = 0x0A, 0x10, 0x18, 0x20, 0x2A
 """The tags of the protobuf message `KeyValue`."""
 _TAGS = {_KEY, _CREATED, _MODIFIED, _VERSION, _VALUE}
@@ -38,6 +40,23 @@ def check_database(path: Path, log: Path) -> None:
                 _check_place(database, *_check_history(database), log)
             except (struct.error, IndexError, RecursionError) as error:
                 raise DamagedError(f"etcd's database is damaged: {error}.") from error
+
+
+def fit_to_log(path: Path, log: Path) -> None:
+    """For a database that has been checked. If it is ahead of its log, its place is moved back to the log's end.
+
+    From 3.5.22 on, etcd takes that place for committed, and panics if the log is shorter. No entry is applied to the
+    database either way, so it gives the same copy.
+    """
+    if exists(path) and path.stat().st_size:
+        with path.open("r+b") as file:
+            if 0 < (end := last_index(log)) < _place_of(database := BoltFile(file)):
+                os.pwrite(file.fileno(), end.to_bytes(8), database.offset_of(b"meta", _PLACE))
+                os.fsync(file.fileno())
+
+
+def _place_of(database: BoltFile) -> int:
+    return int.from_bytes(dict(database.bucket(b"meta")).get(_PLACE, b""))
 
 
 def find_anchor(log: Path) -> Anchor | None:
@@ -108,9 +127,12 @@ class _OldChanges:
 
 
 def _check_place(database: BoltFile, revision: int, tick: bytes | None, log: Path) -> None:
-    applied = int.from_bytes(dict(database.bucket(b"meta")).get(b"consistent_index", b""))
+    applied = _place_of(database)
     # Each revision after the first took an entry of the log. This is all that can be told of what 0.3.0 wrote.
-    require(applied >= revision - 1, "Its place in the log is before its last change")
+    require(
+        applied >= revision - 1 or not has_writes_after(applied, entries_backwards(log)),  # See `fit_to_log`.
+        "Its place in the log is before its last change",
+    )
     # From an alarm on, such as for a full quota, etcd refuses the writes in its log, also when it starts again.
     require(
         resumes_in_place(applied, tick, entries_backwards(log)) or any(database.bucket(b"alarm")),

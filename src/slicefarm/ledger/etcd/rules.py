@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from slicefarm.ledger.lineage import VOUCHING, Copy, contains, is_guess, may_descend
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED, DiskReport, Invitation, Seat, Status, Version
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED, DiskReport, Invitation, Seat, Status
 
 SLOW_SYNC_S = 0.03
 _TRIES_AT_FOUNDING = 3
@@ -257,20 +257,6 @@ def sponsors(name: str, own: DiskReport | None, peers: Mapping[str, Status]) -> 
         return bool(invitation and own and name in invitation.names and _holds(invitation, own))
 
     return [each for each, peer in peers.items() if peer.seats and (peer.serving or is_invited(peer.invitation))]
-
-
-def clash_of_versions(versions: Mapping[str, Version]) -> str | None:
-    """Why these may not be in one cluster. Until 3.5.24, a copy sent to a joiner can list voters as learners.
-
-    From 3.6 on etcd goes by that list, and would refuse changes of members that the others make.
-    """
-    old = [name for name, version in sorted(versions.items()) if (3, 5) <= version < (3, 5, 24)]
-    if old and (new := [name for name, version in sorted(versions.items()) if version >= (3, 6)]):
-        return (
-            f"etcd 3.6 or later ({', '.join(new)}) cannot share a cluster with 3.5 before 3.5.24 ({', '.join(old)}). "
-            "Go by way of 3.5.24 or later, or upgrade all members and restart them together."
-        )
-    return None
 
 
 def away_s(

@@ -54,11 +54,26 @@ def requests_since(directory: Path, first_index: int) -> Iterator[bytes]:
             yield texts.get(_ENTRY_REQUEST, b"")
 
 
-def _records_backwards(directory: Path) -> Iterator[tuple[int, dict[int, bytes], dict[int, int]]]:
+def last_index(directory: Path) -> int:
+    """How far etcd will find the log to go, at least. It is not below the last entry that is known to be committed."""
+    last = dict[int, int]()
+    for kind, _, numbers in _records_backwards(directory, unless_torn=True):
+        if kind in (_ENTRY, _STATE):
+            last.setdefault(kind, numbers.get(_ENTRY_INDEX if kind == _ENTRY else _STATE_COMMIT, 0))
+            if len(last) == 2:
+                break
+    return max(last.values(), default=0)
+
+
+def _records_backwards(
+    directory: Path, unless_torn: bool = False
+) -> Iterator[tuple[int, dict[int, bytes], dict[int, int]]]:
     for path in sorted(directory.glob("*.wal"), reverse=True):
         segment = path.read_bytes()
         for start in reversed(_starts(segment)):
             (size,) = _FRAME.unpack_from(segment, start - _FRAME.size)
+            if unless_torn and not any(segment[start + size - 1 : start + size]):  # What was never written is zero.
+                continue
             with contextlib.suppress(IndexError, KeyError):  # Torn, or without content.
                 texts, numbers = fields(segment[start : start + size])
                 yield numbers[_KIND], *fields(texts[_CONTENT])

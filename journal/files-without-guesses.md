@@ -68,3 +68,15 @@ required, since all that it adds is the gaps between modules. Lists of angles go
 A test compares the result with what HDF5 itself reads, for 30 random layouts of modules, retakes and holes.
 
 A missing source beyond the end of a dataset that can grow is another matter. Its writer's turn may never have come, or its file may be lost, and the dataset looks the same. The number of angles or keys decides.
+
+## A trial on new files
+
+After these fixes, a model wrote some 65 more cases, with `nxtomo`, `ndstorage`, Pillow and tifffile as writers and with several facilities' names, and compared what was read with what was written. These kinds were still wrong, and were mended:
+
+- Equally long numbered stacks, such as `a_ch1.tif` and `a_ch2.tif`, were joined under `--angle-range`. So were two pages at each angle, and NDTiff's channels.
+- Darks of two exposures were averaged if only a number told their names apart.
+- Flats that are named by a count and then by the projection that they follow were interleaved, which gave `--closing-flats` the wrong ones.
+- In a table that begins each line with a file's name, a first line with a bad angle passed for a title.
+- The pattern `dark_*.tif` in a refusal also matched `dark_old_0.tif`, so following the advice averaged both sets.
+
+Two are left as they are. One numbered part of a split stack is read alone if the user names it. And two stacks that were appended to one TIFF file are read in a row, since a writer that appends in blocks leaves the same file.

@@ -164,3 +164,11 @@ def test_a_saved_list_is_never_misread(start, step, count, style, point, layout,
         assert np.array_equal(found.values, listed)
     except Problem as problem:
         assert point == "," and "decimal comma" in str(problem)
+
+
+@pytest.mark.parametrize("cell", ["n/a", "", "#DIV/0!", "about 0", "(15)", "15-"])
+def test_a_bad_first_angle_after_a_files_name_is_no_title(tmp_path, cell):
+    lines = [f"p_{k}.tif\t{15 * k if k else cell}\n" for k in range(12)]
+    (path := tmp_path / "log.tsv").write_text("".join(["file\ttheta\n", *lines]))
+    with pytest.raises(Problem, match="Line 2 of"):
+        read_angles(path)

@@ -55,15 +55,21 @@ def test_a_lost_part_of_a_split_stack_shifts_no_angle(tmp_path):
     assert Read(tmp_path, projections="a*", **RANGE).is_the_scan(np.r_[:4, 6:12])
 
 
-@pytest.mark.parametrize(("names", "cuts"), [(("rock", "rock_1"), [6]), (("rock_z", "rock_rest"), [7])])
-def test_stacks_that_may_be_two_scans_are_joined_in_the_order_that_the_user_gives(tmp_path, names, cuts):
-    patterns = advice(split(tmp_path, names, cuts), "--projections", **RANGE)
+@pytest.mark.parametrize("names", [("rock", "rock_1"), ("rock_ch1", "rock_ch2"), ("C1-rock", "C2-rock")])
+def test_equally_long_stacks_may_be_two_scans_and_are_joined_only_on_the_users_word(tmp_path, names):
+    patterns = advice(split(tmp_path, names, 2), "--projections", **RANGE)
     assert Read(tmp_path, projections=patterns, **RANGE).is_the_scan()
+
+
+@pytest.mark.parametrize("names", [("a_MMStack.ome", "a_MMStack_1.ome"), ("a_part1", "a_part2"), ("a", "a@0001")])
+def test_but_not_if_their_names_call_them_parts(tmp_path, names):
+    assert Read(split(tmp_path, names, 2), **RANGE).is_the_scan()
 
 
 def test_a_pattern_that_matches_series_in_no_known_order_is_refused(tmp_path):
     with pytest.raises(Problem, match=r"order .* is not known: rock_z.tif \(1\), rock_rest.tif"):
         Read(split(tmp_path, ("rock_z", "rock_rest"), [7]), projections="rock*", **RANGE)
+    assert Read(tmp_path, projections="rock_z*, rock_r*", **RANGE).is_the_scan()
     with pytest.raises(Problem, match="overlap"):
         Read(tmp_path, projections="rock_z*,rock_?.tif", **RANGE)
 
@@ -136,7 +142,31 @@ def test_one_channel_of_a_stack_must_be_selected(tmp_path, options, axis, name):
             Read(path, select=select, **choices)
 
 
-def test_so_must_one_of_files_that_each_hold_one_angle(tmp_path):
+@pytest.mark.parametrize("options", [{"imagej": True}, {}, {"metadata": None}])
+def test_so_must_one_of_files_that_each_hold_one_angle(tmp_path, options):
     for pattern, frames in zip(FOLDERS, (PROJECTIONS, FLATS, DARKS), strict=True):
-        tiffs(tmp_path, pattern, np.stack([frames, frames + 1], 1), imagej=True)
+        tiffs(tmp_path, pattern, np.stack([frames, frames + 1], 1), **options)
     assert Read(tmp_path, select=advice(tmp_path, "--select", **RANGE), **RANGE).is_the_scan()
+
+
+@pytest.mark.parametrize(
+    ("own", "other"),
+    [
+        ("dark_{}", "dark_old_{}"),
+        ("dark_{}", "dark_{}_old"),
+        ("dark_exp100_{}", "dark_exp20_{}"),
+        ("darks1/{}", "darks2/{}"),
+    ],
+)
+def test_the_patterns_that_a_refusal_lists_each_match_one_set(tmp_path, own, other):
+    tiffs(tiff_folder(tmp_path, ("p_{}.tif", "open_beam_{}.tif", f"{own}.tif")), f"{other}.tif", DARKS // 2)
+    with pytest.raises(Problem) as refusal:
+        Read(tmp_path)
+    patterns = re.findall(r"(\S+) \(2\)", str(refusal.value))
+    assert {Read(tmp_path, darks=one).darks.tobytes() for one in patterns} == {DARKS.tobytes(), (DARKS // 2).tobytes()}
+
+
+def test_flats_that_are_numbered_by_the_projection_that_they_follow_are_read_as_they_were_taken(tmp_path):
+    flats = np.concatenate([FLATS, FLATS + 1])
+    tiffs(tmp_path, "rock{}.tif", PROJECTIONS), tiffs(tmp_path, "ref{}.tif", flats, ["0_00", "1_00", "0_12", "1_12"])
+    assert np.array_equal(Read(tmp_path, closing_flats=2, **RANGE).flats, flats)

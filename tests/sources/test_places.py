@@ -42,7 +42,7 @@ def test_a_missing_file_of_many_pages_is_so_many_lost_frames(tmp_path, numbers, 
     folder = paged(tmp_path, dict(zip(numbers, [range(3), range(3, 6), last], strict=True)))
     np.savetxt(listed := tmp_path / "planned.txt", ANGLES[: last[-1] + 1], header="degrees")
     for choices in ({"angle_range": (0, ANGLES[last[-1]])}, {"angles": str(listed)}):
-        settings = Read(folder, **LEVEL, **choices).settings
+        settings = Read(folder, projections="rock_*", **LEVEL, **choices).settings
         np.testing.assert_allclose(settings.angles_deg, ANGLES[[*range(6), *last]])
         assert settings.lost_frames == 3
 

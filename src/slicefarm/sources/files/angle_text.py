@@ -77,7 +77,7 @@ def _lines(text: str) -> tuple[_Lines, _Lines]:
     for number, whole in enumerate(unicodedata.normalize("NFKC", text.translate(_SPELLINGS)).splitlines(), 1):
         joined = re.sub(rf"(?i)(?<=[\d.]) (?={_UNIT.pattern})|(?<=[^\W\d]) (?=[(\[][\w°]+[)\]])", "", whole)
         content, *comment = re.split(r"#(?!N/A|[A-Z/0]+[!?])|//|^\s*%", joined, maxsplit=1)
-        if content.strip(' \t,;"[]'):
+        if content.strip(' \t,;"[]`'):
             lines[number] = re.sub(r"^ *\[+|(?<=[\d.]) *\]+,? *$", "", content).strip(" ")
         elif re.search(r"[\w°]", "".join(comment)):
             comments[number] = comment[0].strip()
@@ -120,7 +120,8 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     _refuse_loose_signs({k: rows[k] for k in lines}, usual, name)
     start = next(k for k in lines if _is_like(_look(rows[k]), usual))
     above = [k for k in rows if k < start]
-    while above and above[-1] in lines and _is_slip(rows[above[-1]], usual, separator):
+    labels = {re.sub(r"\d+", "0", rows[k][0]) for k in lines if k >= start and not usual[0] and _look(rows[k]) == usual}
+    while above and above[-1] in lines and _is_slip(rows[above[-1]], usual, separator, labels - {""}):
         start = above.pop()
     remarks = {k for k, line in lines.items() if " " in line and not re.search(r"\d", line) and not any(_look(rows[k]))}
     body = {k: rows[k] for k in lines if k == start or (k > start and k not in remarks)}
@@ -230,8 +231,15 @@ def _is_like(look: tuple[bool, ...], usual: tuple[bool, ...]) -> bool:
     return look == usual or (any(look) and all(look)) or (usual[:2] == (True, True) and look[:2] == usual[:2])
 
 
-def _is_slip(row: list[str], usual: tuple[bool, ...], separator: str) -> bool:
-    """A first angle with a slip in it must not pass for a title, since every other angle would move up by one."""
+def _is_slip(row: list[str], usual: tuple[bool, ...], separator: str, labels: Collection[str]) -> bool:
+    """A first angle with a slip in it must not pass for a title, since every other angle would move up by one.
+
+    `labels` are the words that begin the table's later lines, if those do not begin with a number.
+    """
+    if row and re.sub(r"\d+", "0", row[0]) in labels and not any(map(_ANGLE.search, row[1:])):
+        return True
+    if labels and len(row) == len(usual) and all(map(_SLIP.fullmatch, itertools.compress(row, usual))):
+        return True
     if len(usual) == 1 and len(row) == 1:
         return bool(_SLIP.fullmatch(row[0]))
     return any(look := _look(row)) and look[0] == usual[0] and (separator != " " or (usual[0] and len(usual) > 1))

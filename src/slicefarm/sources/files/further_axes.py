@@ -45,11 +45,11 @@ class Selection:
             raise invalid(f"--select names {unknown[0]}, but no stack of this scan has such an axis. Leave it out.")
 
 
-def several_runs(name: object, sizes: Mapping[str, int]) -> Problem:
+def several_runs(name: object, sizes: Mapping[str, int], advice: str = "") -> Problem:
     example = ",".join(f"{axis}=0" for axis in sorted(sizes, key=sizes.__getitem__)[:-1])
     return invalid(
         f"{name} has its images along several axes: {described(sizes)}. The projections of a scan lie along one. "
-        f"Choose a place on the others, counting from 0, as in --select {example}."
+        f"Choose a place on the others, counting from 0, as in --select {example}.{advice}"
     )
 
 

@@ -5,10 +5,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import PurePath
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import names
-from slicefarm.sources.files.contents import listed
 
 _WHEN = "before|after|pre|post|start|end|begin|initial|final|opening|closing|first|last|middle|mid|between"
 _EXPOSURE = re.compile(r"(?<![0-9])(?<![0-9]m)[0-9]+(?:[.p][0-9]+)?[ _]?(?:[mu]?s|m?sec)(?![a-z])", re.I)
@@ -32,9 +31,12 @@ def require_plain(
         doubt = f"images that are named as {kind}, but may be a processed copy of the projections"
     else:
         return
-    series = (some for candidate in candidates.values() for some in names.by_series(candidate).values())
+    raise choice(where, kind, doubt, [some for one in candidates.values() for some in names.by_series(one).values()])
+
+
+def choice(where: str, kind: FrameKind, doubt: str, series: Sequence[Sequence[PurePath]]) -> Problem:
     own_darks = " If the flats have darks of their own, name those with --darks-of-flats." * (kind == "darks")
-    raise invalid(
-        f"{where} has {doubt}: {listed(f'{names.pattern_of(some)} ({len(some)})' for some in series)}. "
+    return invalid(
+        f"{where} has {doubt}: {names.counted(series)}. "
         f"Name the projections' {kind} with --{kind} 'PATTERN'.{own_darks}"
     )

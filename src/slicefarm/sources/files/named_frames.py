@@ -11,11 +11,12 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import labels, names, splits
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
-from slicefarm.sources.files.further_axes import Selection, several_runs
+from slicefarm.sources.files.further_axes import several_runs
 from slicefarm.sources.files.neighbours import SHARED, STRAYS, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files, places_of
 from slicefarm.sources.files.takings import are_one_taking
 
+_CHANNELS, _MOST_CHANNELS = ("channel", "axis1"), 4
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
 
 
@@ -41,9 +42,13 @@ class NamedFrames(Contents):
         chosen = [[one for one in some if one not in labelled] or some for some in chosen]
         self._frames_in, self._taken, named = functools.cache(frames_in), taken, {*itertools.chain(*chosen), *taken}
         self.names = {kind: [name for name in some if name not in named] for kind, some in ordered.items()}
+        for kind in "flats", "darks":  # `ref0003_0000` is the fourth flat before projection 0.
+            sets = (some for series in names.by_series(self.names[kind]).values() for some in names.in_sets(series))
+            self.names[kind] = list(itertools.chain(*sets))
         if sinograms and (called := [one for one in self.names[None] if _SINOGRAM.search(str(one))]):
             self.names["projections"] = called
         unchosen = self.names["projections"] if chosen else []
+        self._was_chosen = bool(chosen)
         in_turn = [series for some in chosen for series in self._in_turn(some)]
         self._parts = in_turn or self._main_series(self.names["projections"])
         """The series of names that the projections are in. There is one, unless the scan was split."""
@@ -82,17 +87,32 @@ class NamedFrames(Contents):
                 )
             if own := self.names["projections"]:
                 labels.require_plain(self.name, kind, found, own[0], self._count(found) == self._count(own))
+                if kind == "darks" and not self._are_alike(sets := names.in_sets(found)):
+                    raise labels.choice(self.name, kind, "sets of darks with other levels", sets)
             if others := self._neighbours.projections:
                 self.notes.append(f"All {kind} {SHARED} {others[0]}.")
         if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
             self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
 
-    def refuse_channels(self, axis_of: Callable[[PurePath], str | None], selection: Selection) -> None:
-        """A stack's only axis is its frames', whatever it is called. But not if there is a name for each angle."""
+    def refuse_a_further_axis(self, axis_of: Callable[[PurePath], str | None], has_range: bool) -> None:
+        """Equally long stacks are a table of images. They may follow each other, or differ by channel or repeat.
+
+        A list of angles shows which by its length, but a range fits any. `axis_of` names the axis inside a stack.
+        """
         files = self.names["projections"]
-        if 1 < (count := self._count(files[:1])) < len(files) and (axis := axis_of(files[0])) and axis not in selection:
-            raise several_runs(self.name, {"file": len(files), axis: count})
+        if len(files) < 2 or (pages := self._count(files[:1])) < 2:
+            return
+        are_equal = self._count(files) == pages * len(files) and min(pages, len(files)) <= _MOST_CHANNELS
+        is_open = are_equal and has_range and not self._was_chosen and not splits.is_named_as_a_part(files[-1])
+        if pages < len(files) and (axis := axis_of(files[0])) and (is_open or axis in _CHANNELS):
+            advice = f" If all are projections, confirm that with --projections '{names.pattern_of(files)}'."
+            raise several_runs(self.name, {"file": len(files), axis: pages}, advice * (axis not in _CHANNELS))
+        if is_open:
+            raise invalid(
+                f"{self.name} has equally long stacks, which may be channels or repeats: {listed(files)}. If so, name "
+                f"one with --projections. If they are one scan, give --projections '{names.pattern_of(files)}'."
+            )
 
     def projection_names(self) -> list[PurePath]:
         return self.names["projections"]
@@ -142,7 +162,9 @@ class NamedFrames(Contents):
         series = sorted(names.by_series(matches).values(), key=lambda some: len(str(some[0])))
         if len(series) == 1 or (self._may_be_split(series) and self._is_stack(series[0][0])):
             return series
-        raise invalid(f"The order of these images in {self.name} is not known: {_counted(series)}. {_in_order(series)}")
+        raise invalid(
+            f"The order of these images in {self.name} is not known: {names.counted(series)}. {_in_order(series)}"
+        )
 
     def _may_be_split(self, series: Sequence[Sequence[PurePath]]) -> bool:
         if len(series) != 2 or len(series[0]) != 1:
@@ -158,10 +180,10 @@ class NamedFrames(Contents):
         patterns = list(dict.fromkeys([*split, *long])) or list(series)
         parts = [series.pop(pattern) for pattern in patterns]
         pages = (len(self._frames_in(name)) for part in parts for name in part)
-        if len(parts) > 1 and not (len(parts) == len(split) and splits.are_cut_at_one_size(list(pages))):
+        if len(parts) > 1 and not (len(parts) == len(split) and splits.are_parts(parts[-1][-1], list(pages))):
             raise invalid(
-                f"{self.name} has several series of images: {_counted(parts)}. {_in_order(parts)} "
-                "If some are flats or darks, name them with --flats and --darks."
+                f"{self.name} has several series of images: {names.counted(parts)}. If some are flats or darks, "
+                f"name them with --flats and --darks. {_in_order(parts)}"
             )
         main = parts[-1] if parts else []
         if len(main) > 1 and all(len(set(field)) < len(main) for field in names.changing_numbers(main)):
@@ -173,6 +195,10 @@ class NamedFrames(Contents):
             self.notes.append(f"{STRAYS}: {listed(some[0] for some in series.values())}.")
         return parts
 
+    def _are_alike(self, sets: Sequence[Sequence[PurePath]]) -> bool:
+        """By the middle frame of each, since a first dark may be lit."""
+        return len(sets) < 2 or self._is_one_taking([some[len(some) // 2] for some in sets])
+
     def _is_one_taking(self, series: Sequence[PurePath]) -> bool:
         projection = next((frame for name in self.names["projections"] for frame in self._frames_in(name)), None)
         return are_one_taking([frame for name in series for frame in self._frames_in(name)], projection)
@@ -183,15 +209,12 @@ class NamedFrames(Contents):
         return False
 
 
-def _counted(series: Sequence[Sequence[PurePath]]) -> str:
-    return listed(f"{names.pattern_of(some)} ({len(some)})" for some in series)
-
-
 def _in_order(series: Sequence[Sequence[PurePath]]) -> str:
-    example = ",".join(map(names.pattern_of, sorted(series[:3], key=lambda some: len(str(some[0])))))
+    may_be_split = len(series) == 2 and splits.may_lead(series[0][0], series[1])
+    example = ",".join(names.patterns_of(series)) if may_be_split else "FIRST,SECOND"
     return (
         "If one of them is the whole scan, choose it with --projections 'PATTERN'. If they are all of its parts, name "
-        f"them in the order in which they were taken, as in --projections '{example}{',...' * (len(series) > 3)}'."
+        f"them in the order in which they were taken, as in --projections '{example}'."
     )
 
 

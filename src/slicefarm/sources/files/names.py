@@ -1,16 +1,17 @@
 """What the names of TIFF files, or of datasets with a frame each, say: the kind of frame, the series and the order."""
 
+import fnmatch
 import glob
 import itertools
 import re
 import statistics
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import PurePath
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
-from slicefarm.sources.files.contents import NameField
+from slicefarm.sources.files.contents import NameField, listed
 
 _NUMBER = re.compile(r"((?:(?<![^_ /])-)?[0-9]+(?:\.[0-9]+)?)")
 _DIGITS = re.compile(r"([0-9]+)")
@@ -64,7 +65,7 @@ def lateness(name: PurePath) -> int:
 
 
 def words(name: PurePath) -> list[str]:
-    return [word.lower() for word in _WORD.findall(_stem(name))]
+    return [word.lower() for word in _WORD.findall(re.sub(r"(?i)open[-_ ]?beam", "_openbeam_", _stem(name)))]
 
 
 def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]:
@@ -96,10 +97,36 @@ def says_only(kind: FrameKind, name: PurePath, scan: PurePath) -> bool:
     return bool(telling) and all(re.fullmatch(_KINDS[kind], word) for word in telling)
 
 
-def pattern_of(series: Sequence[PurePath]) -> str:
-    """For a flag. It has a star for each number that changes."""
-    parts = zip(*(_NUMBER.split(str(name)) for name in series), strict=False)
-    return "".join(glob.escape(some[0]) if len(set(some)) == 1 else "*" for some in parts)
+def pattern_of(series: Sequence[PurePath], beside: Collection[PurePath] = ()) -> str:
+    """For a flag. It has a wildcard for each number that changes, which matches nothing `beside` it if it can."""
+    split = _DIGITS if len({tuple(_DIGITS.split(str(name))[::2]) for name in series}) == 1 else _NUMBER
+    parts = list(zip(*(split.split(str(name)) for name in series), strict=False))
+    patterns = [
+        "".join(glob.escape(some[0]) if len(set(some)) == 1 else wildcard for some in parts)
+        for wildcard in ("*", "[0-9]*", "*[0-9]", "[0-9]*[0-9]")
+    ]
+    own, every = set(map(str, series)), list(map(str, (*series, *beside)))
+    return next((pattern for pattern in patterns if set(fnmatch.filter(every, pattern)) == own), patterns[0])
+
+
+def patterns_of(series: Sequence[Sequence[PurePath]]) -> list[str]:
+    every = list(itertools.chain(*series))
+    return [pattern_of(some, every if len(some) > 1 else ()) for some in series]
+
+
+def counted(series: Sequence[Sequence[PurePath]]) -> str:
+    return listed(f"{pattern} ({len(some)})" for pattern, some in zip(patterns_of(series), series, strict=True))
+
+
+def in_sets(series: Sequence[PurePath]) -> list[list[PurePath]]:
+    """Those that a second number tells apart, if the counter starts again in each."""
+    changing, sets = changing_numbers(series), defaultdict[float, list[PurePath]](list)
+    if len(by_series(series)) > 1 or len(changing) != 2 or any(map(_may_count, changing)):
+        return [list(series)]
+    with_gaps = [field for field in changing if not counts_through(list(set(field)))]
+    for number, name in zip((with_gaps or changing)[0], series, strict=True):
+        sets[number].append(name)
+    return [sets[number] for number in sorted(sets)]
 
 
 def by_series(names: Sequence[PurePath]) -> dict[str, list[PurePath]]:

@@ -117,9 +117,11 @@ class _Opening:
         if choices.projections and not isinstance(node := hdf5.get(file, choices.projections), h5py.Dataset):
             matching = functools.partial(_reached, file, choices.stopped_early)
             if node is None and (chosen := in_turn(choices.projections, matching)):
-                return self._named(file, hdf5_search.images(file), chosen, taken)
+                return self._named(file, choices, hdf5_search.images(file), chosen, taken)
             if inside := matching(choices.projections):  # Those in a group are still told apart by their names.
-                return self._named(file, inside, [], taken)
+                if len({name.parent for name in set(inside) - set(hdf5_search.images(file))}) > 1:
+                    raise invalid(f"Several groups have stacks: {listed(inside)}. Name the scan's with --projections.")
+                return self._named(file, choices, inside, [], taken)
         if choices.projections:  # An entry's keys and angles are for its own frames only.
             frames = hdf5.require(file, choices.projections)
             own = [
@@ -142,7 +144,7 @@ class _Opening:
             hdf5.refuse_broken_link(file, name)
         images = hdf5_search.images(file)
         if any(len(series) >= hdf5_search.SERIES for series in by_series(images).values()):
-            return self._named(file, images, [], taken)
+            return self._named(file, choices, images, [], taken)
         raise invalid(
             f"{file.filename} is neither DXchange nor NXtomo. Name its datasets with --projections, --angles, and "
             "either --image-key or --flats and --darks. Its stacks of frames: "
@@ -150,11 +152,18 @@ class _Opening:
         )
 
     def _named(
-        self, file: h5py.File, names: list[PurePath], chosen: list[Sequence[PurePath]], taken: Sequence[str]
+        self,
+        file: h5py.File,
+        choices: Choices,
+        names: list[PurePath],
+        chosen: list[Sequence[PurePath]],
+        taken: Sequence[str],
     ) -> Contents:
         others = [name for locator in taken for name in hdf5_search.matching(file, locator)]
         named = NamedFrames(file.filename, names, lambda name: self._frames(file, [name]), chosen, others)
-        named.refuse_channels(lambda name: "axis1" if file[str(name)].shape[1:-2] > (1,) else None, self._selection)
+        named.refuse_a_further_axis(
+            lambda name: "axis1" if file[str(name)].shape[1:-2] > (1,) else None, choices.angle_range is not None
+        )
         return named
 
     def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:

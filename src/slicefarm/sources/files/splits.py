@@ -9,6 +9,7 @@ from pathlib import PurePath
 
 _ENDING = re.compile(r"(\.ome)?\.tiff?$", re.I)
 _TAIL = re.compile(r"(?P<before>[-_ .@#]*\(?(?:file|part|stack|segment|x)?[-_ ]?)(?P<number>[0-9]+)\)?", re.I)
+_PART = re.compile(r"(?:(?:MM|NDTiff)Stack(?:_.*)?_|(?<![a-z])(?:file|part)[-_ ]?|^data_|@|[0-9]of)[0-9]+$", re.I)
 _SLACK = 0.1
 """Parts are cut at a size in bytes, so the numbers of their pages may differ by this share."""
 
@@ -24,9 +25,14 @@ def follows_at_once(first: PurePath, rest: Sequence[PurePath]) -> bool:
     return bool(tail and int(tail["number"]) <= 1 + bool(re.search(r"[a-z(]", tail["before"], re.I)))
 
 
-def are_cut_at_one_size(pages: Sequence[int]) -> bool:
-    """Unlike repeats of a scan, which are all equally long, and unlike a whole stack beside its own pieces."""
-    return pages[-1] < pages[0] and all(abs(count - pages[0]) <= _SLACK * pages[0] for count in pages[:-1])
+def is_named_as_a_part(name: PurePath) -> bool:
+    return bool(_PART.search(_ENDING.sub("", name.name)))
+
+
+def are_parts(last: PurePath, pages: Sequence[int]) -> bool:
+    """They are cut at one size, and a rest is left. Repeats of a scan would all be equally long."""
+    is_cut = pages[-1] < pages[0] and all(abs(count - pages[0]) <= _SLACK * pages[0] for count in pages[:-1])
+    return is_cut or (is_named_as_a_part(last) and min(pages[:-1]) >= (1 - _SLACK) * max(pages) > 1)
 
 
 def _tail(first: PurePath, name: PurePath) -> re.Match[str] | None:

@@ -16,8 +16,7 @@ from slicefarm.sources.files.contents import AngleList, Contents, Frame, listed,
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
 from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of
-from slicefarm.sources.files.tiff_axes import CHANNEL
-from slicefarm.sources.files.tiff_pages import channels_in, frames_in, pixel_size_um
+from slicefarm.sources.files.tiff_pages import axis_in, frames_in, pixel_size_um
 
 _SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 _ANGLE_FILE = re.compile(r".*(angle|theta|rotation).*\.(txt|csv|tsv|dat|npy)|.*\.(tlt|rawtlt|ang)|angles", re.I)
@@ -56,7 +55,7 @@ class TiffFile(Contents):
         beside = [PurePath(path.name) for path in matching(f"{glob.escape(own.name.partition('.')[0])}*", folder)]
         for rest in by_series([name for name in beside if splits.may_lead(own, [name])]).values():
             pages = [len(frames_in(folder / name, self._selection)) for name in (own, *rest)]
-            if splits.follows_at_once(own, rest) and splits.are_cut_at_one_size(pages):
+            if splits.follows_at_once(own, rest) and splits.are_parts(rest[-1], pages):
                 raise invalid(
                     f"{self._path} seems to go on in {rest[0]}. Give the folder {folder} in its place, with "
                     f"--projections '{pattern_of([own])},{pattern_of(rest)}'. If it is a whole scan, name just it."
@@ -89,7 +88,7 @@ class TiffFolder(NamedFrames):
             self._inside(taken),
             choices.sinograms,
         )
-        self.refuse_channels(lambda name: CHANNEL if channels_in(folder / name) > 1 else None, selection)
+        self.refuse_a_further_axis(lambda name: axis_in(folder / name), choices.angle_range is not None)
 
     def projection_names(self) -> list[PurePath]:
         return [self._folder / name for name in self.names["projections"]]

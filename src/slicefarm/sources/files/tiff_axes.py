@@ -9,6 +9,7 @@ from xml.etree import ElementTree
 import tifffile
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import is_file
 from slicefarm.sources.files.further_axes import Selection, described
 
 CHANNEL = "channel"
@@ -16,7 +17,7 @@ _NAMES = {"C": CHANNEL, "T": "time", "Z": "z"}
 
 
 def selected_pages(file: tifffile.TiffFile, path: Path, pages: int, selection: Selection) -> Sequence[int]:
-    if (places := _places_by_micromanager(file)) and len(places[CHANNEL]) == pages:
+    if (places := _places_by_micromanager(file)) and {*map(len, places.values())} == {pages}:
         fixed = selection.of(path, axes_of(file))
         return [page for page in range(pages) if all(places[axis][page] == index for axis, index in fixed.items())]
     if math.prod((sizes := axes_of(file)).values()) == pages:
@@ -33,11 +34,12 @@ def axes_of(file: tifffile.TiffFile) -> dict[str, int]:
     """Their sizes, with the slowest first."""
     if places := _places_by_micromanager(file):
         return {axis: max(indexes) + 1 for axis, indexes in places.items()}
-    page = file.pages.first
+    page, plain = file.pages.first, {"page": len(file.pages)}
     if page.is_ome and (images := ElementTree.fromstring(page.description).findall("{*}Image/{*}Pixels")):
-        order = reversed(images[0].attrib["DimensionOrder"][2:])
-        sizes = {_NAMES[letter]: int(images[0].attrib[f"Size{letter}"]) for letter in order}
-        return {"position": len(images), **sizes}
+        order = images[0].attrib["DimensionOrder"][:1:-1]
+        each = [{_NAMES[letter]: int(image.attrib[f"Size{letter}"]) for letter in order} for image in images]
+        if each.count(each[0]) == len(each) or any(sorted(sizes.values())[1] > 1 for sizes in each):
+            return {"position": len(each), **each[0]}
     if imagej := file.imagej_metadata:
         keys = {"time": "frames", "z": "slices", CHANNEL: "channels"}
         return {axis: int(imagej.get(key, 1)) for axis, key in keys.items()}
@@ -45,12 +47,18 @@ def axes_of(file: tifffile.TiffFile) -> dict[str, int]:
         about = json.loads(page.shaped_description or "")
         shape = about["shape"][:-1] if about["shape"][-1] == 1 < page.imagewidth else about["shape"]
         letters = about.get("axes") or "Q" * len(shape)
-        return {_NAMES.get(letters[k], f"axis{k}"): size for k, size in enumerate(shape[:-2])}
-    return {}
+        return {_NAMES.get(letters[k], f"axis{k}"): size for k, size in enumerate(shape[:-2])} or plain
+    return plain
 
 
 def _places_by_micromanager(file: tifffile.TiffFile) -> dict[str, list[int]]:
     """Each page's place on each axis. Its sizes are those of the plan, and it may cut a file between two channels."""
+    if file.is_ndtiff and is_file(listing := Path(file.filehandle.dirname, "NDTiff.index")):
+        entries = list(tifffile.read_ndtiff_index(listing))
+        own = [axes for axes, name, *_ in entries if name == file.filename]
+        values = {axis: dict.fromkeys(axes.get(axis) for axes, *_ in entries) for axis in entries[0][0]}
+        numbers = {axis: {value: k for k, value in enumerate(some)} for axis, some in values.items()}
+        return {axis: [numbers[axis][axes.get(axis)] for axes in own] for axis in values if own}
     index = (file.micromanager_metadata or {}).get("IndexMap")
     if index is None or not len(index := index[index[:, 4] > 0]):
         return {}

@@ -12,7 +12,7 @@ import tifffile
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files.contents import Frame, in_micrometres, reading
 from slicefarm.sources.files.further_axes import Selection
-from slicefarm.sources.files.tiff_axes import CHANNEL, axes_of, selected_pages
+from slicefarm.sources.files.tiff_axes import axes_of, selected_pages
 from slicefarm.sources.source import Pixels
 
 _FAILURES = (ValueError, RuntimeError, LookupError, TypeError, ArithmeticError, SyntaxError, struct.error)
@@ -65,9 +65,10 @@ def frames_in(path: Path, selection: Selection) -> list[Frame]:
         return frames if is_lone else [frames[page] for page in selected_pages(file, path, len(frames), selection)]
 
 
-def channels_in(path: Path) -> int:
+def axis_in(path: Path) -> str:
+    """The longest along which its pages lie."""
     with reading(path, *_FAILURES), _opened(path) as file:
-        return axes_of(file).get(CHANNEL, 1)
+        return max((sizes := axes_of(file)), key=sizes.__getitem__)
 
 
 def pixel_size_um(path: Path) -> float | None:

@@ -100,7 +100,7 @@ def reconstruct(task: Task, packed_frames: bytes) -> dict[int, Rounded]:
 def store(row: int, slices: Sum | dict[int, Rounded], scan_id: str) -> tuple[int, Record]:
     toolbox, packed = _toolbox(), pack_slice(slot("slices", row), *slices[row])
     stores, layout = toolbox.stores, toolbox.layout
-    first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.in_zone("tier"))
+    first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.members.in_zone("tier"))
     holders = toolbox.begin(stores.put_two_copies(first, scan_id, BlobBatch.of({packed.name: packed.blob}))).result()
     return row, Record(packed.digest, holders)
 

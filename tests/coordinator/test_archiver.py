@@ -11,6 +11,7 @@ from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.model.errors import unavailable
+from slicefarm.model.membership import Membership
 from slicefarm.model.records import ScanKeys, blob_name
 from tests.coordinator.stage import Stage, settings
 
@@ -18,12 +19,8 @@ from tests.coordinator.stage import Stage, settings
 class SlowArchive:
     """Has time to check two blobs a request."""
 
-    def __init__(self, config, sound, damaged):
-        self.nodes = {store.name: store for store in config.stores}
+    def __init__(self, sound, damaged):
         self.sound, self.damaged, self.asked_to_write = set(sound), set(damaged), set()
-
-    def machine_of(self, store):
-        return self.nodes[store].failure_domain
 
     async def find_in_archive(self, *asked):
         return await self.list_archived_blobs(*asked)
@@ -46,9 +43,9 @@ async def test_only_what_is_missing_or_damaged_is_written_again():
     stage.farm.upkeep.archiving_requested(scan)
     blobs = [blob_name(slot, record.digest) for slot, record in scan.records.items()]
     damaged, missing = {blobs[3], blobs[20]}, set(blobs[40:])
-    archive = SlowArchive(stage.config, set(blobs) - damaged - missing, damaged)
+    archive = SlowArchive(set(blobs) - damaged - missing, damaged)
     archiver = Archiver(
-        SimpleNamespace(farm=stage.farm, manifests=AsyncMock(), running_tier=lambda: list(archive.nodes)), archive
+        SimpleNamespace(farm=stage.farm, manifests=AsyncMock(), running_tier=stage.farm.fleet.running_tier), archive
     )
     for _ in range(200):
         if scan.header.archive != "done":
@@ -60,13 +57,13 @@ async def test_only_what_is_missing_or_damaged_is_written_again():
 async def test_a_store_that_takes_no_writes_leaves_no_manifest_in_the_ledger():
     stage = Stage(archive_dir="/archive")
     stage.finish(scan := stage.accept("g/a", settings(rows=8, columns=64, angles=40)))
-    archive = SlowArchive(stage.config, (), ())
+    archive = SlowArchive((), ())
 
     async def put_copy(store, *_):
         if store == "s0":
             raise unavailable("Read-only file system")
 
-    archive.put_copy, term = put_copy, SimpleNamespace(farm=stage.farm, running_tier=lambda: list(archive.nodes))
+    archive.put_copy, term = put_copy, SimpleNamespace(farm=stage.farm, running_tier=stage.farm.fleet.running_tier)
     for _ in range(40):
         await ManifestWriter(term, archive).write_for_archive(scan)
     assert archive.sound and not any(ScanKeys(scan.id).spare in write.put for write in stage.farm.catalog.writes)
@@ -76,8 +73,9 @@ async def test_a_store_that_takes_no_writes_leaves_no_manifest_in_the_ledger():
 async def test_a_manifest_goes_to_two_machines_although_one_store_of_a_machine_is_full(order):
     stage = Stage()
     stage.finish(scan := stage.accept("g/a", settings(rows=8, columns=64, angles=40)))
-    stores = SlowArchive(stage.config, (), ())
-    stores.nodes["s2"] = msgspec.structs.replace(stores.nodes["s2"], machine=stores.machine_of("s1"))
+    stores = SlowArchive((), ())
+    s0, s1, s2 = stage.config.stores
+    stage.farm.fleet.members = Membership([s0, s1, msgspec.structs.replace(s2, machine=s1.machine)])
 
     async def put_copy(store, *_):
         if store == "s1":

@@ -6,6 +6,7 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.repair import Copy, Targets, plan_repairs
 from slicefarm.coordinator.core.upkeep.room import Space
 from slicefarm.model.config import StoreNode
+from slicefarm.model.membership import Membership
 from slicefarm.model.records import Record, blob_name
 
 MACHINES = {"a": "m1", "a2": "m1", "b": "m2", "c": "m3", "n1": "w1", "n2": "w2"}
@@ -18,7 +19,7 @@ BLOB = blob_name("slices/0", "d1")
 
 def ample(stores, draining=()):
     spaces = {name: Space(1e12) for name, store in stores.items() if store.zone == "tier" and name not in draining}
-    return Targets(stores, spaces, lambda _: 0)
+    return Targets(Membership(stores.values()), spaces, lambda _: 0)
 
 
 def plan(holders, disks, ended=False, damaged=(), draining=()):

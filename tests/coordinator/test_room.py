@@ -22,7 +22,7 @@ DISK_BYTES = 1000 * SMALL.frame_bytes
 class SmallDisks(SetsOfNames):
     def __init__(self, cluster):
         super().__init__(cluster)
-        self.held = {store: defaultdict(set) for store in self.nodes}
+        self.held = {store: defaultdict(set) for store in self.members}
 
     def free_bytes(self, store):
         return DISK_BYTES - sum(size_of(blob) for blobs in self.held[store].values() for blob in blobs)
@@ -53,19 +53,19 @@ def size_of(blob):
 class Filling(Stage):
     def __init__(self, **fields):
         self.disks, self.scans = SmallDisks(config(**fields)), []
-        self._pairs = itertools.cycle(itertools.combinations(self.disks.nodes, 2))
+        self._pairs = itertools.cycle(itertools.combinations(self.disks.members, 2))
         super().__init__(**fields)
         term = Term(self.farm, self.disks)
         term.salvage = Salvage(self.farm.fleet, self.disks, MemoryLedger(self.ledger))
         self.auditor = Auditor(term, self.disks)
 
     def stores_report(self):
-        for store in self.disks.nodes.keys() - self.disks.silent:
+        for store in self.disks.members.keys() - self.disks.silent:
             sizes = {"free_bytes": int(self.disks.free_bytes(store)), "total_bytes": DISK_BYTES}
             self.farm.store_reported(StoreReport(name=store, boot="1", rates=self.rates, **sizes))
 
     def fills(self):
-        return [1 - self.disks.free_bytes(store) / DISK_BYTES for store in self.disks.nodes]
+        return [1 - self.disks.free_bytes(store) / DISK_BYTES for store in self.disks.members]
 
     def open(self, angles=12):
         self.scans.append(self.accept(f"g/{len(self.scans)}", settings(rows=4, columns=16, angles=angles)))

@@ -36,7 +36,7 @@ class SetsOfNames(Stores):
 
     def __init__(self, cluster):
         super().__init__(None, cluster, "tier")
-        self.blobs, self.marked = ({store: set() for store in self.nodes} for _ in range(2))
+        self.blobs, self.marked = ({store: set() for store in self.members} for _ in range(2))
         self.unreadable, self.silent, self.archive, self.manifests, self.scan_id = set(), set(), set(), {}, ""
 
     def reach(self, store):

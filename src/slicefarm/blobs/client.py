@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -46,18 +47,18 @@ _SLOWEST_BYTES_PER_S = 20e3
 
 class Stores:
     def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
-        self.nodes = {store.name: store for store in config.stores}
+        self.members = config.membership
         self.down: set[str] = set()
         """Those that the coordinator has not heard from just now."""
         self.crowded: dict[str, float] = {}
         self.greeter = Greeter(
-            self.nodes, lambda store: self._call(store, "/greetings", None, type(None)), self.is_down
+            self.members, lambda store: self._call(store, "/greetings", None, type(None)), self.is_down
         )
         """Its greetings also keep connections open, or every node would shake hands just as a scan begins."""
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
         self.session = session
-        self._urls = {store.name: config.url(store, seen_from) for store in config.stores}
+        self._url_of = functools.cache(functools.partial(config.url, seen_from=seen_from))
 
     @property
     def handshake(self) -> Handshake:
@@ -69,12 +70,6 @@ class Stores:
     def crowding(self, store: str) -> float:
         """How many times the usual amount it has under way, as the coordinator last said. It is at least 1."""
         return self.crowded.get(store, 1)
-
-    def machine_of(self, store: str) -> str:
-        return self.nodes[store].failure_domain
-
-    def in_zone(self, zone: Placement) -> list[str]:
-        return [name for name, store in self.nodes.items() if store.zone == zone]
 
     async def put_copy(self, store: str, scan_id: str, batch: BlobBatch, patient: bool = False) -> None:
         """One that is `patient` gives up only on silence."""
@@ -215,7 +210,7 @@ class Stores:
         self, method: str, store: str, path: str, body: Bytes, timeout_s: float | None, headers: Mapping[str, str] = {}
     ) -> Bytes:
         answer = await pool_of(self.session).request(
-            method, self._urls[store], path, body, headers, timeout_s=timeout_s
+            method, self._url_of(self.members[store]), path, body, headers, timeout_s=timeout_s
         )
         self.greeter.answered(store)
         return answer

@@ -32,7 +32,7 @@ class ManifestReader:
 
     async def read(self, scan_id: str, manifest: Record, running: list[str] | None = None) -> dict[str, bytes]:
         """Raises a 503, whose code is `MANIFEST_MISSING` if every store that is `running` says that it has no copy."""
-        stores, lacking = self._stores.in_zone("tier") if running is None else running, set[str]()
+        stores, lacking = self._stores.members.in_zone("tier") if running is None else running, set[str]()
         name = blob_name(MANIFEST_SLOT, manifest.digest)
         hedger = self._from_disks if manifest.holders else self._from_archive
 

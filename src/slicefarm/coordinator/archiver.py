@@ -57,10 +57,10 @@ class Archiver:
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
-        stores = {name: self._stores.nodes[name] for name in self._term.running_tier()}
+        stores = self._term.running_tier()
         failure = unavailable("What is left has no copy in the tier just now, or no second machine can check it.")
         if scan.id not in self._inherited:
-            self._inherited[scan.id] = set(await self._stores.list_archived_blobs(next(iter(stores)), scan.id))
+            self._inherited[scan.id] = set(await self._stores.list_archived_blobs(stores[0], scan.id))
         inherited = self._inherited[scan.id]
 
         async def copy(batch: Batch) -> None:
@@ -82,7 +82,8 @@ class Archiver:
                 inherited.difference_update(slots)  # The file system may have been replaced by an empty one.
 
         before = len(checked)
-        await asyncio.gather(*map(copy, plan_batches(left, stores, scan.blob_bytes, random.Random())))
+        batches = plan_batches(left, self._farm.fleet.members, stores, scan.blob_bytes, random.Random())
+        await asyncio.gather(*map(copy, batches))
         if len(checked) == before:
             raise failure
 

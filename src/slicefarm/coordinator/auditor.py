@@ -160,7 +160,9 @@ class Auditor:
         header, salvage, draining = entry.header, self._term.salvage, self._farm.fleet.draining
         records, listings = await salvage.records(header, ""), await salvage.listings(header)
         if failure.code == MANIFEST_MISSING and (manifest := header.manifest):
-            could_have_it = {*manifest.holders, *self._stores.in_zone("tier")} - (draining - {*manifest.holders})
+            could_have_it = {*manifest.holders, *self._stores.members.in_zone("tier")} - (
+                draining - {*manifest.holders}
+            )
             # It is read again, since a store may have got its files back between the first read and the listing.
             blob = blob_name(MANIFEST_SLOT, manifest.digest)
             sound = await self._read(
@@ -491,7 +493,7 @@ class Auditor:
             self._farm.upkeep.layout_found(scan, layout)
 
     def _layout(self, kept: dict[str, set[str]], ended: bool) -> str:
-        return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.nodes, ended)
+        return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.members, ended)
 
     def _targets(self, scan: Scan | None = None) -> Targets:
         """Without the scan, the sizes of its blobs are unknown."""
@@ -501,7 +503,7 @@ class Auditor:
                 return _USUAL_BLOB_BYTES
             return scan.settings.frame_bytes if _is_a_frame(slot) else scan.settings.packed_slice_bytes
 
-        return Targets(self._stores.nodes, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
+        return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
 
 
 def _lacks_records(scan: Scan) -> bool:

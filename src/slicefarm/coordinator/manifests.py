@@ -24,6 +24,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import FORMAT, Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
@@ -54,7 +55,7 @@ class Written:
 class ManifestWriter:
     def __init__(self, term: _Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._hedger, self._complaints = Hedger(machine_of=lambda store: stores.machine_of(store)), Complaints(log)
+        self._hedger, self._complaints = Hedger(machine_of=term.farm.fleet.members.machine_of), Complaints(log)
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
 
@@ -146,13 +147,13 @@ class ManifestWriter:
 
     async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:
         """It goes by way of any store whose disk takes it, and is erased there afterwards."""
-        stores, machine_of = self._hedger.best_first(self._term.running_tier()), self._stores.machine_of
-        if len(set(map(machine_of, stores))) < 2:
+        stores, members = self._hedger.best_first(self._term.running_tier()), self._farm.fleet.members
+        if members.machines(stores) < 2:
             raise unavailable("No second machine can check the archive just now.")
         digest, batch = pack_manifest(values)
         request = ArchiveRequest(scan.id, list(batch.blobs))
         (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), len(batch.body))
-        checker = self._hedger.best_first([store for store in stores if machine_of(store) != machine_of(writer)])[0]
+        (checker,) = place(members, 1, map(Offer, self._hedger.best_first(stores)), beside=[writer])
         await self._stores.write_to_archive(writer, request)
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
             raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")

@@ -135,7 +135,11 @@ class _Coordinator:
                 term.keep_looking_at_stalled_scans(),
                 auditor.keep_auditing(),
                 *(keep_calling_back(farm, stores, store) for store in farm.fleet.stores),
-                *(keep_asking_for_archive(farm, stores, s) for s in stores.in_zone("tier") if self._config.archive_dir),
+                *(
+                    keep_asking_for_archive(farm, stores, s)
+                    for s in stores.members.in_zone("tier")
+                    if self._config.archive_dir
+                ),
                 Prober(term, stores).keep_probing(),
             )
         finally:

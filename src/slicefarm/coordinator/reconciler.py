@@ -129,7 +129,7 @@ class Reconciler:
             return await self._compare(headers, archives)
         self._failed_last_time = not all_told
         for name, header in headers.items():
-            unchanged = has_layout(header, answers, self._stores.nodes)
+            unchanged = has_layout(header, answers, self._stores.members)
             if not unchanged or self._has_work(name, header):
                 # Reported losses need not hold up those who wait for repairs.
                 news = bool(header.layout) and not unchanged and name not in self._farm.losses
@@ -151,7 +151,7 @@ class Reconciler:
         answers, all_told = await self._broadcast.ask(
             "summarise scans", lambda s: self._stores.summarise(s, [header.id])
         )
-        return all_told and has_layout(header, answers, self._stores.nodes)
+        return all_told and has_layout(header, answers, self._stores.members)
 
     def _has_work(self, name: str, header: Header) -> bool:
         unfinished = bool(header.archive) or (header.ended and not header.manifest)

@@ -53,7 +53,7 @@ class Reliance:
         answers, _ = await self._broadcast.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
         answers.pop(self._store, None)
         for name, header in headers.items():
-            is_whole = header.ended and has_layout(header, answers, self._stores.nodes)
+            is_whole = header.ended and has_layout(header, answers, self._stores.members)
             if header.on_stores and not is_whole and await self._may_rely(name, header):
                 relying[name] = header
         return relying

@@ -17,7 +17,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members
-from slicefarm.model.config import ClusterConfig, Node, StoreNode, node_named
+from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
 from slicefarm.net.expiry import Expiry
@@ -57,7 +57,7 @@ class RollCaller:
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
             is_able = time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._expiry.has_passed()
-            nodes = _described([*self._config.stores, *self._config.ledgers])
+            nodes = _described(self._config, self._config.membership)
             return message_response(_Candidacy(is_able and self._is_prepared(), nodes))
 
         return web.post(_PATH, could_lead)
@@ -72,7 +72,7 @@ class RollCaller:
             voters = max((sum(seat.votes for seat in it.seats) for it in members.values()), default=0)
             # A store that is being added or removed is listed, but does not run.
             farm = leading()
-            needed = _described([*(it for it in config.stores if farm and farm.fleet.is_up(it.name)), *config.ledgers])
+            needed = _described(config, filter(farm.fleet.is_up, config.membership) if farm else ())
             coordinators = [] if self._expiry.has_passed() else [self._name]
             coordinators += [name for name, it in standbys.items() if it.could_lead and it.nodes >= needed]
             able_since = {name: able_since.get(name, time.monotonic()) for name in coordinators if name != self._name}
@@ -94,9 +94,8 @@ class RollCaller:
         return answers
 
 
-def _described(nodes: Iterable[Node]) -> set[str]:
+def _described(config: ClusterConfig, stores: Iterable[str]) -> set[str]:
     """By all that a leader acts on. Folders may differ, since they move without a restart of the coordinators."""
-    return {
-        f"{node.name} {node.url}" + (f" {node.zone} {node.failure_domain}" if isinstance(node, StoreNode) else "")
-        for node in nodes
-    }
+    members = config.membership
+    described = {f"{name} {members[name].url} {members[name].zone} {members.machine_of(name)}" for name in stores}
+    return described | {f"{node.name} {node.url}" for node in config.ledgers}

@@ -85,7 +85,7 @@ class Salvage:
         return None
 
     def _tier(self) -> list[str]:
-        names = [name for name in self._stores.in_zone("tier") if self._fleet.is_up(name)]
+        names = self._fleet.running_tier()
         return random.sample(names, len(names))
 
     async def records(self, header: Header, reader: str) -> dict[str, Record]:

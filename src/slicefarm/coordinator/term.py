@@ -231,7 +231,7 @@ class Term:
 
     def running_tier(self) -> list[str]:
         """The stores that can reach the archive, in random order. Raises a 503 if there is none."""
-        names = [s.name for s in self.farm.config.stores if s.zone == "tier" and self.farm.fleet.is_up(s.name)]
+        names = self.farm.fleet.running_tier()
         if not names:
             raise unavailable("No store of the tier was heard from just now.")
         return random.sample(names, len(names))

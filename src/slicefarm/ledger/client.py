@@ -277,7 +277,7 @@ class Ledger:
 async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = "tier") -> AsyncIterator[Ledger]:
     """The ledger as `node` sees it. Nothing is sent until the first call."""
     urls = [config.url(member, seen_from) for member in config.ledgers]
-    is_node = any(each.name == node.name for each in (*config.coordinators, *config.stores))
+    is_node = any(each.name == node.name for each in (*config.coordinators, *config.membership.values()))
     async with (
         kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark_file,
         node_session(config) as session,

@@ -65,7 +65,7 @@ class _Generation(msgspec.Struct):
 class Vetter:
     def __init__(self, config: ClusterConfig, back_end: BackEnd, clock: Callable[[], float] = time.monotonic) -> None:
         self._back_end, self._clock, self._complaints = back_end, clock, Complaints(logging.getLogger(__name__))
-        self._stores = {node.name: machine_of(config, node) for node in config.stores}
+        self._stores = {node.name: machine_of(config, node) for node in config.membership.values()}
         self._machines = {node.name: machine_of(config, node) for node in config.coordinators} | self._stores
         self._has_one_disk = not config.uses_etcd
         self._strangers: dict[str, tuple[float, str | None]] = {}
@@ -174,7 +174,7 @@ def machine_of(config: ClusterConfig, node: Node) -> str | None:
     """None for a coordinator alone, whose host may be a second address of any machine."""
     if len({each.host for each in config.nodes}) == 1:
         return node.name
-    return {store.host: store.failure_domain for store in config.stores}.get(node.host)
+    return {store.host: config.membership.machine_of(name) for name, store in config.membership.items()}.get(node.host)
 
 
 def _last(stamps: Stamps, callers: Iterable[str]) -> int:

@@ -34,10 +34,11 @@ def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
         if not Path(node.data_dir).is_absolute():
             yield f"The data_dir of {node.name} is relative, so it depends on where the node is started."
     if len({node.host for node in config.nodes}) > 1:
+        members = config.membership
         for role, machines, least, effect in (
             ("ledgers", {node.host for node in config.ledgers}, 3, "stops the cluster"),
             ("coordinators", {node.host for node in config.coordinators}, 2, "stops all scans"),
-            ("stores", {s.failure_domain for s in config.stores if s.zone == "tier"}, 3, "stops the taking of frames"),
+            ("stores", set(map(members.machine_of, members.in_zone("tier"))), 3, "stops the taking of frames"),
         ):
             if len(machines) < least:
                 yield f"{role} are on fewer than {least} machines, so the loss of one {effect}."

@@ -1,10 +1,11 @@
 """The cluster's configuration: one TOML file, which each role gets with its own keys in place of the secret."""
 
 import difflib
+import functools
 import ipaddress
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, ClassVar, Literal, TypeVar
 from urllib.parse import urlsplit
@@ -13,6 +14,7 @@ import msgspec
 
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import invalid
+from slicefarm.model.membership import Membership
 from slicefarm.model.roles import Role
 
 Placement = Literal["tier", "nodes"]
@@ -73,10 +75,6 @@ class StoreNode(Node, frozen=True, kw_only=True):
     cores: Count | None = None
     """Defaults to all that it may run on, up to 16."""
 
-    @property
-    def failure_domain(self) -> str:
-        return self.machine or self.host
-
 
 class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """Defaults for every worker. Workers listen on no port and need not be listed."""
@@ -117,13 +115,16 @@ class Capacities(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Millions of detector pixels that one core of a worker adds in a second."""
 
 
-class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+class ClusterConfig(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True, dict=True
+):
     secret: Annotated[str, msgspec.Meta(min_length=32)] = ""
     """Every token and certificate is derived from it. Of the nodes, only coordinators need it."""
     ledgers: list[LedgerNode]
     """One is a SQLite ledger. Three or five are etcd members."""
     coordinators: list[Node]
     stores: list[StoreNode]
+    """Roles ask `membership` instead."""
     tls: bool | None = None
     """Turns TLS on or off for every node."""
     authority: str | None = None
@@ -183,8 +184,12 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         if self.archive_after_s and not self.archive_dir:
             raise ValueError("archive_after_s needs an archive_dir")
         for zone in {"tier", self.placement}:
-            if len({store.failure_domain for store in self.stores if store.zone == zone}) < 2:
+            if self.membership.machines(self.membership.in_zone(zone)) < 2:
                 raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}: see host and machine")
+
+    @functools.cached_property
+    def membership(self) -> Membership:
+        return Membership(self.stores)
 
     @property
     def nodes(self) -> list[Node]:
@@ -223,14 +228,6 @@ def node_named(nodes: list[AnyNode], name: str) -> AnyNode:
         if node.name == name:
             return node
     raise invalid(f"The configuration has no such node as {name!r}. It lists {', '.join(n.name for n in nodes)}.")
-
-
-def one_a_machine(names: Iterable[str], stores: Mapping[str, StoreNode]) -> list[str]:
-    """The first of these stores on each machine, in the order given."""
-    by_machine: dict[str, str] = {}
-    for name in names:
-        by_machine.setdefault(stores[name].failure_domain, name)
-    return list(by_machine.values())
 
 
 def load_config(path: Path) -> ClusterConfig:

@@ -57,7 +57,7 @@ def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
         run_loop(_help(config, node, recent, bounds, number, channel))
 
     keep_freed_memory()
-    node = node_named(config.stores, name)
+    node = node_named([*config.membership.values()], name)
     recent, bounds = RecentFrames(), Bounds(cores_of(node))
     return _own(config, node, recent, bounds, fork_helpers(cores_of(node) - 1, run_helper))
 
@@ -72,7 +72,7 @@ async def _own(
 async def _serve(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
 ) -> None:
-    outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers, node, config.stores)
+    outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers, node, config.membership.values())
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
@@ -148,7 +148,7 @@ async def _join(node: StoreNode, ledger: Ledger, stores: Stores) -> None:
 
 
 async def _keep_greeting(node: StoreNode, stores: Stores) -> None:
-    peers = {*stores.in_zone("tier"), *stores.in_zone(node.zone)} - {node.name}
+    peers = {*stores.members.in_zone("tier"), *stores.members.in_zone(node.zone)} - {node.name}
     await stores.greeter.keep_greeting(peers, _TIER_GREETS_EVERY_S if node.zone == "tier" else GREET_EVERY_S)
 
 

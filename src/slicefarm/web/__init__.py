@@ -26,8 +26,9 @@ def routes(config: ClusterConfig) -> list[web.RouteDef]:
     bodies = {file.name: file.read_bytes() for file in files(__name__).joinpath("page").iterdir()}
     bodies["endpoints.json"] = msgspec.json.encode(endpoints)
     bodies["settings.json"] = msgspec.json.encode([_described(name) for name in SETTINGS])
+    store_urls = [config.url(store, "tier") for store in config.membership.values()]
     headers = {
-        "Content-Security-Policy": _policy([*endpoints, *(config.url(store, "tier") for store in config.stores)]),
+        "Content-Security-Policy": _policy([*endpoints, *store_urls]),
         "X-Content-Type-Options": "nosniff",
         "Referrer-Policy": "no-referrer",
         "Cache-Control": "no-cache",

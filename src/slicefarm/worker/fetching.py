@@ -33,7 +33,7 @@ class Fetcher:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage = stores, usage
         self._hedger = Hedger(is_down=stores.is_down)
-        self._tier = stores.in_zone("tier")
+        self._tier = stores.members.in_zone("tier")
         self._complaints = Complaints(log)
 
     async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
@@ -87,7 +87,7 @@ class Fetcher:
         for position in positions:
             by_holders[scan.frames[position].holders].append(position)
         groups = self._share_archived(by_holders.pop((), []), avoiding)
-        usable = self._stores.nodes.keys() - {avoiding}  # A record may name one that has left the configuration.
+        usable = self._stores.members.keys() - {avoiding}  # A record may name one that has left the configuration.
         left = [(stores, some) for holders, some in by_holders.items() if (stores := usable.intersection(holders))]
         while left:
             held = Counter[str]()

@@ -18,9 +18,9 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed, pack_slice, unpack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import Rounded
-from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import Part, Usage
+from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.hedging import Hedger
@@ -107,9 +107,9 @@ class Layering:
 
     def _next_pair(self) -> tuple[str, ...]:
         """At a crowded store, an early layer would delay frames."""
-        running = [store for store in self._stores.in_zone("tier") if not self._stores.is_down(store)]
-        ranked = sorted(self._hedger.best_first(running), key=lambda store: self._stores.crowding(store) > _CROWDED)
-        return tuple(one_a_machine(ranked, self._stores.nodes)[:2])
+        running = [store for store in self._stores.members.in_zone("tier") if not self._stores.is_down(store)]
+        offers = [Offer(s, (self._stores.crowding(s) > _CROWDED,)) for s in self._hedger.best_first(running)]
+        return tuple(place(self._stores.members, 2, offers))
 
 
 def _pack(row: int, top: Rounded, below: tuple[Packed, ...]) -> Packed | None:

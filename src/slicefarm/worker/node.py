@@ -104,7 +104,7 @@ class _Worker:
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
-        self._conveyor = Conveyor[Pixels](settings, len(stores.in_zone("tier")))
+        self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
         self._usage, self._news = Usage(), Bell()
         self._from_stores, self._from_archive, self._back = Path(), Path(), Path()
         self._leader, self._stores = leader, stores
@@ -134,7 +134,7 @@ class _Worker:
     async def run(self) -> None:
         await run_together(
             self._keep_in_touch(),
-            self._stores.greeter.keep_greeting(self._stores.in_zone("tier")),
+            self._stores.greeter.keep_greeting(self._stores.members.in_zone("tier")),
             self._leader.keep_greeting(),
             *(self._keep_stepping(partial(self._fetch_a_chunk, archive)) for archive in [False, True] * _FETCH_LANES),
             *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),

@@ -50,12 +50,12 @@ class Returner:
         """The store on this machine, then others in the zone, then the tier; but suspects after all of those."""
 
         def rank(name: str) -> tuple[bool, bool, bool]:
-            store = self._stores.nodes[name]
+            store = self._stores.members[name]
             return (
                 self._hedger.suspects(name),
                 store.zone != zone,
-                zone == "tier" or store.failure_domain != self._machine,
+                zone == "tier" or self._stores.members.machine_of(name) != self._machine,
             )
 
-        names = [name for name, store in self._stores.nodes.items() if store.zone in (zone, "tier")]
+        names = [name for name, store in self._stores.members.items() if store.zone in (zone, "tier")]
         return sorted(self._hedger.best_first(names), key=rank)

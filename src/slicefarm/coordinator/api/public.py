@@ -70,9 +70,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time())
     elif (scan := await term.scan(name)).origin or not _is_a_repeat(scan.declared, settings):
         raise _name_taken(name)
-    tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
-    tier.sort(key=lambda store: not farm.fleet.is_up(store.name))
-    return json_response(Accepted([store.url for store in tier], tail_s), 201 if new else 200)
+    return json_response(Accepted([store.url for store in farm.fleet.ingest_stores()], tail_s), 201 if new else 200)
 
 
 @_listing_refusals

@@ -19,6 +19,7 @@ from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Windows, WorkerReport
+from slicefarm.model.placement import room_for_pairs
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -143,7 +144,8 @@ class Fleet:
         """Time since this coordinator took over, not counting any for which it was paused or cut off."""
         self.workers: dict[str, Worker] = {}
         """By boot."""
-        self.stores = {node.name: Store(node) for node in config.stores}
+        self.members = config.membership
+        self.stores = {name: Store(node) for name, node in self.members.items()}
         self.stores_down: list[str] = []
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
@@ -248,6 +250,19 @@ class Fleet:
     def tier_in_use(self) -> list[Store]:
         stores = (store for name, store in self.stores.items() if name not in self.draining)
         return [store for store in stores if store.report and not store.lost and store.node.zone == "tier"]
+
+    def running_tier(self) -> list[str]:
+        """Those that are up, whether or not they are draining."""
+        return list(filter(self.is_up, self.members.in_zone("tier")))
+
+    def ingest_stores(self) -> list[StoreNode]:
+        """Where a scan's frames are sent. Those that are down come last."""
+        names = [name for name in self.members.in_zone("tier") if name not in self.draining]
+        return [self.members[name] for name in sorted(names, key=lambda name: not self.is_up(name))]
+
+    def room_bytes(self, spare: bool) -> float | None:
+        """For data that needs two copies in the tier, as `room_for_pairs` has it."""
+        return room_for_pairs(self.members, {store.node.name: store.free_bytes for store in self.tier_in_use()}, spare)
 
     def store_cores(self) -> list[int]:
         """Of each store of the tier that is in use."""

@@ -116,8 +116,7 @@ class Publishing:
             self.set_aside(first.report.boot, cause)
 
     def _is_safe(self, record: Record) -> bool:
-        stores = self._fleet.stores
-        return len({stores[name].node.failure_domain for name in record.holders if name in stores}) >= 2
+        return self._fleet.members.machines(record.holders) >= 2
 
     def _keeps_copies(self, store: str) -> bool:
         return self._fleet.is_up(store) and store not in self._fleet.draining

@@ -165,6 +165,6 @@ class PartService:
                 del self._by_part[scan_id, name]
 
     def _peer(self, request: web.Request) -> str:
-        if (peer := request.query.get("peer", "")) and (peer == self._name or peer not in self._stores.nodes):
+        if (peer := request.query.get("peer", "")) and (peer == self._name or peer not in self._stores.members):
             raise invalid(f"{peer!r} is no peer of this store.")
         return peer

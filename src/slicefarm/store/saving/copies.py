@@ -28,7 +28,7 @@ _DISK_SILENCE_S = 60.0
 class Writer(abc.ABC):
     def __init__(self, node: StoreNode, stores: Stores, drains: Drains) -> None:
         self._node, self._stores, self.drains = node, stores, drains
-        self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, machine_of=stores.machine_of)
+        self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, machine_of=stores.members.machine_of)
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 
@@ -54,7 +54,7 @@ class Writer(abc.ABC):
     ) -> tuple[str, ...]:
         """Calls `write` for this store, then the peer, then others, until two on different machines have succeeded."""
         draining, sealed = await self.drains.current()
-        stores = self._hedger.best_first([s for s in self._stores.in_zone(self._node.zone) if s not in sealed])
+        stores = self._hedger.best_first([s for s in self._stores.members.in_zone(self._node.zone) if s not in sealed])
         stores.sort(key=lambda s: (self._hedger.suspects(s), s != self._node.name, s != peer))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))

@@ -250,7 +250,7 @@ class ReaderService:
         onward = msgspec.structs.replace(link, holders=link.holders[1:])
         if not onward.holders:
             raise unavailable(f"No store could serve this just now.{cause}")
-        url = self._config.url(node_named(self._config.stores, onward.holders[0]), "tier")
+        url = self._config.url(node_named([*self._config.membership.values()], onward.holders[0]), "tier")
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
 
 

@@ -36,7 +36,7 @@ def describe(config: ClusterConfig) -> Json:
     schemas = _Schemas()
     servers = {
         "coordinators": [{"url": node.url} for node in config.coordinators],
-        "stores": [{"url": store.url} for store in config.stores if store.zone == "tier"],
+        "stores": [{"url": store.url} for store in config.membership.values() if store.zone == "tier"],
     }
     paths: dict[str, Json] = {}
     for operation in OPERATIONS:

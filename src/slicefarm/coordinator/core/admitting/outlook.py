@@ -26,7 +26,6 @@ from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
-from slicefarm.model.placement import room_for_pairs
 from slicefarm.model.scan import ScanSettings
 
 Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]
@@ -236,4 +235,4 @@ class Outlook:
 
 def room_bytes(fleet: Fleet) -> float | None:
     """For data that needs two copies in the tier, with a machine to spare. None if two machines are not running."""
-    return room_for_pairs({store.node: store.free_bytes for store in fleet.tier_in_use()}, spare=True)
+    return fleet.room_bytes(spare=True)

@@ -39,7 +39,7 @@ def judge(farm: Farm, leader: str) -> Health:
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
     up_tier = {name for name in up if in_use[name].node.zone == "tier"}
     tier = [name for name in up_tier if up[name].free_bytes > 0]
-    machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
+    machines = fleet.members.machines(name for name in tier if up[name].takes_writes)
     blind = farm.audits.without_archive  # If all are, the archive is at fault, and its scans are called unreachable.
     seeing, shut_out = up_tier - blind.keys(), farm.audits.shut_out  # So it is if all that see it fail on one folder.
     failing = (shut_out if seeing - shut_out.keys() else {}) | (blind if seeing else {}) | farm.audits.uncallable
@@ -50,7 +50,7 @@ def judge(farm: Farm, leader: str) -> Health:
     proofs = [*(it.answering for it in up.values()), *(it.answering or it.reaches for it in at_work)]
     unproven = {name for name in peers if any(proof is not None and name not in proof for proof in proofs)}
     unsound = unproven.union(troubled, *cut_stores.values())
-    sound_machines = len({in_use[name].node.failure_domain for name in tier if name not in unsound})
+    sound_machines = fleet.members.machines(name for name in tier if name not in unsound)
     silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
     has_two_copies = not farm.upkeep.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())

@@ -33,7 +33,7 @@ class Probes:
     def __init__(self, fleet: Fleet, config: ClusterConfig) -> None:
         self._fleet, self._link_is_stated = fleet, config.link_mb_s is not None
         self._subjects = {} if config.capacities else _SUBJECTS
-        self._is_spread = len({store.host for store in config.stores}) > 1
+        self._is_spread = len({store.host for store in config.membership.values()}) > 1
         """Its disks and link may be too fast for a short probe, so a thorough one follows."""
         self._nodes: tuple[set[str], int] = set(), 0
         """The boots of the tier's stores, and the number of workers behind the link."""

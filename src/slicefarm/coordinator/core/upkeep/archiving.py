@@ -10,8 +10,10 @@ import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, BLOB_PATTERN
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.membership import Membership
+from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
 
 BATCH_BYTES = 100e6
@@ -48,7 +50,7 @@ def batch_size(blob_bytes: int) -> int:
 
 
 def plan_batches(
-    records: Mapping[str, Record], stores: Mapping[str, StoreNode], blob_bytes: int, dice: random.Random
+    records: Mapping[str, Record], members: Membership, stores: Collection[str], blob_bytes: int, dice: random.Random
 ) -> list[Batch]:
     """One round for these running stores of the tier. Holders are drawn afresh, so a bad copy costs only a round."""
     most = batch_size(blob_bytes)
@@ -58,8 +60,7 @@ def plan_batches(
             slots[dice.choice(holders)].append(slot)
     ring = dice.sample(sorted(stores), len(stores))
     batches = []
-    for place, writer in enumerate(ring):
-        others = (s for s in ring[place:] + ring[:place] if stores[s].failure_domain != stores[writer].failure_domain)
-        if slots[writer] and (checker := next(others, None)):
-            batches.append(Batch(writer, checker, slots[writer]))
+    for turn, writer in enumerate(ring):
+        if slots[writer] and (checkers := place(members, 1, map(Offer, ring[turn:] + ring[:turn]), beside=[writer])):
+            batches.append(Batch(writer, checkers[0], slots[writer]))
     return batches

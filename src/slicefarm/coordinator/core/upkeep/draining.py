@@ -6,8 +6,8 @@ from dataclasses import replace
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.upkeep.repair import Copy, Targets
-from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem
+from slicefarm.model.placement import Offer, place
 
 
 def check_drain(name: str, fleet: Fleet, workers: Container[str]) -> None:
@@ -16,8 +16,7 @@ def check_drain(name: str, fleet: Fleet, workers: Container[str]) -> None:
         if name not in workers:
             raise Problem(404, "unknown_node", f"No store or worker is named {name!r}.")
         return
-    staying = [store.node for store in fleet.stores.values() if store.node.name not in {name, *fleet.draining}]
-    if len({node.failure_domain for node in staying if node.zone == "tier"}) < 2:
+    if fleet.members.machines({*fleet.members.in_zone("tier")} - {name, *fleet.draining}) < 2:
         raise Problem(
             409, "conflict", f"Without {name!r} the tier has no two machines for two copies. Add a store first."
         )
@@ -25,17 +24,9 @@ def check_drain(name: str, fleet: Fleet, workers: Container[str]) -> None:
 
 def is_needed_for_frames(name: str, fleet: Fleet) -> bool:
     """Whether this draining store takes frames, and fewer than two machines that stay do."""
-    able = [
-        store.node
-        for each, store in fleet.stores.items()
-        if store.node.zone == "tier"
-        and fleet.is_up(each)
-        and (it := store.report)
-        and it.takes_writes
-        and it.free_bytes
-    ]
-    staying = {node.failure_domain for node in able if node.name not in fleet.draining}
-    return len(staying) < 2 and fleet.stores[name].node in able
+    reports = (fleet.stores[store].report for store in fleet.running_tier())
+    able = {report.name for report in reports if report and report.takes_writes and report.free_bytes}
+    return name in able and fleet.members.machines(able - fleet.draining) < 2
 
 
 def plan_hand_over(
@@ -47,11 +38,11 @@ def plan_hand_over(
 
     Returns the copies to make, and the summary of each draining store that holds only what is handed over.
     """
-    copies, done, stores = list[Copy](), set[str](), targets.stores
+    copies, done = list[Copy](), set[str]()
     for blob in sorted(blobs):
         sound = [store for store, listing in listings.items() if blob in listing.sound]
         holders = sound or [store for store, listing in listings.items() if blob in listing.damaged]
-        staying = one_a_machine([store for store in holders if store not in draining], stores)
+        staying = place(targets.members, 2, [Offer(store) for store in holders if store not in draining])
         if len(staying) >= 2:
             done.add(blob)
         # Two copies are seldom damaged in the same place, so each gets its turn.

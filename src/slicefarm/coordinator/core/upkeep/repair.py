@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import UNREADABLE, Listing, summary_of
 from slicefarm.coordinator.core.upkeep.room import Space
-from slicefarm.model.config import StoreNode, one_a_machine
+from slicefarm.model.membership import Membership
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name, blob_slot
 
@@ -30,7 +30,7 @@ class Copy:
 class Targets:
     """Finds stores for the new copies of one scan, and charges each copy against its target's room."""
 
-    stores: Mapping[str, StoreNode]
+    members: Membership
     spaces: Mapping[str, Space]
     """Of those that may get copies."""
     size_of: Callable[[str], float]
@@ -45,7 +45,7 @@ class Targets:
     ) -> Copy | None:
         offers = (
             Offer(
-                self.stores[store],
+                store,
                 drawbacks=(self.shunned.get(store, 0),),
                 room_bytes=space.room_bytes(below_mark) - self._planned_bytes[store],
                 load=self._planned[store] + len(listings[store].sound),
@@ -54,7 +54,7 @@ class Targets:
             if store in listings
         )
         size_bytes = self.size_of(blob_slot(blob))
-        for target in place(1, offers, size_bytes, beside=[self.stores[store] for store in staying]):
+        for target in place(self.members, 1, offers, size_bytes, beside=staying):
             self._planned[target] += 1
             self._planned_bytes[target] += size_bytes
             return Copy(blob, source, target, size_bytes, below_mark)
@@ -106,13 +106,13 @@ class Repairs:
             dropped[:] = [blob for blob in dropped if blob_slot(blob) not in slots]
 
 
-def layout_of(summaries: Mapping[str, str], stores: Mapping[str, StoreNode], ended: bool) -> str:
+def layout_of(summaries: Mapping[str, str], stores: Membership, ended: bool) -> str:
     """A digest of all that a plan depends on, besides the records. `summaries` has each store's for one scan."""
-    held = (f"{s}@{stores[s].failure_domain}@{stores[s].zone}={summary}" for s, summary in summaries.items() if summary)
+    held = (f"{s}@{stores.machine_of(s)}@{stores[s].zone}={summary}" for s, summary in summaries.items() if summary)
     return summary_of([str(ended), *held])[:16]
 
 
-def has_layout(header: Header, answers: Mapping[str, Mapping[str, str]], stores: Mapping[str, StoreNode]) -> bool:
+def has_layout(header: Header, answers: Mapping[str, Mapping[str, str]], stores: Membership) -> bool:
     """By these stores' summaries. One that ran out of time has left out the last scans, and those do not match."""
     summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
     readable = {store: summary for store, summary in summaries.items() if summary != UNREADABLE}
@@ -160,9 +160,9 @@ def plan_repairs(
     def as_keeper(store: str, record: Record) -> Offer:
         fill = targets.spaces[store].fill if store in targets.spaces else 0
         is_new = store not in record.holders
-        return Offer(stores[store], (store in draining, stores[store].zone != "tier", fill + is_new * _MUCH_FULLER))
+        return Offer(store, (store in draining, stores[store].zone != "tier", fill + is_new * _MUCH_FULLER))
 
-    repairs, moves, stores = Repairs(), list[Copy](), targets.stores
+    repairs, moves, stores = Repairs(), list[Copy](), targets.members
     found: defaultdict[str, list[str]] = defaultdict(list)
     for store, listing in listings.items():
         for blob in listing.sound:
@@ -170,7 +170,7 @@ def plan_repairs(
     keepers, silent = dict[str, tuple[str, list[str]]](), stores.keys() - listings.keys()
     for slot, record in records.items():
         blob = blob_name(slot, record.digest)
-        kept = place(2, [as_keeper(store, record) for store in found[blob]])
+        kept = place(stores, 2, [as_keeper(store, record) for store in found[blob]])
         if len(kept) == 2:
             keepers[slot] = blob, kept
         if not kept:
@@ -202,7 +202,7 @@ def plan_repairs(
     moved: set[str] = set()
     for blob in sorted({b for s in listings if s in draining for b in listings[s].sound | listings[s].damaged}):
         if not ended and blob_slot(blob) not in records and found[blob]:
-            staying = one_a_machine([store for store in found[blob] if store not in draining], stores)
+            staying = place(stores, 2, [Offer(store) for store in found[blob] if store not in draining])
             if len(staying) >= 2:
                 moved.add(blob)
             elif copy := targets.next_copy(blob, (staying or found[blob])[0], staying, listings):

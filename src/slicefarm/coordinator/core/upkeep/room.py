@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.model.placement import room_for_pairs
 
 _HIGH_WATER = 0.9
 
@@ -34,7 +33,7 @@ def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
     """
     stores, reserved, spaces = fleet.tier_in_use(), reserved_in(catalog), {}
     promised_bytes, stored_bytes = reserved.running_bytes + reserved.stalled_bytes, sum(catalog.stored_bytes().values())
-    room_bytes = room_for_pairs({store.node: store.free_bytes for store in stores})
+    room_bytes = fleet.room_bytes(spare=False)
     promised_share = min(1, promised_bytes / room_bytes) if room_bytes else 1
     for store in stores:
         if report := store.report:

@@ -32,3 +32,5 @@ every scan must finish once the faults have healed, and failing it after some ti
 **Cost.** If the frame is put back later, the re-run must be asked for again.
 
 **Tests.** `tests/coordinator/test_archive_reruns.py`, and the end of `test_a_rerun_with_one_damaged_frame_holds_up_no_other_scan` in `tests/system/test_archive_faults.py`.
+
+**In 0.9.0** no time is given that cannot be known. While the archive's speed is unknown, a re-run has no `time_left_s`, and its lateness raises no alarm if the archive then proves slow. It is as late as before: the table above shows that nothing can foresee that.

@@ -356,3 +356,14 @@ def test_no_worker_gets_more_rows_than_it_could_add_in_time_after_a_frame_that_c
     stage.save(scan)
     stage.run(15)
     assert scan.state == "complete"
+
+
+def test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it():
+    stage = BusyStage(6, gups=0.025, memory_gb=0.004)
+    stage.stream("g/slow", settings(24, 256, 300, fps=10, flats_last=False))  # It fills four workers.
+    stage.run(13)
+    with contextlib.suppress(Problem):
+        stage.stream("h/quick", settings(48, 256, 300, fps=150, deadline_s=10, flats_last=False))
+    stage.run(60)
+    assert not stage.farm.catalog.active()
+    assert stage.tails_s.get("h/quick", 0) <= 10

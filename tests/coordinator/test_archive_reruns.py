@@ -27,7 +27,7 @@ def read_slowly(stage):
 def test_a_rerun_is_refused_if_the_archive_has_just_proved_too_slow_for_it():
     stage, source, slow = rerunning()
     read_slowly(stage)
-    assert slow.reads_archive and stage.farm.tails.overdue_scans() == ["g/first"]
+    assert slow.reads_archive
     stage.farm.lifecycle.scan_cancelled(slow)
     with pytest.raises(Problem, match="archive") as raised:
         stage.rerun("g/same", source)
@@ -88,3 +88,20 @@ def test_a_quick_rerun_shows_that_the_archive_has_recovered():
         stage.wait(0.2)
     stage.farm.lifecycle.scan_cancelled(patient)
     assert stage.rerun("g/same", source)
+
+
+def test_no_time_is_promised_while_the_archives_speed_is_unknown():
+    stage, source, first = rerunning()
+    assert stage.farm.statuses.of(first).time_left_s is None
+    read_slowly(stage)
+    assert not stage.farm.tails.overdue_scans()
+    stage.finish(first)
+    stage.settle()
+    assert (first.status().tail_s, stage.farm.counters["missed_deadlines"]) == (70, 0)
+    assert stage.farm.statuses.of(stage.rerun("g/next", source, deadline_s=400)).time_left_s
+
+
+def test_a_rerun_from_the_archive_that_is_late_for_another_cause_raises_the_alarm():
+    stage, _, _ = rerunning()
+    play(stage, 70, lambda _, __, now_s: {"projections": int(now_s / 2), "fetched": int(now_s / 2) + 20})
+    assert stage.farm.tails.overdue_scans() == ["g/first"]

@@ -375,3 +375,19 @@ async def test_a_store_that_reports_but_cannot_be_called_is_in_trouble_and_no_sp
         assert ([alarm.code for alarm in health.alarms], health.roles[2].can_lose) == (codes, can_lose)
         stores.summarise.side_effect = None
     calling.cancel()
+
+
+@pytest.mark.parametrize(("short", "first_advice"), [("stores", False), ("link", True)])
+def test_a_scan_that_can_never_fit_is_soon_told_so_and_is_no_sign_of_overload(short, first_advice):
+    stage = Watched(store_speed=1) if short == "stores" else Watched(link_mb_s=1)
+    hopeless = settings(2, 16, 30_000, fps=100_000, deadline_s=1) if short == "stores" else settings()
+    for advice in first_advice, False:
+        with pytest.raises(Problem) as refused:
+            stage.accept("g/a", hopeless)
+        stage.farm.logbook.add("refused", "g/a", refused.value.detail, "overloaded", refused.value.extra)
+        (listed,) = stage.farm.logbook.recent("refused")
+        assert (refused.value.extra["resource"], listed.waiting_may_help) == (short, advice)
+        assert "overloaded" not in stage.codes()
+        while due := stage.farm.probes.next():
+            stage.farm.probes.begun(due[0])
+            stage.farm.probes.ended(*due)

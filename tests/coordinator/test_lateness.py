@@ -363,3 +363,22 @@ def test_a_fast_senders_surplus_that_waits_for_a_later_scan_makes_no_worker_late
     stage.save(fast, list(fast.unsaved)[:900])
     stage.run(8)
     assert fast.gives_way_to == {later.id} and later.state == "complete" and not stage.backups
+
+
+def test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once():
+    stage = BusyStage(6, gups=0.5)
+    scan = stage.stream("g/a", settings(48, 256, 150, fps=15, deadline_s=20))
+    stage.link_bytes_per_s = 1e5
+    stage.run(200)
+    assert scan.state == "complete"
+    assert stage.updates < 2.1 * scan.settings.updates(48, 150)
+
+
+def test_a_stream_of_tiny_scans_is_computed_once():
+    stage = BusyStage(3, gups=50)
+    stage.starting_s = 0.2
+    for number in range(100):
+        stage.stream(f"g/{number}", settings(8, 16, 16, fps=10_000))
+        stage.run(0.1)
+    stage.run(5)
+    assert (len(stage.tails_s), stage.backups) == (100, 0)

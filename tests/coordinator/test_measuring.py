@@ -212,9 +212,9 @@ def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubt
     assert probed() == [("link", 0.5)]
     stage.farm.fleet.meters.disks_probed(1e9)
     stage.wait(0.2)
-    assert refusal(stage, "g/b", kestrel())["waiting_may_help"]
+    assert refusal(stage, "g/b", settings(2048, 2048, 300))["waiting_may_help"]
     assert probed() == [("link", 1)]
-    assert not refusal(stage, "g/b", kestrel())["waiting_may_help"]
+    assert not refusal(stage, "g/b", settings(2048, 2048, 300))["waiting_may_help"]
     assert probed() == []
 
 
@@ -328,3 +328,14 @@ def test_starved_stores_that_rest_now_and_then_are_not_credited_with_more_than_t
     stage = Stage(workers=8, store_speed=1)
     stores_work(stage, 10, **STARVED | {"runnable_s": 0.6})
     assert cluster_status(stage.farm, "leader").resources["stores"].capacity == pytest.approx(0.15, abs=0.01)
+
+
+def test_hundreds_of_tiny_scans_do_not_make_the_stores_look_slow():
+    stage, flood = Stage(workers=8, store_speed=1), settings(rows=8, columns=64, angles=30_000, fps=10_000)
+    tail_s = stage.farm.accepting.dry_run_requested("g/flood", flood)
+    for number in range(400):
+        stage.finish(stage.accept(f"g/{number}", settings(8, 16, 16)))
+        if number % 3 == 0:
+            stores_work(stage, 0.1, frames=170, cpu_s=0.35)
+    stage.wait(15)
+    assert stage.farm.accepting.dry_run_requested("g/flood", flood) == tail_s

@@ -29,9 +29,6 @@ OPEN_BUGS = {
         Plain(
             "test_coordinator.py::test_a_scan_that_borrows_memory_is_not_late_for_the_sums_that_its_lender_makes_again"
         ),
-        Plain("test_coordinator.py::test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it"),
-        Plain("test_coordinator.py::test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once"),
-        Plain("test_coordinator.py::test_the_first_rerun_from_a_slow_archive_is_not_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),
         Plain(

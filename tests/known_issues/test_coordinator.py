@@ -5,7 +5,6 @@ import contextlib
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import settings
-from tests.coordinator.test_archive_reruns import read_slowly, rerunning
 from tests.coordinator.test_drains import after_a_takeover_with_many_forgotten_folders
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -23,43 +22,6 @@ def test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a
     assert refused_for in (None, "memory")
     with the_bug():
         assert not refused_for
-
-
-@open_bug
-def test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it():
-    stage = BusyStage(6, gups=0.025, memory_gb=0.004)
-    stage.stream("g/slow", settings(24, 256, 300, fps=10, flats_last=False))  # It fills four workers.
-    stage.run(13)
-    with contextlib.suppress(Problem):
-        stage.stream("h/quick", settings(48, 256, 300, fps=150, deadline_s=10, flats_last=False))
-    stage.run(60)
-    assert not stage.farm.catalog.active()
-    with the_bug():
-        assert stage.tails_s.get("h/quick", 0) <= 10
-
-
-@open_bug
-def test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once():
-    stage = BusyStage(6, gups=0.5)
-    scan = stage.stream("g/a", settings(48, 256, 150, fps=15, deadline_s=20))
-    stage.link_bytes_per_s = 1e5
-    stage.run(200)
-    assert scan.state == "complete"
-    with the_bug():
-        assert stage.updates < 2.1 * scan.settings.updates(48, 150)
-
-
-@open_bug
-def test_the_first_rerun_from_a_slow_archive_is_not_late():
-    try:
-        stage, _, rerun = rerunning()
-    except Problem as problem:
-        assert problem.status == 429
-        return
-    read_slowly(stage)
-    assert rerun.reads_archive
-    with the_bug():
-        assert not stage.farm.tails.overdue_scans()
 
 
 @open_bug

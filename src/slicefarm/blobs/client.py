@@ -42,7 +42,7 @@ _TIMEOUT_S = 5.0
 _PROBE_GRACE_S = 2.0
 _ARCHIVE_TIMEOUT_S = _LONG_LIST_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
-"""Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
+"""Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge, and no upload that moves."""
 
 
 class Stores:
@@ -210,7 +210,7 @@ class Stores:
         self, method: str, store: str, path: str, body: Bytes, timeout_s: float | None, headers: Mapping[str, str] = {}
     ) -> Bytes:
         answer = await pool_of(self.session).request(
-            method, self._url_of(self.members[store]), path, body, headers, timeout_s=timeout_s
+            method, self._url_of(self.members[store]), path, body, headers, timeout_s=timeout_s, may_trickle=True
         )
         self.greeter.answered(store)
         return answer

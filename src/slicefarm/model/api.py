@@ -86,6 +86,8 @@ class Refusal(msgspec.Struct, frozen=True):
     waiting_may_help: bool | None = None
     retry_after_s: int | None = None
     """Both are as in the 429, and None for other refusals."""
+    measuring: bool = False
+    """Waiting may help only because the resource is to be measured again."""
 
 
 class ScanList(msgspec.Struct, frozen=True):

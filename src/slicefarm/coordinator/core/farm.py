@@ -74,7 +74,7 @@ class Farm:
         self.forgotten = Forgotten(catalog, fleet.stores)
         self.probes = Probes(fleet, config)
         self.admission = Admission(config, fleet, self.probes, notes)
-        self.tails = Tails(catalog, logbook, notes, self.counters, clock)
+        self.tails = Tails(catalog, fleet.meters.archive, logbook, notes, self.counters, clock)
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, engine)
         self.staffing = Staffing(catalog, fleet, engine)
@@ -94,7 +94,18 @@ class Farm:
             engine,
         )
         self.accepting = Accepting(
-            catalog, fleet, leasing, self.admission, losses, self.staffing, logbook, notes, self.counters, engine, clock
+            catalog,
+            fleet,
+            leasing,
+            self.admission,
+            losses,
+            self.tails,
+            self.staffing,
+            logbook,
+            notes,
+            self.counters,
+            engine,
+            clock,
         )
         self.frames = Frames(catalog, fleet, leasing, audits, term, clock)
         self.publishing = Publishing(
@@ -182,7 +193,7 @@ class Farm:
             (self._catalog.mark_archived if entry.header.in_archive else self._catalog.recall)(scan)
             self.audits.add(scan.id, repair=True)
         scan.silent_since_s = self.fleet.now_s
-        scan.last_frame.all_known_by(self.unix_s)
+        self.tails.scan_taken_on(scan)
         if not scan.source:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
         return scan

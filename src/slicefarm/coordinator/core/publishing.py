@@ -52,7 +52,7 @@ class Publishing:
         if self._logbook.is_set_aside(result.boot):
             return
         if worker := self._fleet.workers.get(result.boot):
-            self._leasing.lateness.slice_returned(worker, scan)
+            self._leasing.lateness.slice_returned(worker, scan, result.row)
         if self._restoring.took(scan, result):
             return
         is_asked_for = (result.inputs, result.engine) == (

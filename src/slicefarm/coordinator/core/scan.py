@@ -35,6 +35,8 @@ class Scan(ScanRecords):
         self.silent_since_s = 0.0
         self.last_frame = LastFrame()
         self.blockage = Blockage()
+        self.archive_was_untimed = False
+        """It reads the archive, whose speed this leader did not know. So no deadline could be promised."""
         self.leased_as_cold = False
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
@@ -49,6 +51,8 @@ class Scan(ScanRecords):
         """By row: the boot of the worker whose slice this leader published."""
         self.shunned: set[str] = set()
         """The boots of choked workers that the others can do without. `Relief` keeps this."""
+        self.relieved: set[int] = set()
+        """The rows of its leases that have been overdue."""
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()

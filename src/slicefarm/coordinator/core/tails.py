@@ -5,11 +5,13 @@ takeover is unknown, and so is one whose leader dies before it has saved the fig
 """
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 
@@ -21,7 +23,13 @@ _REPORT_WITHIN_S = 2.0
 
 class Tails:
     def __init__(
-        self, catalog: Catalog, logbook: Logbook, notes: Notes, counters: Counter[str], clock: Callable[[], float]
+        self,
+        catalog: Catalog,
+        archive: ArchiveSpeed,
+        logbook: Logbook,
+        notes: Notes,
+        counters: Counter[str],
+        clock: Callable[[], float],
     ) -> None:
         self._catalog, self._logbook, self._notes, self._counters, self._clock = (
             catalog,
@@ -30,6 +38,7 @@ class Tails:
             counters,
             clock,
         )
+        self._archive = archive
         counters.update(completed_scans=0, missed_deadlines=0)
         self.ending: set[Scan] = set()
         """They are complete, but their tails run on until that is in the ledger."""
@@ -37,9 +46,14 @@ class Tails:
         self.count, self.sum_s = 0, 0.0
         """Of the tails that are known."""
 
+    def scan_taken_on(self, scan: Scan) -> None:
+        """It has been accepted, or has come into memory."""
+        scan.last_frame.all_known_by(self._clock())
+        scan.archive_was_untimed = scan.reads_archive and self._archive.rate == math.inf
+
     def overdue_scans(self) -> list[str]:
         """Those that are surely past their deadlines, and still run."""
-        saved = (scan for scan in self._catalog.open.values() if not scan.unsaved)
+        saved = (scan for scan in self._catalog.open.values() if not scan.unsaved and self._is_bound(scan))
         return [scan.name for scan in saved if self._clock() - scan.last_frame.latest_s > scan.settings.deadline_s]
 
     def endings_settled(self, scans: set[Scan]) -> None:
@@ -51,13 +65,17 @@ class Tails:
                 del self._ended_s[scan]
                 self._close(scan, round(max(0, ended_s - last.latest_s), 2))
 
+    def _is_bound(self, scan: Scan) -> bool:
+        """By its deadline. It is not if an archive of unknown speed has since kept workers waiting."""
+        return not (scan.archive_was_untimed and self._archive.rate < math.inf)
+
     def _close(self, scan: Scan, least_s: float) -> None:
         self._counters["completed_scans"] += 1
         tail_s, is_late = least_s if _is_timed(scan) else None, least_s > scan.settings.deadline_s
         if tail_s is not None:
             self.count, self.sum_s = self.count + 1, self.sum_s + tail_s
         self._catalog.change_header(scan, tail_s=tail_s, surely_late=is_late)
-        if is_late:
+        if is_late and self._is_bound(scan):
             self._counters["missed_deadlines"] += 1
             text = f"Scan {scan.name!r} missed its {scan.settings.deadline_s:g} s deadline, with a tail of "
             text += f"at least {least_s:g} s." if tail_s is None else f"{tail_s:g} s."

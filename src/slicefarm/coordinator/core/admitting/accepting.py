@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.recipe import Rerun
@@ -32,6 +33,7 @@ class Accepting:
     _leasing: Leasing
     _admission: Admission
     _losses: Losses
+    _tails: Tails
     _staffing: Staffing
     _logbook: Logbook
     _notes: Notes
@@ -68,7 +70,6 @@ class Accepting:
         )
         scan = Scan(name, header, settings, {}, origin)
         scan.borrow_frames(source, lender)
-        scan.last_frame.all_known_by(self._unix_s())
         self._accept(scan)
 
     def reruns_settled(self, scan_ids: set[str]) -> None:
@@ -111,6 +112,7 @@ class Accepting:
             raise
         scan.silent_since_s = self._fleet.now_s
         scan.last_frame.not_before(self._unix_s())
+        self._tails.scan_taken_on(scan)
         for other in take_place(scan, place, self._catalog):
             self._let_pass(other, scan)
         self._logbook.scan_accepted(scan.name)

@@ -33,6 +33,7 @@ _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _REORDER_S = 0.3
 _PROBE_WAIT_S = 5
+_FILLS_A_WORKER = 0.5
 
 
 class Admission:
@@ -121,7 +122,7 @@ class Admission:
         if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
             self._outlooks, self._outlooks_at_s, self._inserted = {}, fleet.now_s, set()
         if key not in self._outlooks and (workers := self._workers(scan)):
-            self._outlooks[key] = Outlook(fleet, self._config, workers, luck)
+            self._outlooks[key] = Outlook(fleet, self._config, workers, queue, luck)
         return self._outlooks.get(key)
 
     def _all_outlooks(self, scan: Scan, queue: list[Scan]) -> list[Outlook]:
@@ -146,6 +147,8 @@ class Admission:
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)
             self._inserted |= {scan} if scan.origin and place.behind else set()
+            if scan.unsaved and outlooks[0].demand(scan).sums * len(workers) > _FILLS_A_WORKER:
+                self._outlooks_at_s = -math.inf  # The next scan must see whose memory this one takes.
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
@@ -194,9 +197,9 @@ class Admission:
             detail += " Lower fps, raise deadline_s or add machines."
         if not scan.settings.knows_slice_columns:
             detail += " A full turn without a centre may be a half acquisition, so give center or slice_width."
-        if self._probes.doubt(resource):
+        if all(each.may_fit_once_probed(scan) for each in outlooks) and self._probes.doubt(resource):
             detail += " That resource will be measured again as soon as the cluster is idle."
-            return _refusal(resource, detail, short, wait_s=_PROBE_WAIT_S)
+            return _refusal(resource, detail, short, wait_s=_PROBE_WAIT_S, measuring=True)
         return _refusal(resource, detail, short, idle=False)
 
     def _check_archive(self, scans: list[Scan], outlook: Outlook) -> None:
@@ -275,9 +278,11 @@ def _rivals(scan: Scan, queue: list[Scan]) -> list[Scan]:
     return queue if scan.origin else [other for other in queue if not other.origin]
 
 
-def _refusal(resource: str, detail: str, short: Shortage, wait_s: float = 2, idle: bool = True) -> Problem:
+def _refusal(
+    resource: str, detail: str, short: Shortage, wait_s: float = 2, idle: bool = True, **more: bool
+) -> Problem:
     """`idle` says whether the scan could be accepted once this cluster has nothing else to do."""
-    extra = {"resource": resource, "retry_after_s": math.ceil(wait_s) if idle else 60, "waiting_may_help": idle}
+    extra = {"resource": resource, "retry_after_s": math.ceil(wait_s) if idle else 60, "waiting_may_help": idle, **more}
     needed, available = (float(f"{min(amount, 1e9):.4g}") for amount in short[:2])
     return Problem(429, "overloaded", detail, extra | {"needed": needed, "available": available, "unit": short[2]})
 

@@ -69,6 +69,8 @@ class Demand:
     search_s: float = 0
     sums: float = 0
     """The share of the workers' memory that all its rows would take."""
+    room_in_s: tuple[float, ...] = ()
+    """For each of its workers that has no memory for it yet, how long that will last."""
     refilling_s: float = 0
     """For how long the cores may stand idle while that memory passes from task to task."""
 
@@ -140,6 +142,10 @@ class Forecast:
         begun = saved_s + demand.search_s < _TIMES_S
         computable = np.where(begun, fetched, np.minimum(fetched, demand.in_order) * demand.early)
         computed = flow.through({"compute": demand.computing_s + demand.refilling_s}, computable, demand.computed)
+        if demand.room_in_s:
+            idle_s = sum(np.minimum(_TIMES_S, wait_s) for wait_s in sorted(demand.room_in_s)[: demand.workers])
+            with_room_s = _TIMES_S - idle_s / demand.workers
+            computed = flow.queue("memory", with_room_s, demand.computing_s, computed, demand.computed)
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
         wanted = demand.sums * (1 - returned)
@@ -175,12 +181,12 @@ class _Flow:
         """Takes the share of the scan that is ready for a stage by each time, and returns the share that has passed."""
         ready = np.maximum.accumulate(np.maximum(ready, done))
         for supply, cost_s in costs.items() if done < 1 else ():
-            ready = self._queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
+            ready = self.queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
             if (unevenness := self._unevenness.get(supply, 1)) > 1.01:  # A long row begins only when its turn comes.
-                ready = self._queue(_RESOURCES[supply], _TIMES_S.copy(), cost_s * unevenness, ready, done)
+                ready = self.queue(_RESOURCES[supply], _TIMES_S.copy(), cost_s * unevenness, ready, done)
         return ready
 
-    def _queue(self, resource: Resource, supply_s: Curve, cost_s: float, ready: Curve, done: float) -> Curve:
+    def queue(self, resource: Resource, supply_s: Curve, cost_s: float, ready: Curve, done: float) -> Curve:
         cost_s = max(cost_s, _NO_COST_S)
         excess_s = (ready - done) * cost_s - supply_s
         passed: Curve = ready - (excess_s - np.minimum.accumulate(np.minimum(excess_s, 0))) / cost_s

@@ -51,7 +51,9 @@ frames may wait for it only so long, unless all the stores' work takes no more t
 class Outlook:
     """It remembers its forecasts, so each further question about the same queue is cheap."""
 
-    def __init__(self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], luck: Luck) -> None:
+    def __init__(
+        self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], queue: list[Scan], luck: Luck
+    ) -> None:
         self._luck = luck
         self.bad_data = bad_data = luck == "bad_data"
         self.usable = 0.95 if bad_data else 0.85
@@ -65,6 +67,7 @@ class Outlook:
         self._stores = max(2, len(fleet.tier_in_use()) - (not bad_data))
         self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
         self._leases = fleet.leases_by_scan()
+        self._sending = [scan for scan in queue if scan.unsaved and scan.arrival.flowing]
         self._demands = WeakKeyDictionary[Scan, Demand]()
         self._idle: dict[float, Forecast] = {}
         self._after = WeakKeyDictionary[Scan, dict[Forecast, Forecast]]()
@@ -87,6 +90,17 @@ class Outlook:
         """By how much the last one would be too late, with its slices or with saving its frames."""
         return max(needed_s - allowed_s for needed_s, allowed_s in self._limits_s(scans))
 
+    def may_fit_once_probed(self, scan: Scan) -> bool:
+        """Whether it would meet its deadline alone, if all that probes can correct turned out to cost nothing."""
+        sure = () if self._meters.starvation.holds or self._meters.store_cores.rate < 1 else ("stores",)
+        demand = self.demand(scan)
+        saving, fetching, returning = (
+            {supply: cost_s for supply, cost_s in costs.items() if supply in sure}
+            for costs in (demand.saving, demand.fetching, demand.returning)
+        )
+        at_best = Forecast.idle().then(replace(demand, saving=saving, fetching=fetching, returning=returning))
+        return all(needed_s <= allowed_s for needed_s, allowed_s in self._limits_s([scan], at_best))
+
     def scarcest(self, scans: list[Scan]) -> tuple[Resource, Shortage]:
         """What makes the last one late."""
         (*_, before, forecast), (tail, saving) = self.forecasts(scans), self._limits_s(scans)
@@ -97,9 +111,11 @@ class Outlook:
             waits_s, short = roomy.waits_s if roomy.tail_s > tail[1] else {"memory": forecast.tail_s}, tail
         return max(waits_s, key=lambda resource: waits_s[resource]), (*short, "s")
 
-    def _limits_s(self, scans: list[Scan]) -> tuple[tuple[float, float], tuple[float, float]]:
+    def _limits_s(
+        self, scans: list[Scan], forecast: Forecast | None = None
+    ) -> tuple[tuple[float, float], tuple[float, float]]:
         """The last one's tail and its frames' wait, each with its limit. With a machine lost, frames may wait."""
-        forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
+        forecast, deadline_s = forecast or self.forecasts(scans)[-1], scans[-1].settings.deadline_s
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
         waiting_s = min(1e9, sum(forecast.saving_waits_s.values()))
         if self.bad_data and forecast.saving_waits_s.get("stores", 0) > _BESIDE_OTHERS_S and self._crowds_stores(scans):
@@ -186,9 +202,28 @@ class Outlook:
             in_order=in_order,
             stageable=in_order + staged,
             search_s=_SEARCH_S * searches * (settings.center is None),
+            room_in_s=self._room_in_s(scan),
             sums=self._share_of_memory(scan, tasks),
             refilling_s=max(_REFILL_S * fills, min(_SLOW_REFILL_S * fills, _MOST_DOUBTED * computing_s)),
         )
+
+    def _room_in_s(self, scan: Scan) -> tuple[float, ...]:
+        """For each worker that is full of the sums of detectors which end later: how long until the first ends.
+
+        The forecast itself sees to a cluster whose every worker is full, and to memory that is lent.
+        """
+        if self._leases[scan.id]:
+            return ()
+        held_bytes, ends_s = Counter[Worker](), dict[Worker, float]()
+        for other in (other for other in self._sending if other.arrival.left_s > scan.arrival.left_s):
+            for worker, lease in self._leases[other.id]:
+                held_bytes[worker] += task_bytes(other, len(lease.rows))
+                ends_s[worker] = min(ends_s.get(worker, math.inf), other.arrival.left_s)
+        row_bytes = task_bytes(scan, 1)
+        full = tuple(
+            ends_s[w] for w, size_bytes in held_bytes.items() if w.report.memory_bytes - size_bytes < row_bytes
+        )
+        return full if len(full) < len(self._workers) else ()
 
     def _share_of_memory(self, scan: Scan, tasks: int) -> float:
         """As the scheduler allots it: with flats, darks and margins, and only whole rows on each worker."""

@@ -32,11 +32,13 @@ class Incident(msgspec.Struct, frozen=True, array_like=True):
     code: str
     waiting_may_help: bool | None = None
     retry_after_s: int | None = None
+    measuring: bool = False
+    """Waiting may help only because a resource is to be measured again."""
 
     @property
     def is_overload(self) -> bool:
         """A scan that not even an idle cluster could take says nothing about its load."""
-        return self.code == "overloaded" and self.waiting_may_help is not False
+        return self.code == "overloaded" and self.waiting_may_help is not False and not self.measuring
 
 
 class Logbook:
@@ -67,7 +69,7 @@ class Logbook:
         A refusal for overload gives way to no other kind.
         """
         kept, name = self._incidents.setdefault(kind, {}), _storable(name)
-        advice = extra.get("waiting_may_help"), extra.get("retry_after_s")
+        advice = extra.get("waiting_may_help"), extra.get("retry_after_s"), extra.get("measuring", False)
         new = Incident(name, self._unix_s(), _storable(detail), code, *advice)
         if (old := kept.get(name)) and old.is_overload and not new.is_overload and new.at - old.at < KEPT_S:
             return

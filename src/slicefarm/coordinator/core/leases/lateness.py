@@ -8,6 +8,7 @@ back up those that it has. Only a few are late at a time, so that a wrong judgem
 A lease whose transfers keep failing is stuck, whatever its peers do: they may all be cut off from the stores with it.
 """
 
+import math
 import statistics
 from collections.abc import Callable
 from typing import NamedTuple
@@ -21,6 +22,8 @@ from slicefarm.model.messages.workers import WINDOW_S
 
 _MARGIN = 3
 """A worker keeps up if it takes no more than this many times as long as was expected when it got the lease."""
+_TASK_S = 0.15
+"""However small it is, a task waits for orders, for a fetch and for a write to the ledger."""
 _TIMEOUT_S = 1.5
 _STEPS_UNDER_WAY = 4
 _FORGIVING = 0.5
@@ -61,8 +64,11 @@ class Lateness:
             costs = self._costs(worker, lease, scan, returning=False)
             worker.behind_s = max(0, worker.behind_s - _MARGIN * costs.summing_s(len(lease.rows), now - before))
 
-    def slice_returned(self, worker: Worker, scan: Scan) -> None:
-        worker.behind_s = max(0, worker.behind_s - _MARGIN * self._costs(worker, None, scan, True).returning_s)
+    def slice_returned(self, worker: Worker, scan: Scan, row: int) -> None:
+        if worker.behind_s:
+            own = (len(e.rows) for task, e in worker.leases.items() if task.scan_id == scan.id and row in e.rows)
+            cost_s = self._costs(worker, None, scan, True).returning_s + _TASK_S / next(own, math.inf)
+            worker.behind_s = max(0, worker.behind_s - _MARGIN * cost_s)
 
     def time_passed(self, elapsed_s: float) -> None:
         workers, leases = self._fleet.healthy_workers(), self._fleet.leases_by_scan()

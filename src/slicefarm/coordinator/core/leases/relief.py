@@ -6,6 +6,8 @@ that is merely full repeats nothing, and nor does one whose link or stores slow 
 
 Until a worker's first slice has arrived, its pace is only a lower bound, which shows the danger too late. So while the
 others can finish the scan in time, such a choked worker gets no more of it, and is backed up before they no longer can.
+
+A row is relieved only once. If its backup is too slow as well, the cause is shared, and more would only add load.
 """
 
 import heapq
@@ -72,7 +74,9 @@ class Relief:
             for worker, lease in last_chance or race.overdue():
                 key = worker, scan.id
                 self._looks[key] = before.get(key, 0) + 1
-                lease.overdue |= self._looks[key] >= _LOOKS
+                if self._looks[key] >= _LOOKS and scan.relieved.isdisjoint(lease.rows):
+                    lease.overdue = True
+                    scan.relieved.update(lease.rows)
             for worker, leases in own.items():
                 ready_s = _adding_s(scan, worker, leases, scan.ready_angles)
                 loads[worker].add(scan, ready_s, _adding_s(scan, worker, leases, scan.settings.angles) - ready_s)

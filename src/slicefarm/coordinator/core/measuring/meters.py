@@ -20,6 +20,8 @@ _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
 _FRAME_S, _BAND_S, _BYTE_S = 250e-6, 10e-6, 0.5e-9
 _LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
 """The stores' speed goes by about so much of their latest work. While they use less of a core, overheads hide it."""
+_SCAN_S, _MOST_FOR_SCANS = 0.03, 0.25
+"""Any scan costs the stores so much, for its files, manifest and audit. That hides their speed beyond this share."""
 _SLOWEST_STORE = 0.1
 _RECOVERING_S, _DISPROVED_S = 30.0, 2.0
 """A busy cluster is not probed. So a low reading of the stores' cores doubles in this time, unless it recurs.
@@ -108,6 +110,7 @@ class Meters:
             self.starvation.told(self.store_cores.rate * report.cores)
 
     def scan_ended(self, frames: Packing, slices: Packing) -> None:
+        self.stores.add("scans", 1)
         self.frame_packing = frames.blended_into(self.frame_packing)
         self.slice_packing = slices.blended_into(self.slice_packing)
 
@@ -180,7 +183,8 @@ class Meters:
         starvation.believed(self.store_cores.rate * cores / stores)
         recovered = self._left_by_readers * 2 ** (elapsed_s / _RECOVERING_S)
         self._left_by_readers = min(1, recovered) if flow["reads"] else 1
-        if flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores and not starvation.holds:
+        is_telling = flow["scans"] * _SCAN_S <= _MOST_FOR_SCANS * work_s and not starvation.holds
+        if is_telling and flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:
             # Other things take CPU time too, so a reading counts by the work that was done.
             weight = -math.expm1(-elapsed_s * work_s / stores / _LEARNING_CPU_S)
             speed = max(_SLOWEST_STORE, self.serving_speed + weight * (work_s / flow["cpu_s"] - self.serving_speed))

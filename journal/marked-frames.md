@@ -26,6 +26,7 @@ Read: tomography/tomoscan at b8264fe, the attributes files in data-exchange/dxfi
 | Require the trigger mode | It cannot tell closing flats from the live view after them, or dummy frames from projections |
 | Require `ImageMode` | Chosen. It is one line in a file that the beamline already has, and is taken with the frame, so it cannot race |
 | Labels and tomoscan's state alone, holding the last projection until a normal end is reported | There is no such report. See below |
+| Labels alone, taking each acquisition that the next label proves | A scan's last acquisition has no next label, so no scan could complete. One with closing flats would stall on the cluster, not lie in `aside/`. Not built |
 | Labels and `ImagesCollected` | It is sampled five times a second, and not again once the camera stops, so a sound scan can end below N/N. It also does not say which N frames were meant, where dummy frames lead and live view follows. Not built |
 | Monitor the camera's own `ImageMode_RBV` | It needs no change at the beamline, but the order of a record's stamp and a frame's would again decide. It cannot be checked without a real IOC. Not built |
 

@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from slicefarm.bridges.pva.marks import Marking
 from tests.bridges.beamline import ALL, ANGLES, COUNTED, MODE, MODES, NONE, Beamline, projections
 
 SETUPS = {
@@ -252,6 +253,13 @@ def test_a_plan_that_is_refused_is_named_and_its_frames_are_kept():
     assert beamline.stop() == {1: []} and beamline.aside == [0] * 15
     refusals = [remark.text for remark in beamline.assembly.remarks if remark.is_loss]
     assert len(refusals) == 3 and all("ScanType" in refusal for refusal in refusals), "once for each kind"
+
+
+def test_a_missing_attribute_does_not_hide_that_the_plan_is_refused():
+    beamline = Beamline(attributes=NONE, marking=Marking())
+    beamline.plan = dataclasses.replace(beamline.plan, refusal="InterlacedMode is Golden.")
+    beamline.scan()
+    assert beamline.stop() == {} and "InterlacedMode" in beamline.log and "no attribute ImageMode" in beamline.log
 
 
 @every_setup

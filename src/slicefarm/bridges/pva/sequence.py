@@ -103,7 +103,8 @@ class Sequencer:
             return self._leftovers.drop(tick)
         if marks.role == "other" or plan.is_idle:
             return self._set_aside([tick], marks.fault or "tomoscan was running no scan")
-        begun = self._refusal or marks.fault or self._closing(tick) or self._opening(tick)
+        fault = f"{plan.refusal} Also, {marks.fault}" if plan.refusal and marks.fault else marks.fault
+        begun = self._refusal or fault or self._closing(tick) or self._opening(tick)
         if isinstance(begun, Acquisition) and not (misfit := self._misfit(begun)):
             self._acquisition = begun
             return self._leftovers.report()

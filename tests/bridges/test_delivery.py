@@ -28,7 +28,7 @@ TIMES = itertools.count()
 
 
 class Taker:
-    """A detector that has taken these scans already."""
+    """A detector that has taken these scans already. A function among them is called once those before it are sent."""
 
     def __init__(self, scans, intake):
         self._scans, self._intake = scans, intake
@@ -39,6 +39,11 @@ class Taker:
     async def listen(self):
         assembly, numbers = self._intake.assembly, itertools.count()
         for scan in self._scans:
+            if callable(scan):
+                self._intake.settle()
+                await self._intake.changed.until(lambda: not assembly.scans or None)
+                await asyncio.to_thread(scan)
+                continue
             shape = Shape(*scan.frames["projections"].shape[1:], "uint16")
             held = {
                 kind: [await self._intake.hold(Packed(shape, "", memoryview(f.tobytes())), next(numbers)) for f in some]
@@ -137,7 +142,7 @@ async def test_deliver_ends_although_a_frame_of_an_open_scan_stays_unreadable(fa
     await keep(farm, bridges, [new_scan()])
     with spool.open_spool(bridges.spool, 1) as opened:
         opened.state.protocol, opened.state.assembly.scans[0].ended = b"in mid-series", False
-        await opened.save(is_final=True)
+        await opened.save()
 
     def read_file(*_):
         raise OSError(5, "Input/output error")
@@ -285,11 +290,13 @@ def test_a_spool_of_0_7_0_is_delivered_whole(farm, bridges):
 @pytest.mark.parametrize("deleted", [1, 2])
 async def test_a_deleted_previous_scan_gives_way_to_the_one_before_it_or_to_none(farm, bridges, deleted):
     *earlier, scan = new_scan(), new_scan(darks=0), new_scan(darks=0)
-    assert await run(farm, bridges, earlier, darks_from="previous") == 0
-    for each in earlier[-deleted:]:
-        farm.wait(each)
-        assert farm.ask("DELETE", scan_path(each.name)).status_code < 300
-    assert await run(farm, bridges, [scan], darks_from="previous") == 0
+
+    def delete():
+        for each in earlier[-deleted:]:
+            farm.wait(each)
+            assert farm.ask("DELETE", scan_path(each.name)).status_code < 300
+
+    assert await run(farm, bridges, [*earlier, delete, scan], darks_from="previous") == 0
     if deleted == 1:
         scan.frames["darks"], scan.settings["darks"] = earlier[0].frames["darks"], 2
     farm.check(scan)

@@ -5,9 +5,9 @@ import errno
 
 import pytest
 
-from slicefarm.bridges import borrowing, spool
+from slicefarm.bridges import spool
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
-from slicefarm.bridges.lenders import Lenders
+from slicefarm.bridges.lenders import Lenders, may_be_stale
 from slicefarm.bridges.pixels import Shape
 from slicefarm.client import ScanSettings
 from tests.bridges.rig import CENTER, new_scan
@@ -23,9 +23,9 @@ def bare_scan(**shape):
     return new_scan(flats=0, darks=0, flat_value=1.0, **shape)
 
 
-def check(farm, scan, lender):
-    scan.frames |= {kind: lender.frames[kind] for kind in ("flats", "darks")}
-    scan.settings |= {kind: len(lender.frames[kind]) for kind in ("flats", "darks")} | {"flat_value": None}
+def check(farm, scan, lender, kinds=("flats", "darks")):
+    scan.frames |= {kind: lender.frames[kind] for kind in kinds}
+    scan.settings |= {kind: len(lender.frames[kind]) for kind in kinds} | {"flat_value": None}
     farm.check(scan)
 
 
@@ -35,11 +35,10 @@ async def run_without_room_for(kept, farm, bridges, scans):
         assert await run(farm, bridges, scans, **PREVIOUS) == 4
 
 
-async def test_a_scan_that_is_delivered_late_does_not_become_previous_again(farm, bridges):
-    await run_without_room_for(old := new_scan(), farm, bridges, [old, new := new_scan()])
-    assert await run(farm, bridges) == 0
-    scan = bare_scan()
-    assert await run(farm, bridges, [scan], **PREVIOUS) == 0
+async def test_a_scan_that_is_delivered_late_does_not_become_previous_again(farm, bridges, monkeypatch):
+    old, new, scan, asked = new_scan(), new_scan(), bare_scan(), set()
+    refuse(monkeypatch, lambda name: asked.add(name) or new.name not in asked)
+    assert await run(farm, bridges, [old, new, lambda: None, scan], **PREVIOUS) == 0
     await asyncio.to_thread(check, farm, scan, new)
 
 
@@ -64,66 +63,42 @@ async def test_a_kept_first_scan_gets_the_flats_that_deliver_names(farm, bridges
     await asyncio.to_thread(check, farm, scan, right)
 
 
-async def test_flats_that_a_full_disk_kept_off_the_record_do_not_give_way_to_older_ones(farm, bridges, monkeypatch):
-    def write_file(*_):
-        raise OSError(28, "No space left on device")
-
-    assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
-    with monkeypatch.context() as patch:
-        patch.setattr(spool, "write_file", write_file)
-        assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
-    scans = [bare_scan(), new := new_scan(), last := bare_scan()]
-    assert await run(farm, bridges, scans, **PREVIOUS) == 4
-    await asyncio.to_thread(check, farm, last, new)
-
-
-def make_read_only(patch):
+@pytest.mark.parametrize("missed", ["nothing", "a scan on the cluster", "a scan that is nowhere"])
+@pytest.mark.parametrize("lacking", [["flats"], ["darks"], ["flats", "darks"]], ids="+".join)
+async def test_no_flats_or_darks_are_lent_across_a_restart(farm, bridges, caplog, missed, lacking):
     def write_state(*_):
         raise OSError(errno.EROFS, "Read-only file system")
 
-    patch.setattr(spool.Spool, "_write_state", write_state)
+    def without():
+        return new_scan(**dict.fromkeys(lacking, 0), flat_value=1.0 if "flats" in lacking else None)
 
-
-async def test_flats_that_a_read_only_spool_kept_off_the_record_do_not_give_way_to_older_ones(farm, bridges, caplog):
-    right = new_scan()
-    assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
-    with pytest.MonkeyPatch.context() as patch:
-        make_read_only(patch)
-        assert await run(farm, bridges, [right], **PREVIOUS) == 0
-    scans = [*(held := [bare_scan(), bare_scan()]), new := new_scan(), last := bare_scan()]
+    assert await run(farm, bridges, [old := new_scan()], **PREVIOUS) == 0
+    if missed != "nothing":
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(spool.Spool, "_write_state", write_state)
+            refuse(patch, lambda _: missed == "a scan that is nowhere")
+            await run(farm, bridges, [new_scan()], **PREVIOUS)
+    scans = [*(held := [without(), without()]), new := new_scan(), last := without()]
     assert await run(farm, bridges, scans, **PREVIOUS) == 4
-    assert f"{right.name} was taken after" in caplog.text
-    await asyncio.to_thread(check, farm, last, new)
-    assert await run(farm, bridges) == 4
-    assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
+    assert f"Give --{lacking[0]}-from {old.name} if they still hold" in caplog.text
+    await asyncio.to_thread(check, farm, last, new, lacking)
+    assert await run(farm, bridges) == await run(farm, bridges, **PREVIOUS) == 4
+    assert await run(farm, bridges, flats_from=old.name, darks_from=old.name) == 0
     for scan in held:
-        await asyncio.to_thread(check, farm, scan, right)
+        await asyncio.to_thread(check, farm, scan, old, lacking)
 
 
-async def test_a_scan_that_the_spool_does_not_know_is_found_behind_pages_of_later_ones(farm, bridges, monkeypatch):
-    monkeypatch.setattr(borrowing, "_PAGE", 1)
-    assert await run(farm, bridges, [new_scan()], **PREVIOUS) == 0
-    right, held = new_scan(), bare_scan()
-    with pytest.MonkeyPatch.context() as patch:
-        make_read_only(patch)
-        assert await run(farm, bridges, [right], **PREVIOUS) == 0
-    assert await run(farm, bridges, [held, new_scan(), new_scan()], **PREVIOUS) == 4
-    assert await run(farm, bridges) == 4
-    assert await run(farm, bridges, flats_from=right.name, darks_from=right.name) == 0
-    await asyncio.to_thread(check, farm, held, right)
+async def test_the_centre_is_searched_for_after_a_restart(farm, bridges):
+    assert await run(farm, bridges, [new_scan()]) == 0
+    assert await run(farm, bridges, [scan := new_scan()], center=None, center_from="previous") == 0
+    await asyncio.to_thread(farm.wait, scan)
+    assert farm.status(scan)["center"] != CENTER
 
 
-def test_only_a_scan_with_the_same_prefix_and_an_unknown_time_in_between_puts_previous_in_doubt():
-    assembly, lenders, shape = Assembly("g01/scan"), Lenders(), Shape(2, 4, "uint16")
-    for time in "100000", "110000", "120000", "140000":
-        assembly.begin(f"20270105-{time}-1", "", shape, Geometry(angles_deg=(0,)), {})
-    lender, cancelled, *spooled = assembly.scans
-    cancelled.settings = ScanSettings(rows=2, columns=4, angles_deg=(0,), flats=0, darks=0, flat_value=1.0)
-    lenders.add(cancelled, True, spooled)
-    others = "scan-20270105-090000-1", "scan-20270105-150000-1", "scan-b-20270105-130000-1", "scan-of-bone"
-    names = [f"{scan.name}{rerun}" for scan in assembly.scans for rerun in ("", "-sharp")]
-    names += [*(f"g01/{name}" for name in others), unknown := "g01/scan-20270105-130000-1"]
-    assert lenders.unknown(lender.name, spooled[-1], spooled, names) == [unknown]
+async def test_a_detector_that_takes_no_darks_needs_none_after_a_restart(farm, bridges):
+    for scan in new_scan(darks=0), new_scan(darks=0):
+        assert await run(farm, bridges, [scan], **PREVIOUS) == 0
+        await asyncio.to_thread(farm.check, scan)
 
 
 async def test_darks_of_another_size_are_passed_over_and_flats_are_not(farm, bridges):
@@ -140,27 +115,35 @@ async def test_darks_of_another_size_are_passed_over_and_flats_are_not(farm, bri
     assert await run(farm, bridges, [bare_scan(columns=32)], **PREVIOUS) == 4
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True], ids=["without closing flats", "cancelled"])
-def test_a_scan_that_was_cut_short_lends_the_flats_that_it_has(farm, bridges, dectris, is_cancelled):
-    flags = "--order", "darks,flats,projections,flats", "--flats", 2, "--flats-from", "previous", "--center", CENTER
-    bridge = bridges.connect(farm, "dectris", dectris.address, *flags, "--silence-s", 1)
+@pytest.mark.parametrize("is_cancelled", [False, True], ids=["aborted", "cancelled"])
+def test_a_scan_that_was_cut_short_lends_its_flats(farm, bridges, dectris, is_cancelled):
+    bridge = bridges.connect(farm, "dectris", dectris.address, "--flats-from", "previous", "--center", CENTER)
     old, cut, retake = new_scan(), new_scan(), new_scan(darks=0)
-    send(dectris, messages(old) + series(4, old.frames["flats"], "flat"))
-    stream = series(11, cut.frames["flats"], "flat") + projections(cut, 12)
-    send(dectris, stream[:-4])
+    stream = series(4, cut.frames["flats"], "flat") + projections(cut, 5)
+    send(dectris, messages(old) + stream[:-4])
     bridge.name(old, cut)
     eventually(lambda: farm.status(cut)["saved_frames"] == 11)
     if is_cancelled:
         assert farm.ask("POST", f"{scan_path(cut.name)}/cancel").status_code < 300
-    send(dectris, stream[-4:])
+    send(dectris, stream[-4:] if is_cancelled else stream[-1:])
     bridge.says("were dropped" if is_cancelled else "frames are lost")
-    bridge.stops(3)
-    bridge = bridges.connect(farm, "dectris", dectris.address, *flags[4:], "--scans", 1)
-    send(dectris, projections(retake, 21))
-    bridge.exits(0)
-    bridge.name(retake)
+    send(dectris, projections(retake, 6))
+    bridge.name(old, cut, retake)
     retake.frames["flats"] = cut.frames["flats"]
     farm.check(retake)
+    bridge.stops(3)
+
+
+async def test_a_scan_that_lacks_its_closing_flats_lends_those_that_it_has(farm, bridges, monkeypatch):
+    real = Assembly.begin
+
+    def begin_and_expect_more(assembly, *arguments):
+        real(assembly, *arguments)
+        assembly.expect("flats", 2 if assembly.taken == 2 else 0)
+
+    monkeypatch.setattr(Assembly, "begin", begin_and_expect_more)
+    assert await run(farm, bridges, [new_scan(), cut := new_scan(), scan := bare_scan()], **PREVIOUS) == 3
+    await asyncio.to_thread(check, farm, scan, cut)
 
 
 def test_flats_of_which_no_image_came_do_not_give_way_to_older_ones(farm, bridges, dectris):
@@ -176,23 +159,23 @@ def test_flats_of_which_no_image_came_do_not_give_way_to_older_ones(farm, bridge
     assert len(bridges.held_files()) == len(bare.frames["projections"])
 
 
-@pytest.mark.parametrize("is_closed", [False, True], ids=["alone", "with closing flats"])
+@pytest.mark.parametrize("is_closed", [False, True], ids=["alone", "with closing ones"])
 @pytest.mark.parametrize("serial", [None, 1], ids=["not held", "damaged"])
-def test_a_scan_that_lost_its_leading_flats_lends_only_its_closing_ones(serial, is_closed):
+@pytest.mark.parametrize("kind", ["flats", "darks"])
+def test_a_scan_that_lost_its_leading_flats_or_darks_lends_only_its_closing_ones(kind, serial, is_closed):
     assembly, lenders, shape = Assembly(stem="g/s"), Lenders(), Shape(2, 4, "uint16")
-    assembly.begin(
-        "1", "a test", shape, Geometry(angles_deg=(0.0,)), {"flats": References(1, {0: Frame(serial, 0, shape)})}
-    )
+    lead = {kind: References(1, {0: Frame(serial, 0, shape)})}
+    assembly.begin("1", "a test", shape, Geometry(angles_deg=(0.0,)), lead)
     (scan,) = assembly.scans
     if serial:
-        scan.leave_out("flats", 0)
+        scan.leave_out(kind, 0)
     if is_closed:
-        assembly.place("flats", assembly.expect("flats", 1), Frame(2, 0, shape))
+        assembly.place(kind, assembly.expect(kind, 1), Frame(2, 0, shape))
     later = begin(assembly, "2")
-    assert lenders.before(later, "flats", [scan]) == [scan]
+    assert lenders.before(later, kind, [scan]) == [scan]
     scan.settings = ScanSettings(rows=2, columns=4, angles_deg=(0.0,), flats=1, center=2.0)
     lenders.add(scan, False, [later])
-    assert [lender.has_lost_flats for lender in lenders.before(later, "flats", [])] == [not is_closed]
+    assert [lender.has_lost(kind) for lender in lenders.before(later, kind, [])] == [not is_closed]
 
 
 def begin(assembly, label):
@@ -210,11 +193,19 @@ def test_a_kept_scan_keeps_its_lender_however_many_go_ahead():
     assert len(lenders.delivered["g/center"]) == 101
 
 
-@pytest.mark.parametrize("prefix", ["s", "run20270101"])
-def test_the_scans_of_an_old_spool_are_ordered_by_the_times_in_their_names(prefix):
-    assembly, lenders = Assembly(stem=f"g/{prefix}"), Lenders()
-    early, late = begin(assembly, "20270105-090000-7"), begin(assembly, "20270105-110000-1")
-    early.number = late.number = assembly.taken = 0
-    lenders.upgrade({"flats": f"g/t{prefix}-20270105-100000-9"}, assembly)
-    assert not lenders.before(early, "flats", [])
-    assert [lender.name for lender in lenders.before(late, "flats", [])] == [f"g/t{prefix}-20270105-100000-9"]
+def test_only_scans_from_before_the_bridge_lost_track_may_be_stale():
+    assembly = Assembly(stem="g/s")
+    first, second = begin(assembly, "1"), begin(assembly, "2")
+    assembly.lose_track()
+    third, fourth = begin(assembly, "3"), begin(assembly, "4")
+    pairs = (first, second), (second, third), (second, fourth), (third, fourth)
+    assert [may_be_stale(*pair) for pair in pairs] == [False, True, True, False]
+
+
+@pytest.mark.parametrize("key", ["darks", "g/darks"])
+def test_the_lender_that_an_old_spool_knows_is_named_but_not_used(key):
+    scan, lenders = begin(Assembly(stem="g/s"), "1"), Lenders()
+    scan.number, scan.unseen_after = 0, None
+    lenders.upgrade({key: "g/old"})
+    (lender,) = lenders.before(scan, "darks", [])
+    assert lender.name == "g/old" and may_be_stale(lender, scan)

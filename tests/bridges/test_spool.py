@@ -91,11 +91,11 @@ async def test_leading_darks_that_a_crash_took_are_reported_and_done_without(tmp
 
 
 async def test_a_crash_is_remembered_through_a_clean_stop(tmp_path):
-    for is_final in False, True:
+    for is_first in True, False:
         with spool.open_spool(tmp_path, 10**6) as opened:
-            if not is_final:
+            if is_first:
                 opened.state.assembly.begin("scan", "", FRAME.shape, Geometry(angles_deg=(0, 90)), {})
-            await opened.save(is_final)
+            await opened.save()
     with spool.open_spool(tmp_path, 10**6) as opened:
         assert opened.state.assembly.scans[0].is_unsure
 

@@ -64,7 +64,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
     left_out: dict[FrameKind, int] = {}
     """How many it found. Protocols go on counting slots as if they were there."""
     has_lost_flats: bool = False
-    """It took flats, and none of them is in a slot. It may borrow older ones, but does not lend those on."""
+    has_lost_darks: bool = False
+    """It took some, and none of them is in a slot. It may borrow older ones, but does not lend those on."""
     placed: dict[FrameKind, dict[int, int | None]]
     """By index, the serial number of each frame that is to be sent, and None once it is saved or lost."""
     queue: list[tuple[FrameKind, int]] = []
@@ -77,7 +78,7 @@ class LiveScan(msgspec.Struct, kw_only=True):
     chosen: dict[str, Any] | None = None
     """The `Choices` that it was taken with. Spools up to 0.7.0 lack them."""
     is_unsure: bool = False
-    """The cluster may have frames that count as lost here, such as those acknowledged just before a crash."""
+    """The cluster may have frames that count as lost here, such as those that an earlier start did not write down."""
 
     settings: ScanSettings | None = None
     """Once the cluster has accepted it."""
@@ -101,6 +102,13 @@ class LiveScan(msgspec.Struct, kw_only=True):
         frames = ((kind, index, serial) for kind in FRAME_KINDS for index, serial in self.placed[kind].items())
         return [(kind, index, serial) for kind, index, serial in frames if serial is not None]
 
+    def has_lost(self, kind: FrameKind) -> bool:
+        return {"flats": self.has_lost_flats, "darks": self.has_lost_darks}.get(kind, False) and not self.placed[kind]
+
+    def lose_all(self, kind: FrameKind) -> None:
+        self.has_lost_flats |= kind == "flats"
+        self.has_lost_darks |= kind == "darks"
+
     def lose(self, cause: str, kind: FrameKind, index: int) -> None:
         self.placed[kind][index] = None
         self.lost.setdefault(cause, []).append((kind, index))
@@ -116,7 +124,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
         self.counts[kind] -= 1
         self.unchecked[kind] -= 1
         self.left_out[kind] = self.left_out.get(kind, 0) + 1
-        self.has_lost_flats |= kind == "flats" and not self.placed[kind]
+        if not self.placed[kind]:
+            self.lose_all(kind)
 
     def absent(self) -> list[tuple[FrameKind, int]]:
         """Slots of which nothing is known yet."""
@@ -208,8 +217,8 @@ class Assembly(msgspec.Struct):
                 text = f"Of {references.taken} leading {kind}, these were lost and are left out: {ranges(missing, 20)}."
                 scan.notes.append(text)
                 self.remark(f"{name}: {text}", is_loss=True)
-            if kind == "flats" and references.taken and not usable:
-                scan.has_lost_flats = references.were_taken or len(frames) > len(others)
+            if references.taken and not usable and (references.were_taken or len(frames) > len(others)):
+                scan.lose_all(kind)
             if references.may_be_earlier and usable:
                 scan.notes.append(f"The leading {kind} follow a scan that was cut short, and may be its trailing ones.")
                 self.remark(f"{name}: {scan.notes[-1]}")

@@ -1,11 +1,10 @@
 """Getting the centre, flats and darks of a scan's `previous`, from the cluster or from the spool."""
 
-import itertools
 import logging
 from dataclasses import dataclass, field
 
 from slicefarm.bridges.assembly import LiveScan
-from slicefarm.bridges.lenders import Lender, stem_of
+from slicefarm.bridges.lenders import Lender, may_be_stale
 from slicefarm.bridges.pixels import Shape
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem
@@ -13,8 +12,6 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
 
 log = logging.getLogger(__name__)
-
-_PAGE = 50
 
 
 @dataclass
@@ -28,32 +25,28 @@ class Previous:
 async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds: list[FrameKind]) -> Previous:
     """Frames of a lender that waits in the spool are copied there, and are then the scan's own.
 
-    Older darks can stand in for those that are of no use. Older flats cannot, unless the newer ones were deleted.
+    Only the last flats or darks that were taken are lent, unless their scan was deleted. If those are of no use, or
+    may not be the last, this refuses the scan.
     """
     lenders, spooled, previous = spool.state.lenders, spool.state.assembly.scans, Previous()
-    if isinstance(latest := next(iter(lenders.before(scan, "center", spooled)), None), Lender):
+    latest = next(iter(lenders.before(scan, "center", spooled)), None)
+    if isinstance(latest, Lender) and not may_be_stale(latest, scan):
         previous.names["center"] = latest.name
     for kind in (kind for kind in kinds if not scan.counts[kind]):
         for lender in lenders.before(scan, kind, spooled):
             if kind == "darks" and lender.shape not in (None, scan.shape):
                 continue
-            if kind == "flats":
-                await _require_no_scan_between(client, spool, lender, scan)
             try:
-                if isinstance(lender, LiveScan):
-                    has_lent = await _copy_in_spool(spool, lender, scan, kind)
-                else:
-                    has_lent = await _borrow(client, lender, scan, kind, previous)
+                refusal = await _lend(client, spool, lender, scan, kind, previous)
             except Problem as problem:
                 if problem.status in (401, 403, 429, 503):
                     raise
                 log.warning("%s: Passing over %s for its %s. %s", scan.name, lender.name, kind, problem)
                 lenders.forget(lender.name, f"{scan.group}/{kind}")
                 continue
-            if has_lent:
-                break
-            if kind == "flats":
-                raise invalid(f"The previous scan, {lender.name}, has no flats of {scan.shape}. Give --flats-from.")
+            if refusal:
+                raise invalid(refusal)
+            break
     return previous
 
 
@@ -72,28 +65,31 @@ async def lacking_frames(client: AsyncClient, lender: str, kind: FrameKind) -> d
     return lacking
 
 
-async def _require_no_scan_between(
-    client: AsyncClient, spool: Spool, lender: Lender | LiveScan, scan: LiveScan
-) -> None:
-    """A start whose disk was read-only leaves no trace in the spool, but its scans are on the cluster."""
-    if lender.number > spool.taken_before or lender.shape is None:  # Up to 0.7.0, a spool did not know all its scans.
-        return
-    match, names, state = stem_of(scan.name).partition("/")[2], list[str](), spool.state
-    for skip in itertools.count(0, _PAGE):
-        listed = await client.scans(scan.group, match, _PAGE, skip)
-        names += [status.name for status in listed.scans]
-        if not listed.more:
-            break
-    if unknown := state.lenders.unknown(lender.name, scan, state.assembly.scans, names):
-        raise invalid(
-            f"{unknown[0]} was taken after {lender.name}, but this spool does not know it: its disk was read-only, "
-            "or another bridge has the same --prefix. So the previous scan is in doubt. Give --flats-from."
+async def _lend(
+    client: AsyncClient, spool: Spool, lender: Lender | LiveScan, scan: LiveScan, kind: FrameKind, previous: Previous
+) -> str | None:
+    """Returns why the scan cannot be sent, if it cannot. Raises a `Problem` if the lender is gone."""
+    if may_be_stale(lender, scan):
+        if (scan.geometry.flat_value if kind == "flats" else scan.geometry.dark_value) is not None:
+            return None
+        if isinstance(lender, Lender):
+            await client.status(lender.name)
+        return (
+            f"It has no {kind}. The last that this bridge saw are those of {lender.name}, but it may have missed "
+            f"later ones. Give --{kind}-from {lender.name} if they still hold, or name another scan."
         )
+    if lender.has_lost(kind):
+        has_lent = False
+    elif isinstance(lender, LiveScan):
+        has_lent = await _copy_in_spool(spool, lender, scan, kind)
+    else:
+        has_lent = await _borrow(client, lender, scan, kind, previous)
+    return None if has_lent else f"The previous scan, {lender.name}, has no {kind} of {scan.shape}. Give --{kind}-from."
 
 
 async def _borrow(client: AsyncClient, lender: Lender, scan: LiveScan, kind: FrameKind, previous: Previous) -> bool:
     theirs = (await client.recipe(lender.name)).settings
-    if Shape(theirs.rows, theirs.columns, theirs.dtype) != scan.shape or (kind == "flats" and lender.has_lost_flats):
+    if Shape(theirs.rows, theirs.columns, theirs.dtype) != scan.shape:
         return False
     if lacking := await lacking_frames(client, lender.name, kind):
         if not (part := sorted(set(range(theirs.count(kind))) - {*lacking, *getattr(theirs, f"skip_{kind}")})):
@@ -105,7 +101,7 @@ async def _borrow(client: AsyncClient, lender: Lender, scan: LiveScan, kind: Fra
 
 async def _copy_in_spool(spool: Spool, lender: LiveScan, scan: LiveScan, kind: FrameKind) -> bool:
     """After an `OSError` the scan is as it was."""
-    if lender.shape != scan.shape or (kind == "flats" and lender.has_lost_flats):
+    if lender.shape != scan.shape:
         return False
     serials = [serial for _, serial in sorted(lender.placed[kind].items()) if serial is not None]
     if copies := await spool.buffer.copy(serials):

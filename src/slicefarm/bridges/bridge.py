@@ -157,7 +157,7 @@ class _Bridge:
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
         await run_together(self._spool.buffer.keep_spilling(), self._keep_saving(), self._work_and_keep())
-        return self._conclude(await self._spool.save(is_final=True))
+        return self._conclude(await self._spool.save())
 
     async def _work_and_keep(self) -> None:
         try:

@@ -1,11 +1,10 @@
 """Which scan is another's `previous`. That goes by when they were taken, not by when they were delivered. Pure."""
 
 import math
-import re
 
 import msgspec
 
-from slicefarm.bridges.assembly import NEVER_CAME, Assembly, LiveScan
+from slicefarm.bridges.assembly import NEVER_CAME, LiveScan
 from slicefarm.bridges.pixels import Shape
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
 
@@ -21,26 +20,25 @@ class Lender(msgspec.Struct):
     name: str
     shape: Shape | None = None
     has_lost_flats: bool = False
+    has_lost_darks: bool = False
+
+    def has_lost(self, kind: FrameKind) -> bool:
+        return self.has_lost_flats if kind == "flats" else self.has_lost_darks
 
 
 class Lenders(msgspec.Struct):
     delivered: dict[str, list[Lender]] = {}
-    """By keys such as `GROUP/flats`, in the order of taking: those that can lend their `center`, `flats` or `darks`.
-
-    `GROUP/any` has all."""
-    gaps: list[int] = []
-    """After each of these numbers, scans may have been taken of which nothing is known. No scan borrows across that."""
+    """By keys such as `GROUP/flats`, in the order of taking: those that can lend a `center`, `flats` or `darks`."""
 
     def before(self, scan: LiveScan, what: str, spooled: list[LiveScan]) -> list[Lender | LiveScan]:
         """Latest first. One whose frames are still in the spool is given as it is there."""
         waiting = (_while_spooled(other, what) for other in spooled if other.group == scan.group)
         every = [*self.delivered.get(f"{scan.group}/{what}", ()), *filter(None, waiting)]
-        gap = max((gap for gap in self.gaps if gap < scan.number), default=0)
-        return sorted((each for each in every if gap < each.number < scan.number), key=lambda each: -each.number)
+        return sorted((each for each in every if each.number < scan.number), key=lambda each: -each.number)
 
     def add(self, scan: LiveScan, is_abandoned: bool, spooled: list[LiveScan]) -> None:
         """Each scan in the spool keeps its own spare lenders, however many later scans go ahead of it."""
-        for what in (*_lends(scan, is_abandoned), "any"):
+        for what in _lends(scan, is_abandoned):
             key, new = f"{scan.group}/{what}", _as_lender(scan)
             every = sorted([*self.delivered.get(key, ()), new], key=lambda each: each.number)
             wanted = set[int]()
@@ -48,29 +46,25 @@ class Lenders(msgspec.Struct):
                 wanted.update([each.number for each in every if each.number < limit][-_SPARE_LENDERS:])
             self.delivered[key] = [each for each in every if each.number in wanted]
 
-    def unknown(self, lender: str, scan: LiveScan, spooled: list[LiveScan], names: list[str]) -> list[str]:
-        """Those of `names` that have the scan's prefix and a time between the two, at which no known scan was taken."""
-        known = [_time_in(each.name) for each in (*self.delivered.get(f"{scan.group}/any", ()), *spooled)]
-        between = (name for name in names if _time_in(lender) < _time_in(name) < _time_in(scan.name))
-        return [name for name in between if stem_of(name) == stem_of(scan.name) and _time_in(name) not in known]
-
     def forget(self, name: str, key: str) -> None:
         self.delivered[key] = [each for each in self.delivered.get(key, ()) if each.name != name]
 
-    def upgrade(self, previous: dict[str, str], assembly: Assembly) -> None:
-        """Up to 0.7.0, scans had no numbers. The times in their names give the order."""
-        kept = [scan for scan in assembly.scans if not scan.number]
-        for name in sorted(dict.fromkeys([*previous.values(), *(scan.name for scan in kept)]), key=_time_in):
-            assembly.taken += 1
-            for what in (key.split("/")[-1] for key, lender in previous.items() if lender == name):
-                self.delivered[f"{name.split('/')[0]}/{what}"] = [Lender(assembly.taken, name)]
-            for scan in (scan for scan in kept if scan.name == name):
-                scan.number = assembly.taken
+    def upgrade(self, previous: dict[str, str]) -> None:
+        """Up to 0.7.0, a spool knew one lender of each thing, and all its scans had the number 0."""
+        for key, name in previous.items():
+            self.delivered[f"{name.partition('/')[0]}/{key.rpartition('/')[2]}"] = [Lender(-1, name)]
+
+
+def may_be_stale(lender: Lender | LiveScan, scan: LiveScan) -> bool:
+    """Whether the bridge may have missed something that was taken between the two."""
+    return scan.unseen_after is None or lender.number <= scan.unseen_after
 
 
 def _as_lender(scan: LiveScan) -> Lender:
-    uses_own_flats = (scan.chosen or {}).get("flats_from") in (None, PREVIOUS)
-    return Lender(scan.number, scan.name, scan.shape, scan.has_lost_flats and uses_own_flats)
+    def has_lost(kind: FrameKind) -> bool:
+        return scan.has_lost(kind) and (scan.chosen or {}).get(f"{kind}_from") in (None, PREVIOUS)
+
+    return Lender(scan.number, scan.name, scan.shape, has_lost("flats"), has_lost("darks"))
 
 
 def _while_spooled(scan: LiveScan, what: str) -> Lender | LiveScan | None:
@@ -87,22 +81,13 @@ def _lends(scan: LiveScan, is_abandoned: bool) -> list[str]:
     """No centre is searched for in a scan that lacks frames. A copy lends only if it is whole."""
     assert scan.settings
     lost = set(FRAME_KINDS) if is_abandoned else {kind for slots in scan.lost.values() for kind, _ in slots}
-    copies = set(scan.lenders) - ({"flats"} if _as_lender(scan).has_lost_flats else set())
+    copies = {kind for kind in scan.lenders if not _as_lender(scan).has_lost(kind)}
     kinds = [kind for kind in FRAME_KINDS[:2] if (kind not in lost if kind in copies else _took(scan, kind))]
     return [*kinds] if lost and scan.settings.center is None else [*kinds, "center"]
 
 
 def _took(scan: LiveScan, kind: FrameKind) -> bool:
-    if kind == "flats" and scan.has_lost_flats:
+    if scan.has_lost(kind):
         return True
     never_came = scan.lost.get(NEVER_CAME, ())
     return any((kind, index) not in never_came for index in scan.placed[kind])
-
-
-def stem_of(name: str) -> str:
-    """`GROUP/PREFIX-`."""
-    return name.rpartition(time[0])[0] if (time := _time_in(name)) else name
-
-
-def _time_in(name: str) -> list[str]:
-    return re.findall(r"\d{8}-\d{6}(?!\d)", name)[-1:]

@@ -33,26 +33,17 @@ class State(msgspec.Struct):
     lenders: Lenders = msgspec.field(default_factory=Lenders)
     previous: dict[str, str] = {}
     """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
-    is_final: bool = True
-    """False if the bridge went on after this was written, so that the cluster may have more than it says."""
-    has_seal: bool = False
-    """The file `seal` is beside it, unless a later state could not be written. A full disk still lets a file go."""
 
 
 class Spool:
     def __init__(self, folder: Path, state: State, memory_bytes: int) -> None:
         self.folder, self.state = folder, state
-        self._is_stale = state.has_seal and not exists(folder / "seal")
+        # An earlier start may have done more than it could write down, and the detector may have gone on without it.
         for scan in state.assembly.scans:
-            scan.is_unsure |= self._is_stale or not state.is_final
-        state.lenders.upgrade(state.previous, state.assembly)
+            scan.is_unsure = True
+        state.assembly.lose_track()
+        state.lenders.upgrade(state.previous)
         state.previous = {}
-        if self._is_stale:
-            log.warning("The last start could not write to %s, so `previous` lends nothing from before now.", folder)
-            state.lenders.gaps = sorted({*state.lenders.gaps, state.assembly.taken})
-        state.has_seal = True
-        self.taken_before = state.assembly.taken
-        """By earlier starts, as far as they could write it down."""
         self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
@@ -68,8 +59,7 @@ class Spool:
         undecided = set(self.state.undecided)
         if gone := undecided - self.buffer.on_disk - assembly.gone:
             text = f"{len(gone)} frames were in memory only, and had no place in a scan yet, when the bridge ended."
-            unless = ", unless it sent them to a scan while it could not write to the spool" * self._is_stale
-            assembly.remark(f"{text} They are lost{unless}.", is_loss=True)
+            assembly.remark(f"{text} They are lost, unless it sent them without writing that down.", is_loss=True)
         assembly.gone = undecided - self.buffer.on_disk
         self.state.undecided = sorted(undecided) if self.state.protocol else []
         unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
@@ -80,13 +70,13 @@ class Spool:
         for draft in (self.folder / "frames").glob("*.draft"):
             draft.unlink()
 
-    async def save(self, is_final: bool = False) -> bool:
+    async def save(self) -> bool:
         """Says whether the state is on disk. A failing disk must not keep frames from the cluster."""
         async with self._saving:
             if self.protocol_memory:
                 self.state.protocol, frames = self.protocol_memory()
                 self.state.undecided = [frame.serial for frame in frames if frame.serial is not None]
-            self.state.next_serial, self.state.is_final = self.buffer.next_serial, is_final
+            self.state.next_serial = self.buffer.next_serial
             if (snapshot := msgspec.msgpack.encode(self.state)) == self._saved:
                 return True
             try:
@@ -99,15 +89,7 @@ class Spool:
             return not self._save_fails
 
     def _write_state(self, snapshot: bytes) -> None:
-        seal = self.folder / "seal"
-        try:
-            write_file(self.folder / "state", msgspec.Raw(snapshot))
-        except OSError:
-            seal.unlink(missing_ok=True)
-            raise
-        if not exists(seal):
-            seal.touch()
-            sync_directory(self.folder)
+        write_file(self.folder / "state", msgspec.Raw(snapshot))
 
     async def write_aside(self, aside: Aside) -> str | None:
         """Turns a held frame into a TIFF file and releases it. Returns why it is lost instead, if it is.

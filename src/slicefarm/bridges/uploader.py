@@ -154,7 +154,7 @@ class Uploader:
     async def _is_damaged(self, scan: LiveScan, serial: int) -> bool:
         try:
             if (packed := await self._spool.buffer.get(serial)) is None:
-                return not scan.is_unsure  # The cluster may have it.
+                return not (scan.is_unsure and await self._may_have_begun(scan))  # The cluster may have it.
             await _unpack(packed)
         except OSError:
             return False  # It is read again when it is sent.
@@ -162,6 +162,13 @@ class Uploader:
             self._report.refused(str(error))
             return True
         return False
+
+    async def _may_have_begun(self, scan: LiveScan) -> bool:
+        try:
+            await self._retrying(lambda: self._client.status(scan.name))
+        except Problem as problem:
+            return problem.code != "unknown_scan"
+        return True
 
     async def _reopen(self, scan: LiveScan, settings: ScanSettings) -> None:
         try:

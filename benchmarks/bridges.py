@@ -110,6 +110,9 @@ def _pva(load: Load, frames: list[np.ndarray]) -> Iterator[_Detector]:
         )
 
 
+DETECTORS = {"dectris": _dectris, "pva": _pva}
+
+
 class _Progress(threading.Thread):
     """Follows the scan as an outside client, and the bridge's memory."""
 
@@ -134,7 +137,7 @@ def measure(arguments: argparse.Namespace) -> Figures:
         # Without a centre, the workers leave the cores alone until the last frame.
         cluster = stack.enter_context(local_cluster(folder / "cluster", LocalPlan(workers=1, stores=load.stores)))
         client = stack.enter_context(Client.from_file(cluster))
-        detector = stack.enter_context({"dectris": _dectris, "pva": _pva}[load.protocol](load, frames))
+        detector = stack.enter_context(DETECTORS[load.protocol](load, frames))
         spool = stack.enter_context(tempfile.TemporaryDirectory(dir=load.spool_in))
         argv = [sys.executable, "-m", "slicefarm", "bridge", *detector.arguments, "--cluster", str(cluster)]
         argv += ["--group", "g", "--spool", spool, "--flat-value", "10000", "--deadline-s", "86400"]

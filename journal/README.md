@@ -97,6 +97,7 @@ showed, its cause, its fix and its test.
 
 - [files-without-guesses](files-without-guesses.md): What a list of angles covers, unwritten angles, and choosing among series.
 - [reading-files](reading-files.md): Reading awkward files, and letting the frames choose among readings.
+- [spool-drafts](spool-drafts.md): Letting a bridge's frames outlast a kill.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
 - [marked-frames](marked-frames.md): Why neither timing nor brightness decides what a streamed frame is.
 - [synthetic-detector](synthetic-detector.md): How synthetic scans are made and sent.

@@ -1,6 +1,6 @@
 # After a read-only spool disk, `previous` lent older flats
 
-Found by the model that mended [the same for a full disk](bug-full-spool-disk-forgets-previous.md), by reading its fix.
+Found by the model that mended [the same for a full disk](bug-full-spool-disk-forgets-previous.md), by reading its fix. The fix below is that of 0.8.0. It was replaced by [lending nothing across a restart](bug-old-centre-and-darks-lent.md).
 
 **How it showed.** A bridge went on delivering scans while it could not write its state. After a restart, a scan without flats got those from before the fault.
 

@@ -1,7 +1,9 @@
 """Whatever is in a spool is delivered as it was taken, or stays there. No scan blocks another."""
 
 import asyncio
+import errno
 import itertools
+import os
 import random
 import socket
 import threading
@@ -18,6 +20,7 @@ from slicefarm.bridges import buffer, spool, uploader
 from slicefarm.bridges.assembly import Geometry, References
 from slicefarm.bridges.choices import Choices
 from slicefarm.bridges.pixels import Packed, Shape
+from slicefarm.bridges.state import StateDrafts
 from slicefarm.client import AsyncClient, Problem
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, projections, send, series
@@ -79,6 +82,14 @@ def refuse(patch, is_refused=lambda name: True):
     patch.setattr(AsyncClient, "open", open_scan)
 
 
+def fail_to_write_state(patch, number):
+    def fail(*_):
+        raise OSError(number, os.strerror(number))
+
+    patch.setattr(spool, "write_file", fail)
+    patch.setattr(StateDrafts, "write", fail)
+
+
 async def keep(farm, bridges, scans, **choices):
     with pytest.MonkeyPatch.context() as patch:
         refuse(patch)
@@ -121,6 +132,31 @@ async def test_random_disk_errors_and_refusals_cost_no_spooled_frame(farm, bridg
     assert await run(farm, bridges) == 0
     for scan in scans:
         farm.check(scan)
+
+
+@pytest.mark.parametrize("goes_late", [True, False], ids=["it goes as the next start lists it", "it stays"])
+async def test_the_file_of_a_saved_frame_that_outlives_its_bridge_is_no_loss(farm, bridges, monkeypatch, goes_late):
+    await keep(farm, bridges, [scan := new_scan()])
+    late, real = [], spool.Spool.sort_out_strays
+
+    def unlink(file, *_, **__):
+        late.append(file)
+        raise OSError(5, "Input/output error")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "unlink", unlink)
+        assert await run(farm, bridges) == 0
+        await asyncio.to_thread(eventually, lambda: len(late) >= 16)
+
+    def sort_out_strays(opened):
+        real(opened)
+        for file in bridges.held_files() if goes_late else ():
+            file.unlink()
+
+    monkeypatch.setattr(spool.Spool, "sort_out_strays", sort_out_strays)
+    assert await run(farm, bridges) == 0
+    assert not list(bridges.spool.glob("*/*"))
+    farm.check(scan)
 
 
 @pytest.mark.parametrize("next_group", [None, "other"])
@@ -275,9 +311,10 @@ def test_half_a_scan_on_another_cluster_is_not_called_saved(farm, start_farm, br
     assert "7 of 16 frames are lost. These went to another cluster" in bridge.log
 
 
-def test_a_spool_of_0_7_0_is_delivered_whole(farm, bridges):
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+def test_a_spool_of_an_earlier_release_is_delivered_whole(farm, bridges, release):
     """That release wrote it, with no cluster to reach. Every pixel of frame n of its 16 is 1000 + n."""
-    zipfile.ZipFile(Path(__file__).with_name("spool-0.7.0.zip")).extractall(bridges.spool)
+    zipfile.ZipFile(Path(__file__).with_name(f"spool-{release}.zip")).extractall(bridges.spool)
     bridge = bridges.start(farm, "deliver", "--center", CENTER)
     bridge.exits(0)
     bridge.name(scan := new_scan())
@@ -316,12 +353,9 @@ async def test_a_scan_of_an_earlier_start_does_not_count_towards_the_scans_to_ta
 
 
 async def test_frames_that_were_saved_while_the_spools_disk_was_full_are_not_called_lost(farm, bridges, monkeypatch):
-    def write_file(*_):
-        raise OSError(28, "No space left on device")
-
     await keep(farm, bridges, [scan := new_scan()])
     with monkeypatch.context() as patch:
-        patch.setattr(spool, "write_file", write_file)
+        fail_to_write_state(patch, errno.ENOSPC)
         assert await run(farm, bridges) == 0
     assert await run(farm, bridges) == 0
     await asyncio.to_thread(farm.check, scan)

@@ -5,14 +5,13 @@ import errno
 
 import pytest
 
-from slicefarm.bridges import spool
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
 from slicefarm.bridges.lenders import Lenders, may_be_stale
 from slicefarm.bridges.pixels import Shape
 from slicefarm.client import ScanSettings
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, projections, send, series
-from tests.bridges.test_delivery import refuse, run
+from tests.bridges.test_delivery import fail_to_write_state, refuse, run
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
@@ -66,16 +65,14 @@ async def test_a_kept_first_scan_gets_the_flats_that_deliver_names(farm, bridges
 @pytest.mark.parametrize("missed", ["nothing", "a scan on the cluster", "a scan that is nowhere"])
 @pytest.mark.parametrize("lacking", [["flats"], ["darks"], ["flats", "darks"]], ids="+".join)
 async def test_no_flats_or_darks_are_lent_across_a_restart(farm, bridges, caplog, missed, lacking):
-    def write_state(*_):
-        raise OSError(errno.EROFS, "Read-only file system")
-
     def without():
         return new_scan(**dict.fromkeys(lacking, 0), flat_value=1.0 if "flats" in lacking else None)
 
-    assert await run(farm, bridges, [old := new_scan()], **PREVIOUS) == 0
+    old = new_scan()
+    assert await run(farm, bridges, [old], **PREVIOUS) == 0
     if missed != "nothing":
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(spool.Spool, "_write_state", write_state)
+            fail_to_write_state(patch, errno.EROFS)
             refuse(patch, lambda _: missed == "a scan that is nowhere")
             await run(farm, bridges, [new_scan()], **PREVIOUS)
     scans = [*(held := [without(), without()]), new := new_scan(), last := without()]
@@ -90,7 +87,8 @@ async def test_no_flats_or_darks_are_lent_across_a_restart(farm, bridges, caplog
 
 async def test_the_centre_is_searched_for_after_a_restart(farm, bridges):
     assert await run(farm, bridges, [new_scan()]) == 0
-    assert await run(farm, bridges, [scan := new_scan()], center=None, center_from="previous") == 0
+    scan = new_scan()
+    assert await run(farm, bridges, [scan], center=None, center_from="previous") == 0
     await asyncio.to_thread(farm.wait, scan)
     assert farm.status(scan)["center"] != CENTER
 
@@ -142,7 +140,8 @@ async def test_a_scan_that_lacks_its_closing_flats_lends_those_that_it_has(farm,
         assembly.expect("flats", 2 if assembly.taken == 2 else 0)
 
     monkeypatch.setattr(Assembly, "begin", begin_and_expect_more)
-    assert await run(farm, bridges, [new_scan(), cut := new_scan(), scan := bare_scan()], **PREVIOUS) == 3
+    cut, scan = new_scan(), bare_scan()
+    assert await run(farm, bridges, [new_scan(), cut, scan], **PREVIOUS) == 3
     await asyncio.to_thread(check, farm, scan, cut)
 
 

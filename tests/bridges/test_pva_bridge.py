@@ -259,12 +259,12 @@ def test_frames_without_a_known_label_or_a_usable_plan_are_set_aside(farm, bridg
     assert words in bridge.log and "Of 12 frames: 12 set aside." in bridge.log
 
 
-def test_frames_that_a_kill_took_before_they_had_a_place_are_reported(farm, bridges, start_camera):
+def test_frames_that_a_power_cut_took_before_they_had_a_place_are_reported(farm, bridges, start_camera):
     _, shooter, bridge = follow_tomoscan(farm, bridges, start_camera)
     shooter.shoot("darks", new_scan().frames["darks"])
     eventually(lambda: len(read_file(bridges.spool / "state", State).undecided) == 2)
     bridge.stops(-signal.SIGKILL, signal.SIGKILL)
-    for file in bridges.held_files():  # On a slow machine they have waited long enough to be spooled.
+    for file in bridges.spool.glob("frames/*"):  # As a power cut may.
         file.unlink()
     (bridge := bridges.start(farm, "deliver")).exits(3)
     assert "2 frames were in memory only" in bridge.log

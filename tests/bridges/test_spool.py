@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import threading
 
 import numpy as np
 import pytest
@@ -43,6 +44,41 @@ async def on_disk(opened):
     serial = await opened.buffer.add(FRAME)
     await run_together(opened.buffer.keep_spilling(), opened.buffer.flush())
     return serial
+
+
+@pytest.mark.parametrize("step", ["write_file", "sync_file", "erase_file"])
+async def test_a_flush_waits_until_a_released_frames_file_is_gone(tmp_path, monkeypatch, step):
+    held, real = buffer.FrameBuffer(tmp_path, 1, next_serial=1), getattr(buffer, step)
+    began, may_go_on = threading.Event(), threading.Event()
+    monkeypatch.setattr(buffer, step, lambda *arguments: began.set() or (may_go_on.wait() and real(*arguments)))
+
+    async def release_and_flush():
+        serial = await held.add(FRAME)
+        await (held.flush() if step == "erase_file" else asyncio.to_thread(began.wait))
+        held.release(serial, "saved")
+        asyncio.get_running_loop().call_soon(may_go_on.set)
+        await held.flush()
+        assert may_go_on.is_set() and not list(tmp_path.iterdir()) and not held.released
+
+    await run_together(release_and_flush(), held.keep_spilling())
+
+
+async def test_a_frame_whose_sync_failed_is_written_again_before_it_leaves_memory(tmp_path, monkeypatch):
+    def sync_file(file):
+        monkeypatch.undo()
+        file.with_suffix(".draft").write_bytes(b"What the disk took of it.")
+        raise OSError(5, "Input/output error")
+
+    held = buffer.FrameBuffer(tmp_path, 1, next_serial=1)
+    monkeypatch.setattr(buffer, "sync_file", sync_file)
+
+    async def hold():
+        serial = await held.add(FRAME)
+        while serial not in held.on_disk:
+            await held.flush()
+        assert await held.get(serial) == FRAME
+
+    await run_together(hold(), held.keep_spilling())
 
 
 async def test_a_frame_that_is_set_aside_is_synced_before_its_own_file_goes(tmp_path, monkeypatch):

@@ -6,12 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
-    "A bridge can lend old flats after its disk was read-only": [
-        Plain("test_bridge.py::test_no_centre_or_darks_are_lent_past_a_scan_that_a_read_only_spool_missed"),
-        Plain(
-            "test_bridge.py::test_flats_that_neither_a_read_only_spool_nor_the_cluster_took_do_not_give_way_to_older_ones"
-        ),
-    ],
     "The report can mislead": [
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
         Plain("test_science.py::test_a_sound_wide_laminate_has_no_finding"),

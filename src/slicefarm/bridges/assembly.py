@@ -60,7 +60,7 @@ class LiveScan(msgspec.Struct, kw_only=True):
     uncounted: list[FrameKind] = []
     """Kinds of which an unknown number is still to follow. The scan cannot be declared until then."""
     unchecked: dict[FrameKind, int] = {}
-    """How many flats and darks lead the scan, until delivery has looked for damaged ones."""
+    """How many flats and darks lead the scan. Until it is declared, each start looks for damaged ones among them."""
     left_out: dict[FrameKind, int] = {}
     """How many it found. Protocols go on counting slots as if they were there."""
     has_lost_flats: bool = False

@@ -105,6 +105,7 @@ class Intake:
             self._spool.buffer.release(self.assembly.dropped.pop(), "live view")
         while self.assembly.remarks:
             self.report.remark(self.assembly.remarks.pop(0))
+        self._spool.has_changed.set()
         self.changed.ring()
 
 
@@ -156,7 +157,8 @@ class _Bridge:
         self._report.carry_on(self._assembly.scans)
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
-        await run_together(self._spool.buffer.keep_spilling(), self._keep_saving(), self._work_and_keep())
+        keepers = self._spool.buffer.keep_spilling(), self._spool.keep_drafting(), self._keep_saving()
+        await run_together(*keepers, self._work_and_keep())
         return self._conclude(await self._spool.save())
 
     async def _work_and_keep(self) -> None:
@@ -221,7 +223,7 @@ class _Bridge:
             await asyncio.sleep(_SAVE_EVERY_S)
 
     def _conclude(self, is_saved: bool) -> int:
-        on_disk = self._spool.buffer.on_disk if is_saved else set()
+        on_disk = self._spool.buffer.kept if is_saved else set()
         for scan in self._assembly.scans:
             for kind, index, serial in scan.unsaved():
                 if serial not in on_disk:
@@ -234,7 +236,7 @@ class _Bridge:
             self._report.remark(Remark(f"{len(undecided)} frames that are in no scan yet {fate}.", is_loss))
         if self._spool.state.undecided and not self._detector:
             log.warning("Only the detector can say what scan they belong to, so start its bridge again.")
-        return self._report.conclude(self._spool.buffer.came, self._spool.buffer.fates, len(self._spool.buffer.on_disk))
+        return self._report.conclude(self._spool.buffer.came, self._spool.buffer.fates, len(self._spool.buffer.kept))
 
 
 async def _check_access(client: AsyncClient, group: str | None, choices: Choices) -> None:

@@ -1,31 +1,43 @@
-"""Keeping pixels until they are acknowledged: in memory at first, and in files when they wait or crowd it."""
+"""Keeping pixels until they are acknowledged.
+
+A frame is sent from memory. Meanwhile, and without holding it up, three stages work on its file:
+
+1. It is written as a draft at once, and then outlasts a kill.
+2. If it waits, or memory is crowded, it is synced. It then outlasts a power cut, and leaves memory.
+3. It is erased once it is released.
+"""
 
 import asyncio
+import functools
+import itertools
 import logging
 import math
 import shutil
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from slicefarm.bridges.frame_files import as_found, erase_file, read_file, recover, sync_file, write_file
 from slicefarm.bridges.pixels import Packed
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import read_file, sync_directory, write_file
-from slicefarm.net.loops import Bell
+from slicefarm.ledger.files import sync_directory
+from slicefarm.net.loops import Bell, run_together
 
 log = logging.getLogger(__name__)
 
 Fate = Literal["saved", "set aside", "live view", "dropped with their scan", "lost"]
 
 SPILL_AFTER_S = 5.0
-"""A frame that has waited this long goes to disk, so that a crash during an outage loses little."""
+"""A frame that has waited this long is synced, so that a power cut during an outage loses little."""
 KEEP_FREE_BYTES = 256 << 20
-_WRITERS = 8
+_DRAFTERS, _SYNCERS, _ERASERS = 3, 8, 2
+_BATCH_FRAMES, _BATCH_BYTES, _GATHER_S = 64, 1 << 20, 0.02
+"""Small frames share a trip to a thread. A stage that found only a few rests, so that more gather."""
 _OVERHEAD_BYTES = 1024
 _DISK_TIMEOUT_S = 5.0
 _DELIVERY_TIMEOUT_S = 2.0
@@ -37,7 +49,7 @@ _COPIES_UNDER_WAY = 3
 
 
 class FrameBuffer:
-    def __init__(self, folder: Path, memory_bytes: int, next_serial: int) -> None:
+    def __init__(self, folder: Path, memory_bytes: int, next_serial: int, released: Iterable[int] = ()) -> None:
         spare_bytes = min(max(memory_bytes // 8 - _LEAST_UNDER_WAY_BYTES, 0), _MOST_UNDER_WAY_BYTES)
         self.under_way_bytes = max(spare_bytes, _LEAST_UNDER_WAY_BYTES)
         """For frames on their way to the cluster. It comes out of `memory_bytes`, unless that is very little."""
@@ -46,17 +58,35 @@ class FrameBuffer:
         reserved_bytes = _COPIES_UNDER_WAY * spare_bytes + self.backlog_bytes - _LEAST_UNDER_WAY_BYTES
         self._folder, self._limit_bytes = folder, memory_bytes - reserved_bytes
         folder.mkdir(exist_ok=True)
-        self.on_disk = {int(file.name) for file in folder.iterdir() if file.name.isdecimal()}
+        # Its own threads, so that a stalled disk holds up nothing else, and a slow sync no draft.
+        self._threads = ThreadPoolExecutor(_DRAFTERS + _SYNCERS + _ERASERS)
+        list(self._threads.map(recover, folder.glob("*.draft")))
+        self.on_disk = {
+            int(name) for file in folder.iterdir() if (name := file.name.removesuffix(".draft")).isdecimal()
+        }
+        self.released = self.on_disk.intersection(released)
+        """Frames that are no longer needed, but may still have a file."""
+        self.on_disk -= self.released
         self.next_serial = max(next_serial, max(self.on_disk, default=0) + 1)
         self.came, self.fates = len(self.on_disk), Counter[Fate]()
         """The account of every frame: each that came, or was found here, is still held or has exactly one fate."""
         self._held_bytes, self._released_s = 0, -math.inf
         self._in_memory: dict[int, Packed] = {}
         self._unwritten: OrderedDict[int, float] = OrderedDict()
-        """Since when each has been held, oldest first."""
+        self._unsynced: OrderedDict[int, float] = OrderedDict()
+        """The queues of the first two stages, with the time since when each frame has been held."""
+        self._unerased = set(self.released)
+        self._in_a_thread, self._has_draft = set[int](), set[int]()
+        """Those being written or synced; and those in memory whose draft was begun."""
+        self._urgent = set[int]()
+        self._erasing = 0
         self._disk_fails = self._flushing = False
-        self._crowded, self._freed = Bell(), Bell()
-        self._writers = ThreadPoolExecutor(_WRITERS)  # Its own, so that a stalled disk holds up nothing else.
+        self._added, self._crowded, self._erasable, self._freed = Bell(), Bell(), Bell(), Bell()
+
+    @property
+    def kept(self) -> set[int]:
+        """The frames that the next start would find."""
+        return self.on_disk | self._unsynced.keys()
 
     async def add(self, pixels: Packed, may_wait: Callable[[], bool] = lambda: True) -> int | None:
         """The serial number, or None if there is no room. It may wait while the disk or the cluster makes room."""
@@ -71,6 +101,7 @@ class FrameBuffer:
         serial, self.next_serial = self.next_serial, self.next_serial + 1
         self._in_memory[serial], self._unwritten[serial] = pixels, time.monotonic()
         self._held_bytes += _size(pixels)
+        self._added.ring()
         if self._is_crowded:
             self._crowded.ring()
         return serial
@@ -95,8 +126,7 @@ class FrameBuffer:
         except BaseException:
             self.came -= len(copies)
             for copy in copies:
-                self._forget(copy)
-                self._erase(copy)
+                self._discard(copy)
             raise
         return copies
 
@@ -112,82 +142,155 @@ class FrameBuffer:
             self.fates[fate] += 1
             if serial in self._in_memory:
                 self._released_s = time.monotonic()
-            self._forget(serial)
-            self._erase(serial)
+            self._discard(serial)
 
     async def keep_spilling(self) -> None:
-        await asyncio.gather(*(self._spill_when_due() for _ in range(_WRITERS)))
+        stages = [self._keep_drafting] * _DRAFTERS + [self._keep_syncing] * _SYNCERS + [self._keep_erasing] * _ERASERS
+        await run_together(*(stage() for stage in stages))
 
     async def flush(self) -> None:
-        """Returns once everything is on disk, or the disk fails. `keep_spilling` must be running."""
+        """Returns once just the held frames are on disk, or the disk fails. `keep_spilling` must be running."""
         self._flushing, self._disk_fails = True, False
-        while self._in_memory and not self._disk_fails:
+        while (self._in_memory and not self._disk_fails) or self._is_erasing:
             self._crowded.ring()
             await self._freed.wait(_LOOK_AGAIN_S)
 
     @property
+    def _is_erasing(self) -> bool:
+        return bool(self._unerased or self._erasing or self.released & self._in_a_thread)
+
+    @property
     def _is_crowded(self) -> bool:
-        return self._flushing or self._held_bytes > self._limit_bytes / 2
+        return self._flushing or bool(self._urgent) or self._held_bytes > self._limit_bytes / 2
 
     async def _spill_now(self, serials: list[int]) -> None:
         """So that a crash does not take the copies of frames that were safe. It does not wait for a failing disk."""
         deadline_s = time.monotonic() + _DISK_TIMEOUT_S
-        for serial in self._unwritten.keys() & serials:
-            self._unwritten[serial] = -math.inf
-            self._unwritten.move_to_end(serial, last=False)
-        while self._in_memory.keys() & serials and not self._disk_fails and time.monotonic() < deadline_s:
+        self._urgent.update(self._in_memory.keys() & serials)
+        while self._urgent and not self._disk_fails and time.monotonic() < deadline_s:
             self._crowded.ring()
             await self._freed.wait(_LOOK_AGAIN_S)
 
-    async def _spill_when_due(self) -> None:
+    async def _keep_drafting(self) -> None:
         while True:
-            serial, since_s = next(iter(self._unwritten.items()), (None, 0.0))
-            if serial is None or not (self._is_crowded or time.monotonic() - since_s > SPILL_AFTER_S):
+            await self._added.until(lambda: self._unwritten or None)
+            batch, size = dict[int, float](), 0
+            while self._unwritten and len(batch) < _BATCH_FRAMES and size < _BATCH_BYTES:
+                serial, batch[serial] = self._unwritten.popitem(last=False)
+                size += _size(self._in_memory[serial])
+            self._has_draft.update(batch)
+            drafted = await self._on_disk(self._writer(size), batch)
+            self._unsynced |= drafted
+            if self._is_crowded:
+                self._crowded.ring()
+            if not drafted and not self._unwritten.keys().isdisjoint(batch):
+                await asyncio.sleep(_LOOK_AGAIN_S)
+            elif len(batch) < _BATCH_FRAMES and size < _BATCH_BYTES:
+                await asyncio.sleep(_GATHER_S)
+
+    async def _keep_syncing(self) -> None:
+        while True:
+            since_s = next(iter(self._unsynced.values()), None)
+            if since_s is None or not (self._is_crowded or time.monotonic() - since_s > SPILL_AFTER_S):
                 await self._crowded.wait(_LOOK_AGAIN_S)
                 continue
-            del self._unwritten[serial]
-            try:
-                await asyncio.wrap_future(self._writers.submit(self._write, serial, self._in_memory[serial]))
-            except OSError as error:
-                if not self._disk_fails:
-                    log.error("Cannot spill frames to %s: %s.", self._folder, error.strerror or error)
-                self._disk_fails = True
-                if serial in self._in_memory:
-                    self._unwritten[serial] = since_s
-                await asyncio.sleep(_LOOK_AGAIN_S)
-                continue
-            self._disk_fails = False
-            self.on_disk.add(serial)
-            if serial in self._in_memory:
+            serial, _ = self._unsynced.popitem(last=False)
+            if await self._on_disk(lambda each: sync_file(self._file(each)), {serial: since_s}):
+                self._disk_fails = False
+                self.on_disk.add(serial)
                 self._forget(serial)
-            else:
-                self._erase(serial)
+            elif serial in self._unwritten:
+                await asyncio.sleep(_LOOK_AGAIN_S)
 
-    def _erase(self, serial: int) -> None:
-        if serial in self.on_disk:
-            self.on_disk.remove(serial)
-            asyncio.get_running_loop().run_in_executor(None, self._file(serial).unlink, True)
+    async def _keep_erasing(self) -> None:
+        """A file that cannot be erased stays in `released`, for the next start."""
+        while True:
+            await self._erasable.until(lambda: self._unerased or None)
+            batch = set(itertools.islice(self._unerased, _BATCH_FRAMES))
+            self._unerased -= batch
+            self._erasing += 1
+            try:
+                failed = await self._for_each(self._erase, batch)
+            finally:
+                self._erasing -= 1
+            self.released -= batch - failed.keys()
+            self._freed.ring()
+            if len(batch) < _BATCH_FRAMES:
+                await asyncio.sleep(_GATHER_S)
+
+    async def _on_disk(self, step: Callable[[int], None], batch: dict[int, float]) -> dict[int, float]:
+        """Returns the frames that it worked for, if they are still held. After a failure, a frame is written anew."""
+        self._in_a_thread.update(batch)
+        failed = await self._for_each(step, batch)
+        self._in_a_thread.difference_update(batch)
+        if error := next(iter(failed.values()), None):
+            if not self._disk_fails:
+                log.error("Cannot spill frames to %s: %s.", self._folder, error.strerror or error)
+            self._disk_fails = True
+        if unwanted := self.released.intersection(batch):
+            self._unerased |= unwanted
+            self._erasable.ring()
+        held = {serial: since_s for serial, since_s in batch.items() if serial in self._in_memory}
+        self._unwritten |= {serial: held.pop(serial) for serial in failed if serial in held}
+        if failed:
+            self._added.ring()
+        return held
+
+    async def _for_each(self, step: Callable[[int], None], serials: Iterable[int]) -> dict[int, OSError]:
+        """Runs in a thread, and returns the failures."""
+
+        def run() -> dict[int, OSError]:
+            failed = {}
+            for serial in serials:
+                try:
+                    step(serial)
+                except OSError as error:
+                    failed[serial] = error.with_traceback(None)  # Its frames would keep the pixels alive.
+            return failed
+
+        return await asyncio.wrap_future(self._threads.submit(run))
+
+    def _discard(self, serial: int) -> None:
+        if serial in self.on_disk or serial in self._has_draft:
+            self.released.add(serial)
+            if serial not in self._in_a_thread:
+                self._unerased.add(serial)
+                self._erasable.ring()
+        self.on_disk.discard(serial)
+        self._forget(serial)
 
     def _read(self, serial: int) -> Packed | None:
         file = self._file(serial)
         try:
-            return read_file(file, Packed)
+            return read_file(file)
         except FileNotFoundError as error:
             log.error("Cannot read the held frame %s: %s", file, error)
         except (DamagedError, msgspec.DecodeError) as error:
             (damaged := self._folder.parent / "aside" / "damaged").mkdir(parents=True, exist_ok=True)
-            file.rename(damaged / file.name)  # Most of its pixels may be sound.
+            as_found(file).rename(damaged / file.name)  # Most of its pixels may be sound.
             sync_directory(damaged)
             log.error("Cannot read the held frame %s, which goes to %s: %s", file, damaged, error)
         return None
 
-    def _write(self, serial: int, pixels: Packed) -> None:
-        require_room(self._folder, _size(pixels))
-        write_file(self._file(serial), pixels)
+    def _writer(self, batch_bytes: int) -> Callable[[int], None]:
+        require_room_once = functools.cache(lambda: require_room(self._folder, batch_bytes))
+
+        def write(serial: int) -> None:
+            if pixels := self._in_memory.get(serial):
+                require_room_once()
+                write_file(self._file(serial), pixels)
+
+        return write
+
+    def _erase(self, serial: int) -> None:
+        erase_file(self._file(serial))
 
     def _forget(self, serial: int) -> None:
         if pixels := self._in_memory.pop(serial, None):
             self._unwritten.pop(serial, None)
+            self._unsynced.pop(serial, None)
+            self._has_draft.discard(serial)
+            self._urgent.discard(serial)
             self._held_bytes -= _size(pixels)
             self._freed.ring()
 

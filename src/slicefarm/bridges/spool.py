@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,10 +11,10 @@ from pathlib import Path
 import msgspec
 import tifffile
 
-from slicefarm.bridges.assembly import Aside, Assembly, Frame
+from slicefarm.bridges.assembly import Aside, Frame
 from slicefarm.bridges.buffer import FrameBuffer, require_room
-from slicefarm.bridges.lenders import Lenders
 from slicefarm.bridges.pixels import Packed, UnusableError
+from slicefarm.bridges.state import State, StateDrafts
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.model.errors import Problem, invalid
@@ -22,30 +23,23 @@ from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
 
-
-class State(msgspec.Struct):
-    assembly: Assembly = msgspec.field(default_factory=Assembly)
-    protocol: bytes = b""
-    """What the protocol needs to carry on after a restart."""
-    undecided: list[int] = []
-    """The serial numbers of the frames that this refers to."""
-    next_serial: int = 1
-    lenders: Lenders = msgspec.field(default_factory=Lenders)
-    previous: dict[str, str] = {}
-    """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
+_LEAST_REST_S, _REST_FACTOR = 0.01, 20
+"""Between two drafts of the state. A large state takes a twentieth of the event loop's time."""
 
 
 class Spool:
-    def __init__(self, folder: Path, state: State, memory_bytes: int) -> None:
-        self.folder, self.state = folder, state
+    def __init__(self, folder: Path, synced: State, memory_bytes: int) -> None:
+        self.folder, self._drafts = folder, StateDrafts(folder)
+        self.state = state = self._drafts.latest(synced)
         # An earlier start may have done more than it could write down, and the detector may have gone on without it.
         for scan in state.assembly.scans:
             scan.is_unsure = True
         state.assembly.lose_track()
         state.lenders.upgrade(state.previous)
         state.previous = {}
-        self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
+        self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial, state.released)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
+        self._drafter, self.has_changed = ThreadPoolExecutor(1), asyncio.Event()
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
         self._saving, self._saved, self._save_fails = asyncio.Lock(), b"", False
 
@@ -57,28 +51,31 @@ class Spool:
                 for kind, index, _ in scan.unsaved():
                     scan.lose("may be live view", kind, index)
         undecided = set(self.state.undecided)
+        ids = dict(zip(self.state.undecided, self.state.undecided_ids, strict=False))
         if gone := undecided - self.buffer.on_disk - assembly.gone:
             text = f"{len(gone)} frames were in memory only, and had no place in a scan yet, when the bridge ended."
             assembly.remark(f"{text} They are lost, unless it sent them without writing that down.", is_loss=True)
         assembly.gone = undecided - self.buffer.on_disk
-        self.state.undecided = sorted(undecided) if self.state.protocol else []
+        if not self.state.protocol:  # Nothing can give them a place any more.
+            orphans = [Aside("crash", ids.get(serial, serial), serial) for serial in sorted(undecided - assembly.gone)]
+            assembly.aside += orphans
+            if orphans:
+                assembly.report_aside("crash", [each.number for each in orphans], "the bridge ended too soon")
+            self.state.undecided, self.state.undecided_ids = [], []
         unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
         known = {*self.state.undecided, *unsaved, *(aside.serial for aside in assembly.aside)}
         if strays := sorted(self.buffer.on_disk - known):
             assembly.aside += [Aside("crash", serial, serial) for serial in strays]
             assembly.remark(f"{len(strays)} frames of unknown place go to aside/crash in the spool.")
-        for draft in (self.folder / "frames").glob("*.draft"):
-            draft.unlink()
 
     async def save(self) -> bool:
         """Says whether the state is on disk. A failing disk must not keep frames from the cluster."""
         async with self._saving:
-            if self.protocol_memory:
-                self.state.protocol, frames = self.protocol_memory()
-                self.state.undecided = [frame.serial for frame in frames if frame.serial is not None]
-            self.state.next_serial = self.buffer.next_serial
-            if (snapshot := msgspec.msgpack.encode(self.state)) == self._saved:
+            if self._snapshot() == self._saved:
                 return True
+            self.state.generation += 1
+            self.has_changed.set()
+            snapshot = self._snapshot()
             try:
                 await asyncio.wrap_future(self._writer.submit(self._write_state, snapshot))
                 self._saved, self._save_fails = snapshot, False
@@ -87,6 +84,24 @@ class Spool:
                     log.error("Cannot write to %s: %s.", self.folder, error.strerror)
                 self._saved, self._save_fails = b"", True
             return not self._save_fails
+
+    async def keep_drafting(self) -> None:
+        """Writes a draft of the state whenever `has_changed` is set. `save` reports a failing disk."""
+        while await self.has_changed.wait():
+            self.has_changed.clear()
+            began_s, snapshot = time.thread_time(), self._snapshot()
+            rest_s = max(_LEAST_REST_S, _REST_FACTOR * (time.thread_time() - began_s))
+            with contextlib.suppress(OSError):
+                await asyncio.wrap_future(self._drafter.submit(self._drafts.write, snapshot))
+            await asyncio.sleep(rest_s)
+
+    def _snapshot(self) -> bytes:
+        if self.protocol_memory:
+            self.state.protocol, frames = self.protocol_memory()
+            self.state.undecided = [frame.serial for frame in frames if frame.serial is not None]
+            self.state.undecided_ids = [frame.number for frame in frames if frame.serial is not None]
+        self.state.next_serial, self.state.released = self.buffer.next_serial, self.buffer.released
+        return msgspec.msgpack.encode(self.state)
 
     def _write_state(self, snapshot: bytes) -> None:
         write_file(self.folder / "state", msgspec.Raw(snapshot))
@@ -133,7 +148,7 @@ def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
             if not exists(folder / "state"):
                 if exists(folder / "frames"):
                     raise invalid(f"{folder} has a folder named frames, but is no spool. Give another --spool.")
-                write_file(folder / "state", State())
+                write_file(folder / "state", State(generation=1))
                 sync_directory(folder.parent)
             spool = Spool(folder, read_file(folder / "state", State), memory_bytes)
         except (OSError, DamagedError, UnusableError, msgspec.DecodeError) as error:

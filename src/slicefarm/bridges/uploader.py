@@ -61,6 +61,7 @@ class Uploader:
         """Until the next round."""
         self._hopeless: set[int] = set()
         """They are tried in every round, but nobody waits for them."""
+        self._checked: set[int] = set()
         self._unreadable_since_s: dict[int, float] = {}
         self._asked_again: set[str] = set()
         self._next_warning_s = self._next_look_up_s = 0.0
@@ -115,6 +116,7 @@ class Uploader:
         else:
             self._report.delivered(scan)
         self._hopeless.discard(id(scan))
+        self._checked.discard(id(scan))
         self._unreadable_since_s.pop(id(scan), None)
         self._scans[:] = [other for other in self._scans if other is not scan]
         self._spool.state.lenders.add(scan, is_unwanted, self._scans)
@@ -123,7 +125,9 @@ class Uploader:
         if scan.settings:
             await self._reopen(scan, scan.settings)
             return scan.settings
-        await self._leave_out_damaged(scan)
+        if id(scan) not in self._checked:
+            await self._leave_out_damaged(scan)
+            self._checked.add(id(scan))
         later = self._choices if self._group in (None, scan.group) else Choices(recipe={})
         if scan.chosen:
             own = Choices(**scan.chosen)
@@ -147,7 +151,7 @@ class Uploader:
                 if (serial := scan.placed[kind][index]) is not None and await self._is_damaged(scan, serial):
                     scan.leave_out(kind, index)
                     self._spool.buffer.release(serial, "lost")
-            if damaged := count - scan.unchecked.pop(kind):
+            if damaged := count - scan.unchecked[kind]:
                 scan.notes.append(f"Of {count} leading {kind}, {damaged} came damaged and are left out.")
                 self._report.remark(Remark(f"{scan.name}: {scan.notes[-1]}", is_loss=True))
 

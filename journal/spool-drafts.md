@@ -1,0 +1,41 @@
+# Letting a bridge's frames outlast a kill
+
+## The problem
+
+A detector never sends a frame again. 0.8.0 wrote a frame to the spool only after it had waited for 5 s, so a killed bridge lost every
+unacknowledged frame that was younger. The list of what the frames are was written twice a second, so even a frame on disk could have lost its place.
+
+The process's memory dies with it, but the kernel's page cache does not. So outlasting a kill costs a copy, and only outlasting a power cut costs a sync.
+
+## Options for the pixels
+
+`python -m experiments.spooling --design D` sends raw Dectris frames of 2048 x 2048 at 100 a second, which is 839 MB/s, and kills the bridge after 6 s. A stand-in
+cluster acknowledges each frame after 0.2 s, since the four cores at hand cannot run real stores at that rate. The spool was on ext4, and the machine's other cores were busy.
+The designs took turns, and each kept the rate in every run.
+
+| Design | The bridge's cores, three runs | Frames lost at the kill, of 20 to 26 unacknowledged |
+|---|---|---|
+| 0.8.0 | 0.55, 0.57, 0.64 | 21, 22, 21 |
+| Write and sync a frame once its acknowledgement is late | 0.57, 0.72, 0.68 | 22, 21, 21 |
+| Copy each frame to a ring in a mapped file | 1.07, 1.02, 1.13 | 1, 1, 1 |
+| **Write each frame to a file of its own at once, and sync it only if it waits** | 1.28, 1.20, 1.21 | 9, 2, 3 |
+
+Writing late frames is nearly free, but it cannot protect a frame that is not late yet, and in a healthy cluster that is all of them.
+
+The ring is a little cheaper, and a little quicker. But a mapped file reports a full, failing or read-only disk as SIGBUS, which kills the very process that should
+ride that out. It also needs an allocator for frames that are released in any order, and a second way to disk for outages that outlast it.
+The chosen design is the old way to disk with its two halves pulled apart: the draft is written at once, and the sync and the rename come later or never.
+The file format is the same, and a file with a final name has still always been synced. A start checks each draft against its checksum.
+
+Nothing waits for a draft. A stalled disk must not keep frames from the cluster, and waiting would only leave the next frame in a socket, where a kill takes it too.
+
+## The places
+
+A record for each frame would have to be replayed through each protocol's rules. Instead the whole state gets a draft after each change, at most every 10 ms,
+and less often once encoding it would take a twentieth of the event loop. Two files are overwritten in turn, since ext4 writes a file out at once if it replaces another.
+
+## What went wrong
+
+- The first version used a file object, and asked for the disk's free room for each frame. A thread must win back the interpreter's lock after each system call, and at
+  2,000 frames of 128 x 128 a second the bridge fell behind in two runs of three. Small frames now share a trip to a thread, and each takes four calls. It keeps that rate, on 1.2 cores against 0.7 before.
+- A frame whose sync failed went back to be written again, but nothing woke the writers. A new test hung on that.

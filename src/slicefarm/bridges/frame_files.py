@@ -1,0 +1,85 @@
+"""The file of one held frame.
+
+It begins as a *draft*, which is written but not synced. The kernel then has it, so it outlasts the process, and it
+costs the disk next to nothing if it is erased soon. Only a frame that has been synced gets its final name.
+"""
+
+import contextlib
+import os
+import struct
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.bridges.pixels import Packed
+from slicefarm.ledger.checksums import DamagedError, checksum, unseal_in_place
+from slicefarm.ledger.files import sync_directory
+from slicefarm.model.paths import exists
+
+_BIN_32 = struct.Struct(">BI")
+
+
+def write_file(file: Path, pixels: Packed) -> None:
+    """Writes its draft. MessagePack's header for the pixels is made here, so that they need not be copied."""
+    without_data = msgspec.msgpack.encode((pixels.shape, pixels.codec, None))[:-1]
+    write_sealed(f"{file}.draft", file.name, without_data + _BIN_32.pack(0xC6, pixels.data.nbytes), pixels.data)
+
+
+def write_sealed(path: Path | str, key: str, *parts: bytes | memoryview) -> int:
+    """Writes over the start of a file, with no sync, and returns how many bytes that took.
+
+    Emptying or replacing a file would make ext4 write it out at once. A file object would double the system calls,
+    after each of which this thread must win back the interpreter's lock.
+    """
+    pieces = [memoryview(part).cast("B") for part in (checksum(key.encode(), *parts), *parts)]
+    size, descriptor = sum(map(len, pieces)), os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
+    try:
+        if os.writev(descriptor, pieces) < size:
+            raise OSError("the disk took only a part of a file")
+    finally:
+        os.close(descriptor)
+    return size
+
+
+def sync_file(file: Path) -> None:
+    """Gives the draft its final name. After an `OSError`, only writing it again makes it safe."""
+    with _draft(file).open("rb") as stream:
+        os.fsync(stream.fileno())
+    _draft(file).replace(file)
+    try:
+        sync_directory(file.parent)
+    except OSError:
+        file.replace(_draft(file))  # A frame has only one file.
+        raise
+
+
+def read_file(file: Path) -> Packed:
+    """Raises `OSError`, `DamagedError` or `msgspec.DecodeError`."""
+    return msgspec.msgpack.decode(unseal_in_place(file.name.encode(), as_found(file).read_bytes()), type=Packed)
+
+
+def erase_file(file: Path) -> None:
+    try:
+        _draft(file).unlink()
+    except FileNotFoundError:
+        file.unlink(missing_ok=True)
+
+
+def as_found(file: Path) -> Path:
+    """A draft that could not be recovered, as on a read-only disk, stands in for its file."""
+    return _draft(file) if not exists(file) and exists(_draft(file)) else file
+
+
+def recover(draft: Path) -> None:
+    """Syncs a draft that an earlier start left whole, and erases one that it did not. If in doubt, it stays."""
+    with contextlib.suppress(OSError):
+        try:
+            unseal_in_place(draft.stem.encode(), draft.read_bytes())
+        except DamagedError:
+            draft.unlink()
+        else:
+            sync_file(draft.with_suffix(""))
+
+
+def _draft(file: Path) -> Path:
+    return file.with_suffix(".draft")

@@ -1,0 +1,60 @@
+"""What a spool knows of its frames, and the drafts from which a killed bridge's next start learns it.
+
+The file `state` is synced twice a second, for power cuts. In between, each change goes to a draft, which is not
+synced. Two drafts take turns, so that one is whole whenever the process ends.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.bridges.assembly import Assembly
+from slicefarm.bridges.frame_files import write_sealed
+from slicefarm.bridges.lenders import Lenders
+from slicefarm.ledger.checksums import DamagedError
+from slicefarm.ledger.files import read_file
+
+
+class State(msgspec.Struct):
+    assembly: Assembly = msgspec.field(default_factory=Assembly)
+    protocol: bytes = b""
+    """What the protocol needs to carry on after a restart."""
+    undecided: list[int] = []
+    """The serial numbers of the frames that the protocol holds."""
+    undecided_ids: list[int] = []
+    """The detector's own numbers for them. Spools up to 0.8.0 lack these."""
+    released: set[int] = set()
+    """Frames that are no longer needed, but may still have a file."""
+    next_serial: int = 1
+    lenders: Lenders = msgspec.field(default_factory=Lenders)
+    previous: dict[str, str] = {}
+    """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
+    generation: int = 0
+    """It rises at each start and each sync. Releases up to 0.8.0, which know no drafts, leave it at 0."""
+
+
+class StateDrafts:
+    def __init__(self, folder: Path) -> None:
+        self._files = [folder / f"state.{turn}.draft" for turn in range(2)]
+        """The next to be overwritten comes first."""
+        self._count = 0
+
+    def latest(self, synced: State) -> State:
+        """The state to start from, with a generation above all that are on disk."""
+        found = list[tuple[int, int, Path, State]]()
+        for file in self._files:
+            with contextlib.suppress(FileNotFoundError, DamagedError):
+                count, draft = read_file(file, tuple[int, State])
+                found.append((draft.generation, count, file, draft))
+        generation, _, newest, draft = max(found, default=(0, 0, None, synced))
+        self._files.sort(key=lambda file: file == newest)
+        state = draft if 0 < synced.generation <= generation else synced
+        state.generation = max(generation, synced.generation) + 1
+        return state
+
+    def write(self, snapshot: bytes) -> None:
+        self._count, file = self._count + 1, self._files[0]
+        os.truncate(file, write_sealed(file, file.name, msgspec.msgpack.encode((self._count, msgspec.Raw(snapshot)))))
+        self._files.reverse()

@@ -152,10 +152,18 @@ def test_flats_of_which_no_image_came_do_not_give_way_to_older_ones(farm, bridge
     send(dectris, series(1, old.frames["flats"], "flat") + projections(old, 2))
     send(dectris, [start, end, *projections(lost, 4), *projections(bare, 5)])
     send(dectris, series(6, new.frames["flats"], "flat") + projections(new, 7) + projections(last, 8))
-    eventually(lambda: bridge.log.count("frames are saved") >= 4)
-    assert bridge.log.count("has no flats of") == 1
+    bridge.says("frames are saved", 3)
+    bridge.says("Give --flats-from", 2)
     bridge.stops(3)
-    assert len(bridges.held_files()) == len(bare.frames["projections"])
+    assert len(bridges.held_files()) == len(lost.frames["projections"]) + len(bare.frames["projections"])
+
+
+@pytest.mark.parametrize("kind", ["flats", "darks"])
+async def test_flats_or_darks_that_all_came_damaged_do_not_give_way_to_older_ones(farm, bridges, kind):
+    damaged = new_scan()
+    damaged.frames[kind] = damaged.frames[kind][:, 1:]
+    assert await run(farm, bridges, [new_scan(), damaged, bare_scan()], **PREVIOUS) == 3
+    assert len(farm.get(f"/v1/scans/{bridges.group}").json()["scans"]) == 1
 
 
 @pytest.mark.parametrize("is_closed", [False, True], ids=["alone", "with closing ones"])

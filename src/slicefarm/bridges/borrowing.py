@@ -69,7 +69,7 @@ async def _lend(
     client: AsyncClient, spool: Spool, lender: Lender | LiveScan, scan: LiveScan, kind: FrameKind, previous: Previous
 ) -> str | None:
     """Returns why the scan cannot be sent, if it cannot. Raises a `Problem` if the lender is gone."""
-    if may_be_stale(lender, scan):
+    if may_be_stale(lender, scan) or scan.has_lost(kind):
         if (scan.geometry.flat_value if kind == "flats" else scan.geometry.dark_value) is not None:
             return None
         if isinstance(lender, Lender):

@@ -8,6 +8,9 @@ _Bytes: TypeAlias = bytes | bytearray | memoryview
 _Shape: TypeAlias = tuple[int, int]  # The columns, and the bytes of one pixel.
 _Strip: TypeAlias = tuple[int, int, float, int, bytes]  # The fields of a Strip, up to its weights.
 
+def use(kernels: str, /) -> bool:
+    """For tests: packs frames with "portable", "avx2" or "avx512" from now on, if this processor can."""
+
 def room(shape: _Shape, /) -> int:
     """What `pack` needs for each row."""
 

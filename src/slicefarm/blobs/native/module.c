@@ -38,6 +38,11 @@ static int to_seed(PyObject *name, void *seed) {
     return !!text;
 }
 
+static PyObject *use(PyObject *module, PyObject *name) {
+    const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
+    return text ? PyBool_FromLong(use_kernels(text)) : NULL;
+}
+
 static PyObject *room(PyObject *module, PyObject *pair) {
     Shape shape;
     return to_shape(pair, &shape) ? PyLong_FromSize_t(row_room(shape)) : NULL;
@@ -231,6 +236,7 @@ static PyObject *inflate(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
+    {"use", use, METH_O},
     {"room", room, METH_O},
     {"pack", pack, METH_VARARGS},
     {"is_sound", is_sound, METH_VARARGS},
@@ -245,6 +251,6 @@ static PyMethodDef methods[] = {
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "slicefarm.blobs._native", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__native(void) {
-    prepare_checksums();
+    prepare_rows();
     return PyModule_Create(&definition);
 }

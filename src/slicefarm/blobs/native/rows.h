@@ -29,10 +29,13 @@ typedef struct {
     uint32_t seed;
 } Place;
 
-void prepare_checksums(void);
+/* Chooses the widest kernels that this processor has. */
+void prepare_rows(void);
+/* For tests: "portable", "avx2" or "avx512". Returns whether this processor has them. */
+bool use_kernels(const char *name);
 uint32_t crc32c(uint32_t crc, const void *data, size_t size);
 
-/* The room that pack_row needs, which is a little more than it ever returns. */
+/* The room that pack_row needs. */
 size_t row_room(Shape shape);
 /* The seed is the CRC of the blob's name. With the row's number, it makes intact bytes in the wrong place fail. */
 size_t pack_row(Shape shape, uint32_t seed, uint32_t row, const uint8_t *pixels, uint8_t *packed);

@@ -36,11 +36,6 @@ OPEN_BUGS = {
         ),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
-    "A readable scan can be called unreachable": [
-        Plain(
-            "test_archive_accounts.py::test_a_folder_of_second_copies_that_may_not_be_read_is_named_and_the_first_count"
-        ),
-    ],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],

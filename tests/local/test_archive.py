@@ -2,9 +2,10 @@
 
 import pytest
 
+from slicefarm.archive.folder import FolderArchive
+from slicefarm.archive.identity import Identity
 from slicefarm.blobs.protocol import archive_identity
-from slicefarm.ledger.archive_owner import Places, claim_archive
-from slicefarm.ledger.places import LedgerPlaces
+from slicefarm.ledger.places import LedgerPlaces, Places
 from slicefarm.local.archive import refuse_to_share
 from slicefarm.local.folder import Folder
 from slicefarm.local.layout import lay_out
@@ -18,7 +19,7 @@ def test_a_folder_that_has_run_shares_an_archive_only_once_its_identity_file_is_
     for folder in folders:
         folder.mkdir()
     (identity := archive / "identity-other").touch()
-    claim_archive(identity, archive, Places({"elsewhere"}))
+    Identity(FolderArchive(archive), identity.name).claim(Places({"elsewhere"}))
     Folder(home).config_file.touch()
     with Ports() as ports:
         previous = lay_out(home, LocalPlan(), None, ports)
@@ -33,10 +34,10 @@ def test_a_folder_that_has_run_shares_an_archive_only_once_its_identity_file_is_
 def test_an_archive_inside_the_folder_moves_with_it_although_the_secret_has_changed(tmp_path):
     (archive := (moved := tmp_path / "moved") / "archive").mkdir(parents=True)
     (identity := archive / "identity-of-the-first-secret").touch()
-    claim_archive(identity, tmp_path / "home/archive", Places({"on the old disk"}))
+    Identity(FolderArchive(tmp_path / "home/archive", archive), identity.name).claim(Places({"on the old disk"}))
     with Ports() as ports:
         previous, config = (
             lay_out(each, LocalPlan(archive_dir=each / "archive"), None, ports) for each in (tmp_path / "home", moved)
         )
     refuse_to_share(config, previous)
-    claim_archive(identity, archive, LedgerPlaces(config.ledgers).current())
+    Identity(FolderArchive(archive), identity.name).claim(LedgerPlaces(config.ledgers).current())

@@ -4,18 +4,20 @@ import errno
 import os
 from pathlib import Path
 from types import NoneType, SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck, ArchiveErasure, ArchiveRequest
-from slicefarm.ledger.archive_owner import Places
-from slicefarm.model.errors import Problem
+from slicefarm.ledger.places import Places
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.server import problem_response
-from slicefarm.store.archiving.archive import ArchiveService
+from slicefarm.store.archiving.service import ArchiveService
 from slicefarm.store.keeping.disk import Disk
 
 NAMES = [f"projections.{row}.ab" for row in range(3)]
@@ -37,7 +39,7 @@ async def archive(tmp_path):
     (folder := tmp_path / "archive").mkdir()
     (identity := folder / "identity-0").touch()
     app, ledgers = web.Application(middlewares=[answer_problems]), SimpleNamespace()
-    app.add_routes(ArchiveService(folder, disk, ledgers).routes())
+    app.add_routes(ArchiveService(FolderArchive(folder), disk, ledgers, require_served := AsyncMock()).routes())
     async with TestServer(app) as server, open_session("token") as session:
 
         async def ask(action, request, places=ORIGINAL, answer=NoneType):
@@ -46,6 +48,7 @@ async def archive(tmp_path):
 
         yield SimpleNamespace(
             folder=folder,
+            require_served=require_served,
             identity=identity,
             write=lambda: ask("writes", ArchiveRequest("0a", NAMES)),
             check=lambda: ask("checks", ArchiveRequest("0a", NAMES, b"{}"), answer=ArchiveCheck),
@@ -55,7 +58,7 @@ async def archive(tmp_path):
 
 @pytest.fixture(autouse=True)
 def whole_batches(monkeypatch):
-    monkeypatch.setattr("slicefarm.store.archiving.archive.for_a_while", iter)
+    monkeypatch.setattr("slicefarm.store.archiving.service.for_a_while", iter)
 
 
 def refuse(patch, method, *files, code=errno.EPERM):
@@ -136,3 +139,24 @@ async def test_a_last_copy_that_may_not_be_read_is_told_from_a_lost_one(archive,
     refuse(monkeypatch, "open", archive.folder / "0a" / NAMES[0], code=errno.EACCES)
     check = await archive.check()
     assert list(check.copies.values()) == [0, 0, 2] and list(check.forbidden) == NAMES[:1]
+
+
+@pytest.mark.parametrize("code", [errno.EACCES, errno.ESTALE])
+@pytest.mark.parametrize("tree", ["", "second-copies"])
+async def test_a_folder_that_cannot_be_read_is_named_and_the_other_copies_count(archive, monkeypatch, tree, code):
+    await archive.write()
+    await archive.check()
+    folder = archive.folder / tree / "0a"
+    refuse(monkeypatch, "open", *folder.iterdir(), code=code)
+    refuse(monkeypatch, "iterdir", folder, code=code)
+    check = await archive.check()
+    assert check.copies == dict.fromkeys(NAMES, 1) and str(folder) in check.trouble and not check.forbidden
+
+
+async def test_a_store_that_the_ledger_does_not_serve_erases_nothing_even_on_the_operators_word(archive):
+    await archive.write()
+    (archive.folder / "sole-owner").touch()
+    archive.require_served.side_effect = unavailable("The ledger is another.")
+    with pytest.raises(Problem, match="is another"):
+        await archive.erase(ORIGINAL)
+    assert (archive.folder / "0a" / NAMES[0]).exists()

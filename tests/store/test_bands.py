@@ -14,6 +14,7 @@ from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from checker.lab.copies import StoredCopy
+from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
@@ -47,7 +48,7 @@ async def stores(tmp_path):
             store = made[name] = SimpleNamespace(recent=RecentFrames(), bad=[], urgency=Urgency())
             Disk(tmp_path / name, print, print).write("5c", BLOBS)
             store.disk, store.pool = Disk(tmp_path / name, print, store.bad.append), stack.enter_context(Threads(1))
-            store.archive = ArchiveSource(tmp_path / "archive", store.bad.append)
+            store.archive = ArchiveSource(FolderArchive(tmp_path / "archive"), store.bad.append)
             app = web.Application()
             app.add_routes(
                 BandService(store.recent, store.disk, store.pool, store.urgency, Tally(), store.archive).routes()

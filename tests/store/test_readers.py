@@ -16,6 +16,7 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from checker.lab.copies import StoredCopy
+from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link, Priority
@@ -64,7 +65,7 @@ async def read(disk, tmp_path, unused_tcp_port):
         return None if reply.status == 307 else np.load(io.BytesIO(await reply.read()))
 
     with ThreadPoolExecutor(2) as pool:
-        archive = ArchiveSource(tmp_path / "archive", lambda _: None)
+        archive = ArchiveSource(FolderArchive(tmp_path / "archive"), lambda _: None)
         async with served(
             ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), archive), unused_tcp_port
         ) as client:

@@ -25,9 +25,9 @@ SCRIPTS = [
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("flags", [[], ["--control"]], ids=["plain", "control"])
 @pytest.mark.parametrize("script", SCRIPTS)
-def test_the_script_passes_once_its_archive_is_begun(script, flags, shared, etcd, tmp_path):
-    if "network" in script and not has("root"):
-        pytest.skip("It needs root")
+def test_the_script_passes_once_its_archive_is_begun(script, flags, shared, tmp_path):
+    if not (has("root") and has("etcd")):
+        pytest.skip("They need root and etcd")
     command = [sys.executable, "-B", Path(__file__).with_name("with_archive_begun.py"), shared / f"bugs/{script}.py"]
     environment = os.environ | {"PYTHONPATH": str(shared), "PYTHONDONTWRITEBYTECODE": "1"}
     assert subprocess.run([*command, *flags], cwd=tmp_path, env=environment).returncode == 0

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 import requests
 
-from slicefarm.ledger.archive_owner import owner_of
+from slicefarm.archive.folder import FolderArchive
+from slicefarm.archive.identity import Identity
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
 from tests.plans import steady_plan
@@ -89,8 +90,9 @@ def test_a_scan_that_is_deleted_after_a_restore_of_the_ledger_leaves_the_archive
 
 def wait_for_a_new_mark(archive):
     (identity,) = archive.glob("identity-*")
-    before = owner_of(identity).mark
-    eventually(lambda: owner_of(identity).mark != before, NEXT_SEARCH_S)
+    owner = Identity(FolderArchive(identity.parent), identity.name).owner
+    before = owner().mark
+    eventually(lambda: owner().mark != before, NEXT_SEARCH_S)
 
 
 def test_a_clone_with_the_same_paths_inodes_and_addresses_erases_nothing(tmp_path):

@@ -7,12 +7,11 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from slicefarm.ledger.archive_owner import Places
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder, stamp_folder
 from slicefarm.ledger.joining import keep_stamped, wait_for_company
 from slicefarm.ledger.permissions import require_permitted
-from slicefarm.ledger.places import PLACES_CALL, places_of
+from slicefarm.ledger.places import PLACES_CALL, Places, places_of
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.ledger.vetting import Vetter

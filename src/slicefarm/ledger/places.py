@@ -7,14 +7,13 @@ import logging
 import os
 import socket
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NoReturn
 
 import aiohttp
 import msgspec
 
-from slicefarm.ledger.archive_owner import Mark, Places, Seals, follow_move
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.config import LedgerNode, Node, is_loopback
@@ -30,6 +29,30 @@ _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("=80xqI164x")
 """The seconds and nanoseconds of `stx_btime`."""
 _statx = getattr(ctypes.CDLL(None), "statx", lambda *_: -1)  # Older C libraries lack it.
+
+Seals = dict[str, set[str]]
+"""By member or store. Each stands for its very folder on its very machine. A restored or cloned one has others."""
+
+
+class Mark(msgspec.Struct, frozen=True):
+    """A call that the ledger has acknowledged."""
+
+    token: str
+    stamp: int
+    loss_at: float = 0
+    """When the operator had last accepted a loss. A ledger that is restored from a backup lacks the mark too."""
+
+
+class Places(msgspec.Struct):
+    """Where the ledger's members are."""
+
+    paths: set[str]
+    seals: Seals = {}
+    generations: dict[str, int] = {}
+    """By token, the last stamp that the ledger holds of each."""
+    mark: Mark | None = None
+    nodes: set[str] = set()
+    """The names of all members and stores, if a store tells."""
 
 
 def places_of(node: LedgerNode) -> Places:
@@ -109,8 +132,8 @@ class LedgerPlaces:
             self._mark = Mark(*ledger.last_call, msgspec.msgpack.decode(loss, type=float) if loss else 0)
             await asyncio.sleep(_NEW_MARK_EVERY_S)
 
-    async def keep_following(self, session: aiohttp.ClientSession, archive: Path) -> NoReturn:
-        """Notes each move in the archive, so that it always shares a place with the ledger."""
+    async def keep_following(self, session: aiohttp.ClientSession, note: Callable[[Places], None]) -> NoReturn:
+        """Has each move noted in the archive, in a thread, so that the two always share a place."""
         complaints, noted = Complaints(logging.getLogger(__name__)), None
         connections = {member: RpcConnection(session, member.url) for member in self._told}
         try:
@@ -121,9 +144,9 @@ class LedgerPlaces:
                         self._told[member] = await connection.call(PLACES_CALL, None, Places, _ANSWER_S)
                         answers += 1
                 self._is_cut_off = not answers
-                with complaints.noting(f"Cannot note the ledger's places in {archive}", OSError):
+                with complaints.noting("Cannot note the ledger's places in the archive", OSError):
                     if (told := list(self._told.values())) != noted:
-                        await asyncio.to_thread(lambda: follow_move(archive, self.current()))
+                        await asyncio.to_thread(lambda: note(self.current()))
                         noted = told
                 await asyncio.sleep(_ASK_EVERY_S)
         finally:

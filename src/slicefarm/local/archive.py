@@ -6,15 +6,9 @@ from pathlib import Path
 
 import msgspec
 
+from slicefarm.archive.folder import FolderArchive
+from slicefarm.archive.identity import Identity, identities_in
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, archive_identity
-from slicefarm.ledger.archive_owner import (
-    belongs_to,
-    claim_archive,
-    create_identity,
-    own_word,
-    owner_of,
-    refuse_second_identity,
-)
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.local.folder import Folder, home_of, same_folder
 from slicefarm.model.config import ClusterConfig
@@ -44,11 +38,11 @@ def create_archive(config: ClusterConfig, identity_name: str, holds_scans: bool)
     archive, home = Path(config.archive_dir or ""), home_of(config).resolve()
     try:
         is_new_beside = not exists(archive) and archive.parent in home.parents[:-1]
-        if exists(identity := archive / identity_name):
+        if (identity := Identity(FolderArchive(archive), identity_name)).is_there():
             return
         if holds_scans or is_new_beside or archive.is_relative_to(home):
             archive.mkdir(parents=True, exist_ok=True)
-            create_identity(identity, archive, LedgerPlaces(config.ledgers).current())
+            identity.create(LedgerPlaces(config.ledgers).current())
         else:
             log.warning("Check that %s is mounted, and then run `slicefarm begin-archive` to archive there.", archive)
     except OSError as error:
@@ -95,20 +89,20 @@ def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
 def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
     """The stores would refuse another ledger's archive too, but only once the cluster runs."""
     archive, home = Path(config.archive_dir or ""), home_of(previous)
-    identity = archive / archive_identity(config.secret)
-    is_unowned = not (exists(identity) and owner_of(identity))  # As earlier releases left it.
+    identity = Identity(FolderArchive(archive), archive_identity(config.secret))
+    is_unowned = not (identity.is_there() and identity.owner())  # As earlier releases left it.
     is_copy = exists(Folder(home).config_file) and not same_folder(home, home_of(config))
     if is_unowned and is_copy and same_folder(archive, Path(previous.archive_dir or "")):
-        raise belongs_to(str(home), identity)
+        raise identity.belongs_to(str(home))
     try:
         is_inside = is_dir(archive) and archive.is_relative_to(home_of(config))
         is_own = is_inside and archive.stat().st_dev == home_of(config).stat().st_dev  # A mount did not come with it.
         came_along = is_own and Path(previous.archive_dir or "/").is_relative_to(home)
-        if came_along and len(found := list(archive.glob("identity-*"))) == 1:
+        if came_along and len(found := identities_in(identity.archive)) == 1:
             (identity,) = found  # It is named after the first secret.
-        check = claim_archive if exists(identity) else refuse_second_identity
-        check(identity, archive, LedgerPlaces(config.ledgers).current(), is_own)
-        if is_own and not exists(identity) and any(archive.iterdir()):  # A store makes it, once it finds the scans.
-            own_word(identity).touch()
+        check = identity.claim if identity.is_there() else identity.refuse_to_be_second
+        check(LedgerPlaces(config.ledgers).current(), is_own)
+        if is_own and not identity.is_there() and any(archive.iterdir()):  # A store makes it, once it finds the scans.
+            identity.archive.put(identity.own_word, b"")
     except OSError as error:
         raise invalid(f"Cannot tell whose archive {archive} is: {error.strerror}.") from error

@@ -1,4 +1,4 @@
-"""Asking what is at a path, and locking it.
+"""Asking what is at a path, and locking or removing it.
 
 The questions raise if the disk cannot tell, since a file that is out of reach is not gone.
 From Python 3.14 on, the methods of `Path` with the same names answer False after any error, as `os.path` always has.
@@ -8,6 +8,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import shutil
 import stat
 from collections.abc import Iterator
 from pathlib import Path
@@ -25,6 +26,15 @@ def is_file(path: Path) -> bool:
 
 def is_dir(path: Path) -> bool:
     return stat.S_ISDIR(_mode(path))
+
+
+def remove_folder(folder: Path) -> None:
+    """It need not exist."""
+    try:
+        shutil.rmtree(folder)
+    except FileNotFoundError:
+        if exists(folder, follow_symlinks=False):  # Someone else is removing its files too, and may not finish.
+            raise
 
 
 @contextlib.contextmanager

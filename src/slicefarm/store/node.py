@@ -4,12 +4,15 @@ import contextlib
 import socket
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
 from aiohttp import web
 from prometheus_client import Gauge
 
+from slicefarm.archive.folder import FolderArchive
+from slicefarm.archive.identity import follow_move
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
@@ -25,7 +28,7 @@ from slicefarm.net.greeter import GREET_EVERY_S
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
-from slicefarm.store.archiving.archive import ArchiveService
+from slicefarm.store.archiving.service import ArchiveService
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.disk import Disk
@@ -73,7 +76,7 @@ async def _serve(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
 ) -> None:
     outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers, node, config.membership.values())
-    archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
+    archive = FolderArchive(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
     free.set_function(lambda: disk.last_free_bytes)
@@ -112,7 +115,7 @@ async def _serve(
                 *bands,
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
-                *(ArchiveService(archive, disk, places).routes() if archive else ()),
+                *(ArchiveService(archive, disk, places, ledger.require_served).routes() if archive else ()),
                 web.get("/metrics", intake.meter.report),
             ]
             async with contextlib.aclosing(intake.front(routes)) as front:
@@ -126,7 +129,8 @@ async def _serve(
                                 node, cores_of(node), leader, stores, outbox, disk, writer, intake.tally, intake.obey
                             )
                         ),
-                        *([places.keep_following(session, archive), places.keep_marking(ledger)] if archive else []),
+                        *([places.keep_following(session, partial(follow_move, archive))] if archive else []),
+                        *([places.keep_marking(ledger)] if archive else []),
                         Expiry(node, config.authority, outbox.complaints).keep_complaining(),
                         intake.run(),
                         committer.run(),

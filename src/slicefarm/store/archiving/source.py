@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from slicefarm.archive.objects import Archive
+from slicefarm.archive.scans import prefixes_of
 from slicefarm.blobs.format import ReadAt
-from slicefarm.blobs.protocol import ARCHIVE_SECOND_COPIES
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 
 T = TypeVar("T")
@@ -21,9 +21,9 @@ _TIMEOUT_S = 10.0
 class ArchiveSource(BlobSource):
     """Entering `opened` touches nothing. All else must go through `run`."""
 
-    def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:
-        super().__init__(folder, on_bad_copy)
-        self._second_copies = folder / ARCHIVE_SECOND_COPIES
+    def __init__(self, archive: Archive, on_bad_copy: Callable[[str], None]) -> None:
+        super().__init__(Path(archive.location), on_bad_copy)  # Native code reads bands straight from its files.
+        self._archive = archive
         self._pool = ThreadPoolExecutor(_THREADS)
 
     async def run(self, work: Callable[[], T]) -> T:
@@ -35,7 +35,11 @@ class ArchiveSource(BlobSource):
             raise NoCopyError("The archive does not answer") from error
 
     def has(self, scan_id: str, name: str) -> bool:
-        return any(os.access(root / scan_id / name, os.F_OK) for root in (self._blobs, self._second_copies))
+        for prefix in prefixes_of(scan_id):
+            with contextlib.suppress(OSError):
+                if self._archive.modified_ns(prefix + name) is not None:
+                    return True
+        return False
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
         """The next read begins with the other copy."""
@@ -47,20 +51,14 @@ class ArchiveSource(BlobSource):
 
     @contextlib.contextmanager
     def opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
-        files = [root / scan_id / name for root in (self._blobs, self._second_copies)]
-        first, other = reversed(files) if (scan_id, name) in self._damaged else files
+        keys = [prefix + name for prefix in prefixes_of(scan_id)]
+        first, other = reversed(keys) if (scan_id, name) in self._damaged else keys
 
         def read_at(size: int, offset: int) -> bytes:
             try:
-                return _read(first, size, offset)
-            except FileNotFoundError:
+                return self._archive.get_range(first, size, offset)
+            except (FileNotFoundError, PermissionError):
                 self._on_bad_copy(scan_id)
-                return _read(other, size, offset)
+                return self._archive.get_range(other, size, offset)
 
         yield read_at
-
-
-def _read(path: Path, size: int, offset: int) -> bytes:
-    with path.open("rb") as file:
-        file.seek(offset)
-        return file.read(size)

@@ -10,7 +10,6 @@ import functools
 import os
 import re
 import secrets
-import shutil
 import threading
 import time
 import weakref
@@ -22,7 +21,7 @@ from slicefarm.blobs.format import Bytes, ReadAt, in_memory, read_index
 from slicefarm.blobs.protocol import NO_COPY, SCAN_ID_PATTERN, UNREADABLE, Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.paths import exists
+from slicefarm.model.paths import remove_folder
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError, is_a_shortage
 from slicefarm.store.keeping.lines import DIRECT_BYTES
 from slicefarm.store.keeping.pack import Extent, Pack, is_ours
@@ -357,15 +356,6 @@ class Disk(BlobSource):
         finally:
             with self._space_lock:
                 self._promised_bytes -= size_bytes
-
-
-def remove_folder(folder: Path) -> None:
-    """It need not exist."""
-    try:
-        shutil.rmtree(folder)
-    except FileNotFoundError:
-        if exists(folder, follow_symlinks=False):  # Someone else is removing its files too, and may not finish.
-            raise
 
 
 def _full() -> OSError:

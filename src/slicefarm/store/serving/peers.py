@@ -22,7 +22,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.archiving.archive import for_a_while
+from slicefarm.store.archiving.service import for_a_while
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.receiving.receiver import BATCH_PATH, Receiver, require_kind

@@ -10,19 +10,13 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from slicefarm.ledger.archive_owner import (
-    Mark,
-    Places,
-    claim_archive,
-    follow_move,
-    owner_of,
-    refuse_second_identity,
-    why_not_to_erase,
-)
-from slicefarm.ledger.places import LedgerPlaces, places_of
+from slicefarm.archive.folder import FolderArchive
+from slicefarm.archive.identity import Identity, follow_move
+from slicefarm.ledger.places import LedgerPlaces, Mark, Places, places_of
 from slicefarm.model.config import LedgerNode, Node
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
+from tests.ledger.conftest import etcd  # noqa: F401
 from tests.ledger.rig import ALL, TIMEOUT_S
 
 
@@ -34,8 +28,16 @@ def archive(tmp_path):
     return folder
 
 
+def identity(archive, name="identity-0"):
+    return Identity(FolderArchive(archive), name)
+
+
+def follower(archive):
+    return lambda places: follow_move(FolderArchive(archive), places)
+
+
 def claim(archive, *places, **options):
-    claim_archive(archive / "identity-0", archive, Places(set(places)), **options)
+    identity(archive).claim(Places(set(places)), **options)
 
 
 def assert_refused(archive, *places):
@@ -87,9 +89,9 @@ def test_a_damaged_identity_file_is_nobody_s_to_take(archive):
 
 
 def test_a_copy_with_another_secret_gets_no_identity_of_its_own(archive):
-    refuse_second_identity(archive / "identity-1", archive, Places({"original"}))
+    identity(archive, "identity-1").refuse_to_be_second(Places({"original"}))
     with pytest.raises(Problem, match="belongs to original"):
-        refuse_second_identity(archive / "identity-1", archive, Places({"trial"}))
+        identity(archive, "identity-1").refuse_to_be_second(Places({"trial"}))
 
 
 def may_erase(archive, ledger, is_of_earlier_release=False):
@@ -170,20 +172,20 @@ def test_a_store_that_wakes_does_not_undo_the_operators_word(archive, monkeypatc
         draft.write_bytes(content)
         pause(step == "after its draft")
 
-    monkeypatch.setattr("slicefarm.ledger.archive_owner.write_synced", write)
+    monkeypatch.setattr("slicefarm.archive.folder.write_synced", write)
     monkeypatch.setattr(Path, "replace", lambda draft, target: pause() or draft.replace(target))
     assert may_erase_from(archive, running(Mark("first", 20)), is_of_earlier_release=True)
     assert [file.name for file in archive.iterdir()] == ["identity-0"]
-    assert owner_of(archive / "identity-0").mark == Mark("first", 30)
+    assert identity(archive).owner().mark == Mark("first", 30)
 
 
 def test_stores_that_note_their_seals_at_the_same_time_lose_none(archive):
     def note(name):
-        claim_archive(archive / "identity-0", archive, Places({"original"}, {"ledger": {"seal"}, name: {name}}))
+        identity(archive).claim(Places({"original"}, {"ledger": {"seal"}, name: {name}}))
 
     with ThreadPoolExecutor(8) as stores:
         list(stores.map(note, names := [f"store-{number}" for number in range(16)]))
-    assert owner_of(archive / "identity-0").seals.keys() == {"ledger", *names}
+    assert identity(archive).owner().seals.keys() == {"ledger", *names}
 
 
 @pytest.mark.parametrize("loss", ["its draft is gone", "the file has changed"])
@@ -203,9 +205,9 @@ def test_a_store_that_has_lost_a_race_leaves_the_next_ones_draft_alone(archive, 
         draft.write_bytes(content)
 
     others = []
-    monkeypatch.setattr("slicefarm.ledger.archive_owner.write_synced", write)
+    monkeypatch.setattr("slicefarm.archive.folder.write_synced", write)
     assert may_erase_from(archive, running(Mark("first", 20)))
-    assert not others and owner_of(archive / "identity-0").mark == Mark("first", 20)
+    assert not others and identity(archive).owner().mark == Mark("first", 20)
 
 
 def test_the_operators_word_counts_once(archive, ledger):
@@ -228,14 +230,14 @@ def test_in_a_shared_folder_the_operators_word_must_name_its_cluster(archive, le
 
 
 def test_a_clone_that_is_upgraded_first_cannot_go_by_what_release_0_7_noted(archive, ledger):
-    noted = {"archive": [str(archive)], "ledgers": sorted(owner_of(archive / "identity-0").ledgers)}
+    noted = {"archive": [str(archive)], "ledgers": sorted(identity(archive).owner().ledgers)}
     (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))
     assert may_erase(archive, ledger) and not may_erase(archive, ledger, is_of_earlier_release=True)
 
 
 def may_erase_from(archive, places, is_of_earlier_release=False):
-    claim_archive(archive / "identity-0", archive, places)
-    return not why_not_to_erase(archive / "identity-0", archive, places, is_of_earlier_release)
+    identity(archive).claim(places)
+    return not identity(archive).why_not_to_erase(places, is_of_earlier_release)
 
 
 def seen_by_store(ledger, store, name="store", others=()):
@@ -253,7 +255,7 @@ def test_a_store_s_disk_vouches_only_until_it_is_retired(archive, ledger, tmp_pa
     for folder in (old := tmp_path / "old", new := tmp_path / "new"):
         folder.mkdir()
     assert may_erase_from(archive, seen_by_store(ledger, old))
-    follow_move(archive, seen_by_store(ledger, new, name, others))
+    follow_move(FolderArchive(archive), seen_by_store(ledger, new, name, others))
     shutil.copytree(ledger.rename(tmp_path / "original"), ledger)
     assert may_erase_from(archive, seen_by_store(ledger, old)) == vouches
 
@@ -278,7 +280,7 @@ def test_the_note_of_release_0_7_is_no_proof_since_a_copy_at_the_same_path_rewro
 def test_a_new_cluster_in_a_renamed_one_s_place_leaves_its_identity_file_alone(archive, ledger, tmp_path):
     moved = ledger.rename(tmp_path / "renamed")
     ledger.mkdir()
-    follow_move(archive, seen_by_store(ledger, ledger))
+    follow_move(FolderArchive(archive), seen_by_store(ledger, ledger))
     assert may_erase(archive, moved)
 
 
@@ -313,7 +315,8 @@ async def test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone(arc
     ledger = Mock(transact=AsyncMock(return_value=Mock(values={})), last_call=(mark.token, mark.stamp))
     async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
         loops = [
-            tasks.create_task(loop) for loop in (places.keep_marking(ledger), places.keep_following(None, archive))
+            tasks.create_task(loop)
+            for loop in (places.keep_marking(ledger), places.keep_following(None, follower(archive)))
         ]
         while not places.current().mark:
             await asyncio.sleep(0.001)
@@ -327,19 +330,19 @@ async def test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone(arc
         may_erase_from(archive, places.current())
 
 
-async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):
+async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):  # noqa: F811
     places, members = LedgerPlaces(etcd.config.ledgers), list(etcd.config.ledgers)
     (archive / "identity-0").write_bytes(b"")
-    claim_archive(archive / "identity-0", archive, places.current())
+    identity(archive).claim(places.current())
     async with node_session(etcd.config) as session, asyncio.TaskGroup() as tasks, asyncio.timeout(TIMEOUT_S):
-        following = tasks.create_task(places.keep_following(session, archive))
+        following = tasks.create_task(places.keep_following(session, follower(archive)))
         for member in ALL:
             etcd.kill(member)
             members[member] = msgspec.structs.replace(members[member], data_dir=str(etcd.folder / f"shelved-{member}"))
             etcd.misconfigure(member, members)
             etcd.start(member)
             await etcd.serving()
-            while not places_of(members[member]).paths <= owner_of(archive / "identity-0").ledgers:
+            while not places_of(members[member]).paths <= identity(archive).owner().ledgers:
                 await asyncio.sleep(0.05)
         following.cancel()
     assert_refused(archive, *LedgerPlaces(etcd.config.ledgers).current().paths)

@@ -1,0 +1,1 @@
+"""The archive: objects behind put, get, list and delete, and whose they are."""

@@ -1,0 +1,127 @@
+"""An archive in a folder that every store of the tier has mounted. Each object is a file."""
+
+import contextlib
+import errno
+import os
+import re
+import secrets
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from slicefarm.archive.objects import Archive
+from slicefarm.blobs.format import Bytes
+from slicefarm.ledger.files import sync_directory, write_synced
+from slicefarm.model.paths import exists, remove_folder
+
+_DRAFT = re.compile("draft-[0-9a-f]+")
+
+
+class FolderArchive(Archive):
+    def __init__(self, location: Path | str, root: Path | None = None) -> None:
+        """`root` is another way to the same folder."""
+        self.location, self._root = str(Path(location).absolute()), root or Path(location)
+
+    @contextlib.contextmanager
+    def opened(self, create: bool = False) -> Iterator[Archive]:
+        if create:
+            self._root.mkdir(parents=True, exist_ok=True)
+        descriptor = os.open(self._root, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            yield FolderArchive(self.location, Path(f"/proc/self/fd/{descriptor}"))
+        finally:
+            os.close(descriptor)
+
+    def put(self, key: str, content: Bytes) -> None:
+        draft = (self._root / key).with_name(f"draft-{secrets.token_hex(8)}")
+        draft.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        try:
+            while True:
+                write_synced(draft, content)
+                with contextlib.suppress(FileNotFoundError):  # Another store has taken it for abandoned.
+                    draft.replace(self._root / key)
+                    return
+        finally:
+            draft.unlink(missing_ok=True)
+
+    def get(self, key: str) -> bytes:
+        with (self._root / key).open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            return file.read()
+
+    def get_range(self, key: str, size: int, offset: int) -> bytes:
+        with (self._root / key).open("rb") as file:
+            file.seek(offset)
+            return file.read(size)
+
+    def names(self, prefix: str = "") -> list[str]:
+        try:
+            return [file.name for file in (self._root / prefix).iterdir()]
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+
+    def delete(self, key_or_prefix: str) -> None:
+        path = self._root / key_or_prefix
+        if key_or_prefix.endswith("/"):
+            remove_folder(path)
+        else:
+            path.unlink(missing_ok=True)
+        if path.parent != self._root:
+            with contextlib.suppress(OSError):  # It goes with the last thing in it, unless it is a mount point.
+                path.parent.rmdir()
+
+    def modified_ns(self, key: str) -> int | None:
+        try:
+            return (self._root / key).stat().st_mtime_ns
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+
+    def put_if(self, key: str, old: bytes, new: bytes) -> bool:
+        """It takes no lock that a paused store could hold. Instead each writer removes the others' drafts."""
+        file = self._root / key
+        drafts = file.with_name(f".draft-{file.name}")  # The archive's own folder may be slow to list.
+        draft = drafts / secrets.token_hex(8)
+        with contextlib.suppress(FileExistsError):
+            drafts.mkdir()
+        try:
+            write_synced(draft, new)
+            if draft not in (found := {*drafts.iterdir()}) or self.get(key) != old:
+                return False  # Losers that removed drafts would keep each other from ever winning.
+            for other in found - {draft}:
+                other.unlink(missing_ok=True)
+            if self.get(key) != old:
+                return False
+            draft.replace(file)
+        except FileNotFoundError:
+            return False
+        finally:
+            with contextlib.suppress(OSError):  # Another writer has a draft there.
+                draft.unlink(missing_ok=True)
+                drafts.rmdir()
+        sync_directory(file.parent)
+        return True
+
+    def sync(self, *prefixes: str) -> None:
+        folders = {folder for prefix in map(Path, prefixes) for folder in (prefix, *prefix.parents)}
+        for folder in sorted(folders, reverse=True):
+            with contextlib.suppress(FileNotFoundError):  # Nothing was written there.
+                sync_directory(self._root / folder)
+
+    def abort_puts(self, prefix: str) -> None:
+        for name in filter(_DRAFT.fullmatch, self.names(prefix)):
+            with contextlib.suppress(OSError):
+                (self._root / prefix / name).unlink()
+
+    def is_copy_of(self, location: str, key: str) -> bool | None:
+        """Two mounts of one network file system need not agree on devices or inodes, but a new file shows in both."""
+        if not exists((other := Path(location)) / key):
+            return None
+        if self._root.samefile(other):
+            return False
+        try:
+            with tempfile.NamedTemporaryFile(prefix=".probe-", dir=self._root) as probe:
+                return not exists(other / Path(probe.name).name)
+        except OSError as error:
+            if error.errno != errno.EROFS:
+                raise
+            return True  # Nothing can be erased from it.

@@ -1,0 +1,45 @@
+"""What slicefarm needs of the place that holds an archive. It is no more than an object store offers.
+
+A key is a path with slashes, and a prefix is empty or ends in one. Every method blocks, and fails with an `OSError`.
+"""
+
+from contextlib import AbstractContextManager
+from typing import Protocol
+
+from slicefarm.blobs.format import Bytes
+
+
+class Archive(Protocol):
+    location: str
+    """By which the operator knows it."""
+
+    def opened(self, create: bool = False) -> AbstractContextManager["Archive"]:
+        """It stays the same place, even if another is mounted at its location meanwhile."""
+
+    def put(self, key: str, content: Bytes) -> None:
+        """Readers see all of it or none. It outlasts a power cut once its prefix is synced."""
+
+    def get(self, key: str) -> bytes:
+        """From the medium, and no cache. Raises `FileNotFoundError` if there is no such object."""
+
+    def get_range(self, key: str, size: int, offset: int) -> bytes: ...
+
+    def names(self, prefix: str = "") -> list[str]:
+        """Lists what lies directly under it. Never takes what it cannot read for empty."""
+
+    def delete(self, key_or_prefix: str) -> None:
+        """It need not exist."""
+
+    def modified_ns(self, key: str) -> int | None:
+        """None if there is no such object."""
+
+    def put_if(self, key: str, old: bytes, new: bytes) -> bool:
+        """Compare-and-swap, synced. It may also fail because another writer tried at the same time."""
+
+    def sync(self, *prefixes: str) -> None: ...
+
+    def abort_puts(self, prefix: str) -> None:
+        """Clears away what writers that died have left. One that is alive begins again."""
+
+    def is_copy_of(self, location: str, key: str) -> bool | None:
+        """False if that is this archive by another name. None if no archive with this key can be seen there."""

@@ -1,0 +1,104 @@
+"""A scan in the archive: its blobs as stores keep them, and a `scan.json` that says what they are.
+
+It is there twice, in two trees. Checking a blob makes a bad or missing copy from the other, so one step serves to
+archive, to scrub, and to protect what was archived with a single copy.
+"""
+
+import contextlib
+import errno
+import logging
+from collections.abc import Iterable, Iterator
+
+from slicefarm.archive.objects import Archive
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import DamagedError
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ARCHIVE_SECOND_COPIES, ArchiveCheck
+from slicefarm.model.records import MANIFEST_SLOT, blob_slot
+
+log = logging.getLogger(__name__)
+
+_TREES = "", f"{ARCHIVE_SECOND_COPIES}/"
+_BAD_MEDIA = {errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ}
+"""A network file system gives other errors in passing, and a file is not replaced for those."""
+
+
+def prefixes_of(scan_id: str) -> list[str]:
+    return [f"{tree}{scan_id}/" for tree in _TREES]
+
+
+def names_in_either_tree(archive: Archive, prefix: str = "") -> set[str]:
+    return {name for tree in _TREES for name in archive.names(tree + prefix)}
+
+
+def read_sound(archive: Archive, key: str, description: bytes | None = None) -> bytes | None:
+    """None if it is missing, damaged or not this `description`. Errors that say nothing about it are raised."""
+    name = key.rpartition("/")[2]
+    try:
+        content = archive.get(key)
+        if name == ARCHIVE_DESCRIPTION:
+            return content if content == description else None
+        blob_format.verify(name, blob_format.in_memory(content))
+    except (FileNotFoundError, DamagedError):
+        return None
+    except OSError as error:
+        if error.errno not in _BAD_MEDIA:
+            raise
+        return None
+    return content
+
+
+def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], description: bytes | None) -> ArchiveCheck:
+    """What cannot be read, such as another account's file, may be sound. So it stays, and holds up nothing else."""
+    check, prefixes = _Check(archive), prefixes_of(scan_id)
+    sound_under = {blob: check.mend(blob, prefixes) for blob in blobs}
+    is_all_written = description or MANIFEST_SLOT in map(blob_slot, sound_under)
+    synced = set[str]()
+    for prefix in prefixes:
+        with check.noting("read", key := prefix + ARCHIVE_DESCRIPTION):
+            if description and not read_sound(archive, key, description):
+                check.rewrite(key, description)
+        with check.noting("use", prefix):
+            if is_all_written:
+                archive.abort_puts(prefix)
+            archive.sync(prefix)  # Also for what was there already: its writer may have died before its own sync.
+            synced.add(prefix)
+    copies = {blob: len(under & synced) or min(1, len(under)) for blob, under in sound_under.items()}
+    return ArchiveCheck(copies, check.mended, check.trouble, check.forbidden)
+
+
+class _Check:
+    def __init__(self, archive: Archive) -> None:
+        self._archive, self.mended, self.trouble, self.forbidden = archive, 0, "", dict[str, str]()
+
+    def mend(self, blob: str, prefixes: list[str]) -> set[str]:
+        """Returns those under which it is sound now."""
+        contents = dict[str, bytes | None]()
+        for prefix in prefixes:
+            with self.noting("read", prefix + blob):
+                contents[prefix] = read_sound(self._archive, prefix + blob)
+        if not (sound := next(filter(None, contents.values()), None)):
+            if len(contents) < len(prefixes):
+                self.forbidden[blob] = self.trouble
+            return set()
+        for prefix in [prefix for prefix, content in contents.items() if not content]:
+            if prefix == prefixes[0] or self._archive.modified_ns(prefix + blob) is not None:
+                shown = f"{self._archive.location}/{prefix}{blob}"
+                log.warning("Mending %s from its other copy.", shown, extra={"event": "archive_damaged"})
+            if self.rewrite(prefix + blob, sound):
+                contents[prefix], self.mended = sound, self.mended + 1
+        return {prefix for prefix, content in contents.items() if content}
+
+    def rewrite(self, key: str, content: bytes) -> bool:
+        with self.noting("write", key):
+            self._archive.put(key, content)
+            if read_sound(self._archive, key, content) is None:
+                raise OSError(errno.EIO, "It reads back damaged")
+            return True
+        return False
+
+    @contextlib.contextmanager
+    def noting(self, action: str, key: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self.trouble = f"Cannot {action} {self._archive.location}/{key}: {error.strerror}."

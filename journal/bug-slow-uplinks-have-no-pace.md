@@ -59,4 +59,6 @@ Each has a test in `tests/coordinator/test_lateness.py`.
 **Tests.** `test_a_path_on_which_nothing_ends_shows_how_slow_it_is_at_least`, `test_a_scans_paces_are_reported_once_more_after_its_last_task`, `test_a_worker_that_returns_all_its_slices_between_two_looks_backs_up_the_slow_ones`,
 `test_workers_whose_slices_never_arrive_are_backed_up_in_time_even_if_they_are_most`, the two with `whole_team` in their names, and `test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time`.
 
-**In 0.9.0** a row is overdue only once, and an upload runs for as long as it moves, which was the likely cause of the failed attempt's stall. The simulation's test passes. The runs on real processes behind such a link were not repeated.
+**In 0.9.0** a row is overdue only once, and an upload's time limit begins anew whenever more of it has left. The simulation's test passes, but **real processes still choke**.
+Six workers behind 100 kB/s, with 32 slices of 140 kB, had 8 slices after 150 s in 0.8.0, with 58 backups and 7.0 times the work. Two runs now had 13 and 15 backups. One ended after 95 s, and the other had 14 slices
+after 150 s, with 2.2 times the work. Uploads still time out. The untested suspects are the 5 s of silence while a body sits in the relay's buffers, and hedges, which send it up to three times at once.

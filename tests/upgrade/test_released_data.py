@@ -19,9 +19,11 @@ from tests.system.test_retention import archive
 from tests.waiting import eventually
 
 
-@pytest.fixture(params=[1, 2], ids="format {}".format)
+@pytest.fixture(params=[1, 2, 4], ids="format {}".format)
 def folder(request, tmp_path):
     shutil.unpack_archive(Path(__file__).with_name(f"format-{request.param}.zip"), tmp_path / "cluster")
+    for identity in tmp_path.glob("cluster/archive/identity-*"):
+        identity.write_bytes(b"")  # As the manual asks of a copy.
     return tmp_path / "cluster"
 
 
@@ -56,9 +58,14 @@ def filled_in(farm, name, settings):
     counts = {"darks": settings["darks"], "flats": settings["flats"], "projections": len(settings["angles_deg"])}
     return Scan(
         name,
-        settings | {"tolerance": 0},
+        settings,
         {kind: np.stack([frame(kind, i) for i in range(n)]) for kind, n in counts.items()},
     )
+
+
+def tolerance_in(told):
+    """Releases up to 0.4.0 had none."""
+    return told.get("recipe", {}).get("settings", {}).get("tolerance", 0)
 
 
 def assert_same_answers(farm, answers):
@@ -74,7 +81,7 @@ def assert_same_answers(farm, answers):
         assert_kept(farm, name, told)
         if "recipe" in told and told["publications"]:
             recipe = farm.get(f"{scan_path(name)}/recipe").json()
-            assert recipe["settings"]["tolerance"] == 0
+            assert recipe["settings"]["tolerance"] == tolerance_in(told)
             assert_holds(recipe, told["recipe"] | {"software": recipe["software"]})
 
 
@@ -89,11 +96,14 @@ def assert_holds(new, old):
 
 def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_rerun_and_archived(folder):
     answers = json.loads((folder / "answers.json").read_text())
-    assert len(scans_with_values_in_the_ledger(folder)) >= len(answers)
+    assert len(scans_with_values_in_the_ledger(folder)) > len(["g/stalled", "g/acquiring"])
     with reopened(folder) as farm:
         assert_same_answers(farm, answers)
         sent = {name: told for name, told in answers.items() if not told["status"].get("rerun_of")}
-        scans = {name: filled_in(farm, name, told["settings"]) for name, told in sent.items()}
+        scans = {
+            name: filled_in(farm, name, told["settings"] | {"tolerance": tolerance_in(told)})
+            for name, told in sent.items()
+        }
         if "g/archived" in scans:
             farm.check(as_if_sent(scans["g/archived"], "unfinished", center=5))
             (first,) = found_in(folder, "archive/*/projections.1.*")

@@ -39,3 +39,10 @@ and less often once encoding it would take a twentieth of the event loop. Two fi
 - The first version used a file object, and asked for the disk's free room for each frame. A thread must win back the interpreter's lock after each system call, and at
   2,000 frames of 128 x 128 a second the bridge fell behind in two runs of three. Small frames now share a trip to a thread, and each takes four calls. It keeps that rate, on 1.2 cores against 0.7 before.
 - A frame whose sync failed went back to be written again, but nothing woke the writers. A new test hung on that.
+
+## Left to do
+
+- The table is from the first version, with its extra system calls. No design has been timed against real stores at this rate.
+- The highest rate of small frames is probably lower than before, and was not measured. One native call for each batch would win it back.
+- Over pvAccess, the bridge of that time held the whole stand-in scan back, so its one run measured an outage and not this path. It lost 136 of 599 frames at the kill, against 405 for 0.8.0.
+  The likely cause is a disk slower than the stream, but that was not checked.

@@ -29,7 +29,7 @@ def test_every_format_holds_the_slices_and_the_recipe(finished, client, tmp_path
     for out in OUTS:
         export_slices(client, scan.name, tmp_path / "new folder" / out)
         record = assert_holds(tmp_path / "new folder" / out, scan.reference)
-        assert (record["scan"], record["incomplete"]) == (scan.name, False)
+        assert (record["request"]["scan"], record["incomplete"]) == (scan.name, False)
         assert "Zähne [bold] 牙\0" in record["warnings"]
         assert record["value_range"] == [scan.reference.min(), scan.reference.max()]
         assert record["recipe"]["settings"].items() >= scan.settings.items()

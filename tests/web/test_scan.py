@@ -328,3 +328,11 @@ def test_a_half_acquisition_widens_once_its_centre_is_found(farm, visitor):
     expect(page.get_by_text("164 \N{MULTIPLICATION SIGN} 164")).to_be_visible()
     expect(visitor.part("resolution")).to_have_text("full resolution")
     assert_shows(visitor, farm.slice(scan.name, 4))
+
+
+def test_metadata_is_shown_as_text_and_hides_no_fact(farm, visitor):
+    farm.open(scan := random_scan(metadata={"sample": "<b>rock</b>", "Filter": {"Al": 0.5}, "load": 0, "x" * 300: 1}))
+    page = visitor.open(farm, scan.name)
+    for text in "<b>rock</b>", '{"Al":0.5}', "shepp", re.compile(r"load:\s*0"):
+        expect(visitor.part("facts")).to_contain_text(text)
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")

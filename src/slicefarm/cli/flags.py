@@ -6,9 +6,11 @@ import re
 from collections.abc import Callable, Collection
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.processing import FRAMES, QUANTITIES, SETTINGS, Numbers
 from slicefarm.model.selection import numbers_in
 
@@ -50,6 +52,26 @@ def recipe_flags(without: Collection[str] = (), lists: bool = False) -> Command:
         return {name: _read(name, value) for name, value in flags.items() if value is not None}
 
     return _signed(read, [_parameter(name, lists) for name in SETTINGS if name not in without])
+
+
+def metadata_flag(
+    metadata: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="KEY=VALUE", help="Record this text with the scan, or JSON as KEY:=21.5. Repeat for more."
+        ),
+    ] = None,
+) -> ScanMetadata:
+    """A source for `takes`."""
+    found = {}
+    for pair in metadata or ():
+        if not (match := re.fullmatch(r"\s*([^=]*[^=:\s])\s*(:?)=(.*)", pair, re.S)):
+            raise invalid(f"--metadata is {pair[:80]!r}. Give KEY=VALUE, such as sample=rock.")
+        try:
+            found[match[1]] = msgspec.json.decode(match[3]) if match[2] else match[3]
+        except (ValueError, RecursionError, msgspec.DecodeError):
+            raise invalid(f"--metadata {pair[:80]!r} has no JSON after :=. For text, write {match[1]}=VALUE.") from None
+    return found
 
 
 def row_range(text: str, rows: int) -> tuple[int, int]:

@@ -1,5 +1,6 @@
 """Scans in words, for people. Whatever users wrote is shown as it is, never as markup or as a terminal's codes."""
 
+import json
 import time
 from collections.abc import Iterable
 
@@ -97,6 +98,9 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
             facts.append(["Sweep", f"{sweep.setting} is {', '.join(f'{value:g}' for value in sweep.values)} in turn"])
         facts.append(["Angles", "given to this re-run" * (origin.asked.angles_deg is not None)])
         facts += (["Without", f"{kind} {runs(lost)}"] for kind, lost in origin.missing_frames.items() if lost)
+    for key, value in status.metadata.items():
+        text = value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
+        facts.append(["Metadata", printable(f"{key}: {text}")])
     facts += (["Warning", printable(warning)] for warning in status.warnings)
     facts += (["Note", printable(note)] for note in recipe.report.notes)
     if status.state in ("stalled", "cancelled") and status.saved_frames < status.frames and not status.rerun_of:

@@ -9,10 +9,11 @@ import msgspec
 import typer
 
 from slicefarm.cli.connecting import Json, Scan, answer, connected
-from slicefarm.cli.flags import Rows, recipe_flags, row_range, take_list, takes
+from slicefarm.cli.flags import Rows, metadata_flag, recipe_flags, row_range, take_list, takes
 from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.places import even_angles
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import MAX_DEADLINE_S
@@ -25,10 +26,11 @@ _TIDYING_S = 10.0
 _Incomplete = Annotated[bool, typer.Option("--incomplete", help="Do without frames that never came or are lost.")]
 
 
-@takes(recipe=recipe_flags())
+@takes(metadata=metadata_flag, recipe=recipe_flags())
 @connected
 async def rerun(
     client: "AsyncClient",
+    metadata: ScanMetadata,
     recipe: dict[str, Any],
     scan: Scan,
     name: Annotated[str, typer.Argument(metavar="NAME", help="The name for the result, in the same group.")],
@@ -55,7 +57,14 @@ async def rerun(
         made = await client.recipe(scan)
         original = (await client.recipe(made.origin.scan) if made.origin else made).settings
         angles_deg = even_angles(original.angles_deg, original.lost_frames, *angle_range)
-    asked = Rerun(**recipe, row_range=chosen, incomplete=incomplete, angles_deg=angles_deg, flats_from=flats_from)
+    asked = Rerun(
+        **recipe,
+        row_range=chosen,
+        incomplete=incomplete,
+        angles_deg=angles_deg,
+        flats_from=flats_from,
+        metadata=metadata,
+    )
     done = await _run_again(client, scan, name, asked)
     lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
     answer(as_json, done, f"All {done.rows:,} slices of {done.name} are final.{lost}")

@@ -9,11 +9,12 @@ import typer
 from msgspec.structs import replace
 
 from slicefarm.cli.connecting import Cluster, PatienceS, connected
-from slicefarm.cli.flags import OF_ONE_SCAN, Rows, option, recipe_flags, take_list, takes
+from slicefarm.cli.flags import OF_ONE_SCAN, Rows, metadata_flag, option, recipe_flags, take_list, takes
 from slicefarm.cli.reports import tell, warn
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.paths import is_file
 from slicefarm.model.scan import ScanSettings
 
@@ -90,9 +91,10 @@ def demo(
     run_demo(picture)
 
 
-@takes(flags=_file_flags, recipe=recipe_flags(lists=True))
+@takes(flags=_file_flags, metadata=metadata_flag, recipe=recipe_flags(lists=True))
 def reconstruct(
     flags: dict[str, Any],
+    metadata: ScanMetadata,
     recipe: dict[str, Any],
     file: _File,
     out: Annotated[
@@ -124,7 +126,7 @@ def reconstruct(
             raise invalid(f"{listed[0]} has several numbers. Give one, or add --sweep ROW to try them all.")
         recipe[listed[0]] = listed[1][0]
     with (
-        open_scan(file, Choices(**recipe, **flags)) as source,
+        open_scan(file, Choices(**recipe, **flags, metadata=metadata)) as source,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
         if sweep is None:
@@ -133,9 +135,10 @@ def reconstruct(
             Reconstruction(file, source, pool, out).sweep(sweep, listed, recipe.get("center"), sweep_width, sweep_step)
 
 
-@takes(flags=_file_flags, recipe=recipe_flags())
+@takes(flags=_file_flags, metadata=metadata_flag, recipe=recipe_flags())
 def submit(
     flags: dict[str, Any],
+    metadata: ScanMetadata,
     recipe: dict[str, Any],
     file: _File,
     cluster: Cluster,
@@ -178,12 +181,13 @@ def submit(
         tell(await client.recipe(scan), source.settings.notes)
         typer.echo(f"All {source.settings.slices} slices of {scan} are final.")
 
-    with open_scan(file, Choices(**recipe, **flags, reused=frozenset(asked.lenders))) as source:
+    with open_scan(file, Choices(**recipe, **flags, metadata=metadata, reused=frozenset(asked.lenders))) as source:
         send(cluster=cluster, patience_s=patience_s)
 
 
-@takes(recipe=recipe_flags(without=["center", *OF_ONE_SCAN]))
+@takes(metadata=metadata_flag, recipe=recipe_flags(without=["center", *OF_ONE_SCAN]))
 def simulate(
+    metadata: ScanMetadata,
     recipe: dict[str, Any],
     out: Annotated[Path | None, typer.Option(metavar="FILE", help="Write the scan as a DXchange file.")] = None,
     cluster: Annotated[Path | None, typer.Option(metavar="FILE", help="Stream it to this cluster.json.")] = None,
@@ -218,7 +222,9 @@ def simulate(
     from slicefarm.detector.simulation import Simulation, run_senders
     from slicefarm.sources.synthetic import as_half_acquisition, synthetic_settings
 
-    settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s).changed(recipe)
+    settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s).changed(
+        {**recipe, "metadata": metadata}
+    )
     settings = as_half_acquisition(settings) if half_acquisition else settings
     if any(stage_um) and not (out and settings.pixel_size_um and all(abs(um) < 1e9 for um in stage_um)):
         raise invalid("--stage-um needs two distances in micrometres, --pixel-size-um and --out.")

@@ -19,6 +19,7 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
+from msgspec import UNSET
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
@@ -27,8 +28,9 @@ from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
+from slicefarm.model.metadata import joined
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
-from slicefarm.sources.files.assembly import ZEROS_LAST
+from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
 from slicefarm.sources.files.neighbours import SHARED, STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 
@@ -105,16 +107,21 @@ async def send_file(
 
 
 async def declared_settings(client: AsyncClient, scan: str, source: Source, reuse: Reuse) -> ScanSettings:
-    """A scan that is begun keeps its notes about other files in its folder, since those may have moved."""
+    """A scan that is begun keeps its file's path and its notes about the files beside it, since those may move."""
     settings = await _own_settings(client, source, reuse)
     try:
-        begun = (await client.recipe(scan)).settings.notes
+        begun = (await client.recipe(scan)).settings
     except Problem as problem:
         if problem.code not in ("unknown_scan", "deleted"):
             raise
         return settings
+    if not begun.metadata:  # As with any that 0.8.0 began.
+        settings = msgspec.structs.replace(settings, metadata=UNSET)
+    elif SOURCE_FILE in begun.metadata:
+        source_file = {SOURCE_FILE: begun.metadata[SOURCE_FILE]}
+        settings = msgspec.structs.replace(settings, metadata=joined(settings.metadata, source_file))
     own = [note for note in settings.notes if not _may_differ(note)]
-    notes = tuple(note for note in begun if note in own or _may_differ(note))
+    notes = tuple(note for note in begun.notes if note in own or _may_differ(note))
     return msgspec.structs.replace(settings, notes=notes) if set(own) <= set(notes) else settings
 
 

@@ -7,6 +7,7 @@ import msgspec
 
 from slicefarm.export.pieces import Receipt, checksum_of
 from slicefarm.export.region import Region
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.recipe import INCOMPLETE as INCOMPLETE
 from slicefarm.model.recipe import Recipe, incomplete_first
 
@@ -51,7 +52,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Metadata(msgspec.Struct, frozen=True, kw_only=True):
-    scan: str
+    scan: ScanMetadata | str
+    """The scan's own metadata. Exports of 0.8.0 and earlier have its name here, which `request` has too."""
     incomplete: bool
     """Frames were lost, and this does without them."""
     warnings: list[str]
@@ -77,7 +79,7 @@ def metadata_of(
     is_one_row = bool(recipe.origin and recipe.origin.asked.sweep)
     first = request.region.start[0] if request.region and not is_one_row else 0
     return Metadata(
-        scan=request.scan,
+        scan=recipe.settings.metadata or {},
         incomplete=request.missing_frames > 0,
         warnings=incomplete_first(recipe.settings, [*warnings, *recipe.warnings]),
         first_row=(recipe.first_slice + first) * recipe.settings.bin,

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from slicefarm.model.health import Health
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.report import Finding
 from slicefarm.model.scan import FrameKind
 
@@ -76,6 +77,7 @@ class ScanStatus(msgspec.Struct, frozen=True):
     """What has no sound copy left."""
     unreachable: Absent | None = None
     """What has its only copies on stores that are down, or in an archive that cannot be read."""
+    metadata: ScanMetadata = {}
 
 
 class Refusal(msgspec.Struct, frozen=True):

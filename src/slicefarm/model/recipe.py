@@ -7,8 +7,10 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.metadata import ScanMetadata, checked, joined
 from slicefarm.model.phase import check_optics
 from slicefarm.model.processing import COUNTING, QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
@@ -156,9 +158,12 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     """One for each of the original's projections, in place of its own."""
     flats_from: str | None = None
     """`GROUP/NAME` of a scan whose flats and darks take the place of the original's."""
+    metadata: ScanMetadata | UnsetType = UNSET
+    """Its keys are added to the original's, or replace them."""
 
     def __post_init__(self) -> None:
         drop_repeats(self)
+        msgspec.structs.force_setattr(self, "metadata", checked(self.metadata))
         for name in (*QUANTITIES, "deadline_s"):  # JSON would carry these as null, which leaves a setting as it was.
             if isinstance(value := getattr(self, name), numbers.Real) and not math.isfinite(value):
                 raise invalid(f"{name} is {value}, but must be a finite number.")
@@ -187,6 +192,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             deadline_s=self.deadline_s if later.deadline_s is None else later.deadline_s,
             angles_deg=self.angles_deg if later.angles_deg is None else later.angles_deg,
             flats_from=self.flats_from if later.flats_from is None else later.flats_from,
+            metadata=joined(self.metadata, later.metadata),
         )
 
 

@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.metadata import ScanMetadata, checked
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import OutputGeometry
 from slicefarm.model.phase import decay_pixels, phase_margin
@@ -66,6 +67,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """Frames that were lost and are left out of the above. Any marks the result as incomplete."""
     notes: tuple[str, ...] = ()
     """What the sender assumed or reused. These two are only recorded with the result."""
+    metadata: ScanMetadata | UnsetType = UNSET
+    """About the sample and the experiment. It is only recorded too."""
     blank_projections: Numbers | UnsetType = UNSET
     """Those of `skip_projections` that nobody chose, and that were added for holding only zeros."""
     keep_blanks: bool | UnsetType = UNSET
@@ -73,6 +76,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def __post_init__(self) -> None:
         self._take_python_values()
+        force_setattr(self, "metadata", checked(self.metadata))
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)
         require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
@@ -105,6 +109,9 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         decay_pixels(self)
         drop_repeats(self)
         self._check_selection()
+
+    def __hash__(self) -> int:
+        return hash(tuple(getattr(self, name) for name in self.__struct_fields__ if name != "metadata"))
 
     def _take_python_values(self) -> None:
         """A program may give a range or an array for the angles, and numpy's own type for the pixels."""

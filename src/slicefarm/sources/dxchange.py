@@ -7,6 +7,7 @@ import h5py
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.processing import Numbers, Processing
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.sources.hdf5_output import hdf5_in
@@ -29,6 +30,7 @@ class Recorded(Processing, frozen=True, kw_only=True):
 
     saturation_value: float | None = None
     notes: tuple[str, ...] = ()
+    metadata: ScanMetadata | UnsetType = UNSET
     lost_frames: int = 0
     blank_projections: Numbers | UnsetType = UNSET
     """Only the files of 0.7.0 and earlier lack it."""

@@ -9,6 +9,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
+from slicefarm.model.metadata import joined
 from slicefarm.model.old_formats import (
     undone_in_reruns,
 )
@@ -34,6 +35,7 @@ def plan_rerun(
     elif not _moves_center(asked, lender is not None):
         settings = replace(settings, center=source.settings.center)
     changes = undone_in_reruns(source.header) | given(asked)
+    changes["metadata"] = joined(settings.metadata, asked.metadata)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
     if asked.angles_deg is not None:
         if len(asked.angles_deg) != settings.angles:

@@ -271,6 +271,7 @@ class ScanRecords:
             warnings=warnings,
             findings=report.findings,
             archive=self.header.archive,
+            metadata=settings.metadata or {},
         )
 
     def recipe(self) -> Recipe:

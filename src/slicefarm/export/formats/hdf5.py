@@ -104,7 +104,8 @@ def write_metadata(file: h5py.File, metadata: Metadata) -> None:
     file.attrs.update(title=metadata.request.title, incomplete=metadata.incomplete)
     values = {
         "record": pretty_json(metadata).decode(),
-        "scan": metadata.scan,
+        "scan": metadata.request.scan,
+        "metadata": msgspec.json.encode(metadata.scan).decode(),
         "warnings": "\n".join(metadata.warnings).replace("\0", " "),  # HDF5's strings end at a NUL.
         "angles_deg": settings.angles_deg,
         "flats": settings.flats,

@@ -16,6 +16,7 @@ from slicefarm.engine.check import check_scan, report_of, supported_angles
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import FLIPPED_BACK, SIDES
+from slicefarm.model.metadata import ScanMetadata, joined
 from slicefarm.model.processing import COUNTING, given, merged, require_within
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.report import MOVING
@@ -43,6 +44,7 @@ from slicefarm.sources.files.views import on_other_darks, viewed
 from slicefarm.sources.source import Pixels
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
+SOURCE_FILE = "source_file"
 FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 """As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
@@ -176,6 +178,7 @@ def assemble(
         angles_deg=tuple(reading.degrees[as_taken].tolist()),
         lost_frames=own.lost_frames + len(lost),
         keep_blanks=own.keep_blanks,
+        metadata=joined(_source(contents), contents.metadata(), own.metadata, choices.metadata),
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
@@ -393,6 +396,11 @@ def _dark_level(contents: Contents, shape: tuple[int, int]) -> list[Frame]:
         return []
     contents.notes.append(f"There are no darks, so the file's dark_field_value of {level:g} stands in for them.")
     return [Frame(_Level(level, shape), 0)]
+
+
+def _source(contents: Contents) -> ScanMetadata:
+    """A file that we wrote stands for the scan that it records, and gives that scan's settings again."""
+    return {} if contents.recorded() else {SOURCE_FILE: _printable(str(Path(contents.name).absolute()))}
 
 
 def _center(contents: Contents, center: float | None) -> float | None:

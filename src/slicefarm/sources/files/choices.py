@@ -2,6 +2,9 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.processing import Changes
 from slicefarm.model.scan import FrameKind
 
@@ -27,5 +30,6 @@ class Choices(Changes, frozen=True, kw_only=True):
     trust_angles: bool = False
     sinograms: bool = False
     as_stored: bool = False
+    metadata: ScanMetadata | UnsetType = UNSET
     reused: frozenset[FrameKind] = frozenset()
     """Flats or darks that the caller takes from an earlier scan. The file's own are not looked at."""

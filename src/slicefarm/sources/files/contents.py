@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.source import Pixels
@@ -203,6 +204,9 @@ class Contents:
     def foreign_center(self) -> float | None:
         """A centre that another program recorded, from an origin that the file does not state."""
         return None
+
+    def metadata(self) -> ScanMetadata:
+        return {}
 
     def recorded(self) -> Recorded | None:
         return None

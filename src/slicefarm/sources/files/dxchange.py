@@ -9,11 +9,13 @@ import msgspec
 import numpy as np
 
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Recorded
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists
 from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.hdf5_frames import frames_of, without_spare_places
+from slicefarm.sources.files.hdf5_metadata import DXCHANGE, read_metadata
 from slicefarm.sources.files.places import places_of
 
 _ROTATION = "/process/acquisition/rotation"
@@ -133,6 +135,9 @@ class Dxchange(Contents):
 
     def magnification(self) -> float:
         return hdf5.magnification(hdf5.distance_mm(self._file, _SOURCE), hdf5.distance_mm(self._file, *_DISTANCES))
+
+    def metadata(self) -> ScanMetadata:
+        return read_metadata([self._file], DXCHANGE)
 
     def recorded(self) -> Recorded | None:
         json = hdf5.text(hdf5.get(self._file, RECORDED))

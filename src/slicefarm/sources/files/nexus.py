@@ -9,12 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import FrameKind
 from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists, nexus_geometry
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
+from slicefarm.sources.files.hdf5_metadata import NXTOMO, read_metadata
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
 _INVALID, _ALIGNMENT = 3, -1
@@ -118,6 +120,9 @@ class KeyedFrames(Contents):
 
     def refuse_motion(self, pixel_um: float | None) -> None:
         nexus_geometry.refuse_motion(self._entry, self._keys == _KEYS["projections"], pixel_um, self.notes)
+
+    def metadata(self) -> ScanMetadata:
+        return read_metadata([self._entry, self._entry.parent], NXTOMO)  # A subentry leaves some to its entry.
 
     def foreign_center(self) -> float | None:
         return hdf5.number(self._entry, f"{_DETECTOR}/x_rotation_axis_pixel_position")

@@ -111,5 +111,7 @@ function facts(status, { settings, search, origin, software }) {
     ["Tail", status.state === "complete" && `${status.tail_s == null ? "Unknown" : `${significant(status.tail_s)} s`}${status.missed_deadline ? ", over the deadline" : ""}`],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],
     ["Software", software],
+    // The colon keeps a key apart from the terms above.
+    ...Object.entries(status.metadata).map(([key, value]) => [`${key}:`, typeof value === "string" ? value : JSON.stringify(value)]),
   ];
 }

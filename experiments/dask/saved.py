@@ -41,10 +41,12 @@ class SavedFrames(msgspec.Struct):
         """Asks for the first few missing frames of each kind, and again for as long as many of them turn up."""
         keys, found = RecordSet(scan_id), _KEYS_A_LOOK
         while found >= _KEYS_A_LOOK / 2 and not self.complete:
-            wanted = keys.keys_of(place for kind in FRAME_KINDS for place in self._missing(kind)[:_KEYS_A_LOOK])
+            wanted = keys.keys_of_frames(
+                [place for kind in FRAME_KINDS for place in self._missing(kind)[:_KEYS_A_LOOK]]
+            )
             records = keys.records_in((await ledger.transact(read=wanted)).values)
+            found = len(records.keys() - self.records.keys())
             self.records |= records
-            found = len(records)
 
     def spans(self, most: int) -> list[Span]:
         """All the scan's frames in the engine's order, cut into chunks."""

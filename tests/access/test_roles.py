@@ -127,10 +127,14 @@ async def test_stores_and_workers_cannot_speak_for_each_other(farm):
 
 async def test_a_store_can_only_add_a_frames_record_to_the_ledger(farm, tmp_path):
     keys, outsider = ScanKeys("ab"), Node(name=tmp_path.name, port=1, data_dir=str(tmp_path))
-    frame, published = RecordSet("ab").prefix + "flats/0", RecordSet("ab").prefix + "slices/0"
+    frame, published = RecordSet("ab").blocks + "flats/00000000", RecordSet("ab").prefix + "slices/0"
     async with open_ledger(config_of(farm, "store"), outsider) as ledger:
-        assert not (await ledger.transact(expect={keys.open: OPEN, frame: None}, put={frame: b"x"})).succeeded
+        assert await ledger.add({frame: {0: b"x"}}, {keys.open: OPEN}) is None
+        for key, index, expect in (frame, 0, {}), (frame, 64, {keys.open: OPEN}), (published, 0, {keys.open: OPEN}):
+            with pytest.raises(Problem, match="A store may not"):
+                await ledger.add({key: {index: b"x"}}, expect)
         for refused in (
+            {"expect": {keys.open: OPEN, frame: None}, "put": {frame: b"x"}},
             {"expect": {keys.open: OPEN}, "put": {frame: b"x"}},
             {"expect": {keys.open: OPEN, frame: b"old"}, "put": {frame: b"x"}},
             {"expect": {frame: None}, "put": {frame: b"x"}},

@@ -3,7 +3,7 @@
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.ledger.client import Outcome
 from slicefarm.model.errors import unavailable
-from tests.coordinator.stage import apply, under
+from tests.coordinator.stage import add_to_blocks, apply, under
 
 
 class MemoryLedger:
@@ -22,7 +22,13 @@ class MemoryLedger:
         self.served.update(read)
         return Outcome(succeeded, {key: self.values[key] for key in read if key in self.values})
 
-    async def read_prefix(self, prefix):
+    async def add(self, entries, expect):
+        is_expected = all(self.values.get(key) == value for key, value in expect.items())
+        taken = add_to_blocks(self.values, entries) if is_expected else None
         await self.transact()
-        self.served.update(found := under(self.values, prefix))
+        return taken
+
+    async def read_prefix(self, prefix, start=""):
+        await self.transact()
+        self.served.update(found := {key: value for key, value in under(self.values, prefix).items() if key >= start})
         return found

@@ -5,6 +5,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.coordinator.core.writes import take_batch
+from slicefarm.model.blocks import Block, add_entries
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
@@ -14,6 +15,7 @@ from slicefarm.model.old_formats import (
     headers_in,
 )
 from slicefarm.model.recipe import Rerun
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
@@ -55,6 +57,18 @@ def apply(ledger, write):
     for key in [key for key in ledger if key.startswith(tuple(write.delete_prefixes))]:
         del ledger[key]
     ledger.update(write.put)
+
+
+def add_to_blocks(ledger, entries):
+    taken = {}
+    for key, more in entries.items():
+        block = Block.decode(ledger.get(key))
+        taken[key], ledger[key] = add_entries(block.entries, more), block.encode()
+    return taken
+
+
+def record_frames(ledger, scan_id, records):
+    add_to_blocks(ledger, RecordSet(scan_id).entries_of(records))
 
 
 def under(ledger, prefix):

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import random
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -15,9 +14,8 @@ from slicefarm.model.messages.work import Failure
 from slicefarm.model.old_formats import (
     headers_in,
 )
-from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Record
-from tests.coordinator.stage import HOLDERS, Stage, settings, under
+from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings, under
 from tests.coordinator.test_heights import PHASE
 from tests.coordinator.test_simulation import SimulatedWorker, slice_digest
 
@@ -82,7 +80,7 @@ class Shift:
         slots = list(self.scans[scan_id].frame_slots())[before : int(self.sent[scan_id])]
         for slot in slots:
             record = Record(slot.encode().hex(), HOLDERS)
-            self.stage.ledger[RecordSet(scan_id).prefix + slot] = msgspec.msgpack.encode(record)
+            record_frames(self.stage.ledger, scan_id, {slot: record})
             self.stage.farm.frames.seen(scan, {slot: record})
 
     def work(self, name):

@@ -18,11 +18,10 @@ from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import SavedFrames, StoreReport
-from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import FORMAT, FORMAT_KEY, HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.net.server import GROUP
 from tests.coordinator.memory_ledger import MemoryLedger
-from tests.coordinator.stage import ENGINE, HOLDERS, Stage, move_out, settings
+from tests.coordinator.stage import ENGINE, HOLDERS, Stage, move_out, record_frames, settings
 
 TINY = settings(rows=1, columns=8, angles=2)
 
@@ -124,7 +123,7 @@ async def test_a_stalled_scan_that_is_not_in_memory_resumes_when_a_frame_arrives
     stage = with_history(stalled=5)
     scan_id, record = stage.farm.catalog.header("b/1").id, Record("d", HOLDERS)
     async with leading(stage) as term:
-        stage.ledger[RecordSet(scan_id).prefix + "flats/0"] = msgspec.msgpack.encode(record)
+        record_frames(stage.ledger, scan_id, {"flats/0": record})
         if reported:
             saved = [SavedFrames(scan_id, {"flats/0": record})]
             term.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=0, saved=saved))

@@ -4,7 +4,6 @@ import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
@@ -12,9 +11,9 @@ from msgspec.structs import replace
 from slicefarm.coordinator.api.public import cancel_scan, get_scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
-from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import Record
-from tests.coordinator.stage import HOLDERS, Stage, settings, under
+from tests.coordinator.memory_ledger import MemoryLedger
+from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings
 
 
 @pytest.mark.parametrize("state", ["acquiring", "cancelled"])
@@ -23,17 +22,13 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
     scan = stage.accept("g/a", settings())
     monkeypatch.setattr("slicefarm.coordinator.term.time", SimpleNamespace(time=lambda: 0.0, monotonic=lambda: now_s))
 
-    class Ledger:
-        async def read_prefix(self, prefix):
-            return under(stage.ledger, prefix)
-
     class SettlingAtOnce(Term):
         async def settle(self):
             stage.settle()
 
-    term = SettlingAtOnce(stage.farm, None, Ledger(), None, loaded_at=-math.inf)
+    term = SettlingAtOnce(stage.farm, None, MemoryLedger(stage.ledger), None, loaded_at=-math.inf)
     for saved, index in enumerate([5, 9], start=1):
-        stage.ledger[RecordSet(scan.id).prefix + f"projections/{index}"] = msgspec.msgpack.encode(Record("d", HOLDERS))
+        record_frames(stage.ledger, scan.id, {f"projections/{index}": Record("d", HOLDERS)})
         now_s += 2  # As in a pause, the farm's own clock stands.
         for handler in (cancel_scan if state == "cancelled" else get_scan, get_scan):
             status = json.loads(

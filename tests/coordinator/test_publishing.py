@@ -1,4 +1,3 @@
-import msgspec
 import pytest
 
 from slicefarm.model.errors import Problem
@@ -7,7 +6,7 @@ from slicefarm.model.old_formats import (
 )
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
-from tests.coordinator.stage import Stage, settings, under, worker_report
+from tests.coordinator.stage import Stage, record_frames, settings, under, worker_report
 
 
 @pytest.fixture
@@ -92,7 +91,7 @@ def test_a_stalled_scan_whose_last_frame_came_during_a_takeover_resumes(stage):
     stage.wait(15.2)
     stage.settle()
     for slot in scan.unsaved:
-        stage.ledger[RecordSet(scan.id).prefix + slot] = msgspec.msgpack.encode(Record("d", ("s0", "s1")))
+        record_frames(stage.ledger, scan.id, {slot: Record("d", ("s0", "s1"))})
     stage.fail_over()
     stage.wait(1)
     assert stage.farm.catalog.open[scan.id].status().state == "reconstructing"

@@ -22,7 +22,18 @@ from slicefarm.model.recipe import CenterSearch, Origin, Rerun, Sweep
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
-from tests.coordinator.stage import ENGINE, HOLDERS, apply, config, move_out, settings, take_over, under, values_of
+from tests.coordinator.stage import (
+    ENGINE,
+    HOLDERS,
+    apply,
+    config,
+    move_out,
+    record_frames,
+    settings,
+    take_over,
+    under,
+    values_of,
+)
 from tests.coordinator.test_simulation import SimulatedWorker, any_index, slice_digest
 
 ROWS = 12
@@ -130,7 +141,7 @@ class Cluster(RuleBasedStateMachine):
             saved = self.saved.setdefault(scan.id, {})
             for slot in [slot for slot in SLOTS if slot not in saved][:count]:
                 saved[slot] = self.fresh()
-                self.ledger[RecordSet(scan.id).prefix + slot] = msgspec.msgpack.encode(Record(saved[slot], HOLDERS))
+                record_frames(self.ledger, scan.id, {slot: Record(saved[slot], HOLDERS)})
             if heard:
                 self.look_for_frames(scan)
 

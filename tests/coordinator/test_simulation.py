@@ -19,7 +19,17 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, digest_of
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor
-from tests.coordinator.stage import ENGINE, HOLDERS, apply, config, settings, take_over, under, worker_report
+from tests.coordinator.stage import (
+    ENGINE,
+    HOLDERS,
+    apply,
+    config,
+    record_frames,
+    settings,
+    take_over,
+    under,
+    worker_report,
+)
 
 any_index = st.integers(0, 1000)
 
@@ -99,7 +109,7 @@ class Cluster(RuleBasedStateMachine):
             if unsaved := self.unsaved():
                 scan_id, slot = unsaved[which % len(unsaved)]
                 record = Record(self.fresh(), HOLDERS)
-                self.ledger[RecordSet(scan_id).prefix + slot] = msgspec.msgpack.encode(record)
+                record_frames(self.ledger, scan_id, {slot: record})
                 if heard:
                     self.store_reports("s0", [(scan_id, slot, record)])
 

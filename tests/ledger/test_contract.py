@@ -1,6 +1,7 @@
 """What both back ends promise."""
 
 import asyncio
+import functools
 import os
 import uuid
 
@@ -9,6 +10,7 @@ import pytest
 
 from slicefarm.ledger.client import Outcome
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, PAGE_KEYS, Applied, Reply, Request, Superseded, Txn
+from slicefarm.model.blocks import Block
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import eventually, running_rig
@@ -169,3 +171,21 @@ async def test_concurrent_transactions_that_overlap_act_as_if_one_at_a_time(rig,
             for index in range(10)
         ]
         assert [left + right for left, right, *_ in await asyncio.gather(*pairs)] == [1] * 10
+
+
+async def test_overlapping_additions_through_every_member_agree_on_one_winner_for_each_entry(rig, ledger):
+    await ledger.transact(put={"open": b"yes"})
+
+    async def add(number):
+        name, lasting = uuid.uuid4().hex, {}
+        async with rig.caller(name, through=number % len(rig.config.ledgers)) as caller:
+            for first in range(number, 30, 4):
+                entries = dict.fromkeys(range(first, first + 4), name.encode())
+                taken = await eventually(functools.partial(caller.add, {"block": entries}, {"open": b"yes"}))
+                lasting |= entries | taken.get("block", {})
+        return lasting
+
+    told = await asyncio.gather(*map(add, range(6)))
+    assert await ledger.add({"block": {99: b""}}, {"open": b"no"}) is None
+    block = Block.decode((await ledger.read_prefix("block"))["block"]).entries
+    assert block.keys() == set(range(33)) and all(lasting.items() <= block.items() for lasting in told)

@@ -7,9 +7,10 @@ import pytest
 
 from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.client import Stores
+from slicefarm.ledger.protocol import MAX_ADDING_KEYS
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.record_set import RecordSet
-from slicefarm.model.records import OPEN, Record, ScanKeys
+from slicefarm.model.records import OPEN, UNFOLDED, Record, ScanKeys
 from slicefarm.net.loops import run_together
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.heartbeat import Outbox
@@ -105,11 +106,11 @@ async def test_the_first_record_wins_within_a_batch_and_against_an_earlier_one_a
     assert [record.digest for _, record in sorted((await store.records("5c")).items())] == ["aa", "cc", "ee"]
 
 
-async def test_a_scan_that_has_ended_gets_no_record_and_still_answers_for_its_old_ones(store):
+async def test_a_scan_that_has_ended_gets_no_record(store):
     await store.save(("5c", 0, "aa"))
     await store.ledger.transact(delete_prefixes=[ScanKeys("5c").open])
     old, new = await store.save(("5c", 0, "aa"), ("5c", 1, "bb"))
-    assert (old.first.digest, old.created, new.first, new.scan_is_open) == ("aa", False, None, False)
+    assert not (old.created or old.scan_is_open or new.first or new.scan_is_open)
     assert list(await store.records("5c")) == ["flats/0"]
 
 
@@ -125,11 +126,11 @@ async def test_commits_that_share_a_transaction_do_not_suffer_from_each_other(st
     assert [saved.scan_is_open for saved in outcomes] == [True, True, True, False, True]
 
 
-async def test_resent_frames_cost_a_batch_two_more_calls_however_many_they_are(store):
+async def test_resent_frames_cost_a_batch_no_more_calls_however_many_they_are(store):
     await store.save(*(("5c", index, "aa") for index in range(0, 40, 2)))
     calls, commits = len(store.ledger.history), [Commit("5c", {f"flats/{n}": Record("bb", ())}) for n in range(40)]
     outcomes = await asyncio.gather(*map(store.committer.commit, commits))
-    assert len(store.ledger.history) - calls == 3
+    assert len(store.ledger.history) - calls == 1
     answers = [(*(record.digest for record in saved.records.values()), len(saved.created)) for saved in outcomes]
     assert answers == [("aa", 0), ("bb", 1)] * 20
 
@@ -153,3 +154,17 @@ def test_only_the_frames_of_a_scan_near_its_end_are_reported_at_once():
     outbox.frames_saved("ending", {"flats/0": Record("aa", ())})
     assert outbox.has_news.is_set()
     assert len(outbox.saved) == 2
+
+
+async def test_a_scan_whose_records_are_not_in_blocks_yet_takes_no_frame_and_is_not_called_ended(store):
+    await store.ledger.transact(put={ScanKeys("5c").open: UNFOLDED})
+    waiting, other = await store.save(("5c", 0, "aa"), ("6d", 0, "aa"))
+    assert (waiting.status, other.created, await store.records("5c")) == (503, True, {})
+
+
+async def test_frames_from_more_blocks_than_a_transaction_holds_are_all_recorded(store):
+    add, sizes = store.ledger.add, []
+    store.ledger.add = lambda entries, expect: sizes.append(len(entries) + len(expect)) or add(entries, expect)
+    commits = [Commit("5c", {f"projections/{64 * n}": Record("aa", ())}) for n in range(1200)]
+    assert all(saved.created for saved in await asyncio.gather(*map(store.committer.commit, commits)))
+    assert len(await store.records("5c")) == 1200 and max(sizes) <= MAX_ADDING_KEYS

@@ -18,7 +18,7 @@ from slicefarm.coordinator.core.scan_values import build_scan, link_rerun
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.coordinator.history import read_keys, read_values
 from slicefarm.coordinator.leadership import Fence
-from slicefarm.coordinator.migration import build_indexes
+from slicefarm.coordinator.migration import upgrade
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.errors import Problem
@@ -30,6 +30,7 @@ from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
     FORGOTTEN_KEY,
+    FORMAT,
     FORMAT_KEY,
     HEADERS_PREFIX,
     INCIDENTS_KEY,
@@ -102,7 +103,7 @@ class Loader:
     async def finish(self, fence: Fence) -> Catalog:
         """Keeps the lead meanwhile, or raises `DeposedError`."""
         if not (catalog := await self._proven(fence)):
-            await build_indexes(self._ledger, fence)
+            await upgrade(self._ledger, fence)
             catalog = await self._proven(fence)
         assert catalog
         return catalog
@@ -117,7 +118,7 @@ class Loader:
             self.abandon()
 
     async def _read(self) -> Catalog | None:
-        """None if the ledger has scans and no indexes, or none that can be trusted."""
+        """None if the ledger must be upgraded first."""
         ledger = self._ledger
         active, totals, lost, others = await asyncio.gather(
             ledger.read_prefix(ACTIVE_PREFIX),
@@ -126,8 +127,10 @@ class Loader:
             read_keys(ledger, _SINGLE_KEYS),
         )
         if FORMAT_KEY in others:
-            check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))
-        if RESCUED_KEY in others or (FORMAT_KEY not in others and await ledger.read_prefix(HEADERS_PREFIX)):
+            check_format(found := msgspec.msgpack.decode(others[FORMAT_KEY], type=int))
+        else:
+            found = 2 if await ledger.read_prefix(HEADERS_PREFIX) else FORMAT
+        if found < FORMAT or RESCUED_KEY in others:
             return None
         catalog, headers = Catalog(totals | lost | others), headers_in(active)
         sources = {

@@ -247,14 +247,16 @@ class Term:
                 continue
             began, self._looking[scan] = time.monotonic(), asyncio.Event()
             try:
-                if len(scan.unsaved) <= _FEW_FRAMES:
-                    values = await read_keys(self.ledger, stored.keys_of(scan.unsaved))
-                else:
-                    values = await self.ledger.read_prefix(stored.prefix)
+                keys, prefix, start = stored.where_to_look(scan.unsaved.masks)
+                gaps, newest = await asyncio.gather(
+                    read_keys(self.ledger, keys), self.ledger.read_prefix(prefix, start)
+                )
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
-            self.farm.frames.looked_for(scan, stored.records_in(values, only=scan.unsaved), time.monotonic() - began)
+            self.farm.frames.looked_for(
+                scan, stored.records_in(gaps | newest, only=scan.unsaved), time.monotonic() - began
+            )
             self._looked_at[scan] = began
             self.act()
             return
@@ -336,7 +338,8 @@ class Term:
             with self._complaints.noting("Cannot look at the stalled scans"):
                 if self.farm.catalog.indexes.count("stalled"):
                     async for _, header in self.history.indexed(STALLED_PREFIX):
-                        saved = await self.ledger.read_prefix(RecordSet(header.id).prefix)
+                        stored = RecordSet(header.id)
+                        saved = stored.records_in(await self.ledger.read_prefix(stored.blocks))
                         if not (header.summary and header.reserved_bytes) or len(saved) > header.summary.saved_frames:
                             self.farm.frames.to_load.add(header.id)
                         await asyncio.sleep(pause_s)

@@ -28,6 +28,7 @@ from slicefarm.ledger.protocol import (
     Txn,
 )
 from slicefarm.ledger.vetting import machine_of
+from slicefarm.model.blocks import Entries
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -46,6 +47,8 @@ _LONG_ATTEMPT_S = 1.5
 _CHOOSING_S = 0.35
 _PAUSE_S = 0.02
 _CHECK_MARK_EVERY_S = 2.0
+_FOLLOW_EVERY_S = 10.0
+"""This caller may be unable to reach the member that the others use."""
 _MOST_IN_FLIGHT = 128
 """A burst waits here, where waiting is not mistaken for a dead member and answered with retries."""
 _MOST_FOR_A_GROUP, _MOST_FOR_CLIENTS = 4, 16
@@ -82,7 +85,7 @@ class Ledger:
         self._member = urls[0]
         self._choosing = asyncio.Lock()
         self._pings = Hedger(least_delay_s=_PAUSE_S)
-        self._round = 0
+        self._round, self._stays_until = 0, 0.0
         self._latency_s = 0.0
         self._alarm_logged = self._is_stranger = False
         self._standing_changed, self._complaints = Bell(), Complaints(log)
@@ -109,9 +112,19 @@ class Ledger:
         applied = await self._apply(txn)
         return Outcome(applied.succeeded, applied.values)
 
-    async def read_prefix(self, prefix: str) -> dict[str, bytes]:
+    async def add(self, entries: dict[str, Entries], expect: Mapping[str, bytes | None]) -> dict[str, Entries] | None:
+        """Adds entries to blocks, and returns those that it found in their place. None if an expectation is false.
+
+        A retry may find the first attempt's own entries, and an attempt that was given up may still land.
+        """
+        applied = await self._apply(Txn(expect=dict(expect), add=entries))
+        if applied.rival is not None and applied.rival < len(self._urls) and time.monotonic() > self._stays_until:
+            self._member, self._stays_until = self._urls[applied.rival], time.monotonic() + _FOLLOW_EVERY_S
+        return applied.taken if applied.succeeded else None
+
+    async def read_prefix(self, prefix: str, start: str = "") -> dict[str, bytes]:
         """Sees every write that ended before the call. Each page is one transaction; the whole is not a snapshot."""
-        found, pager, start = dict[str, bytes](), Pager(PAGE_KEYS), prefix
+        found, pager, start = dict[str, bytes](), Pager(PAGE_KEYS), start or prefix
 
         async def read(limit: int) -> dict[str, bytes]:
             return (await self._apply(Txn(page=Page(prefix, start, limit)))).values

@@ -10,6 +10,7 @@ from aiohttp import web
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder, stamp_folder
 from slicefarm.ledger.joining import keep_stamped, wait_for_company
+from slicefarm.ledger.merging import Merger
 from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.places import PLACES_CALL, Places, places_of
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
@@ -25,6 +26,9 @@ from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
 
+_GATHER_S = 0.01
+"""While several stores are saving frames, writes to etcd are this far apart. Each costs it about 12 ms of CPU."""
+
 
 async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
@@ -32,6 +36,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
     expiry, handshake, coordinator_called = Expiry(node, config.authority), Handshake(), asyncio.Event()
     vetter, places = Vetter(config, back_end), Places(set())
+    merger = Merger(vetter.apply, config.ledgers.index(node), _GATHER_S if config.uses_etcd else 0)
 
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
@@ -40,7 +45,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         request.txn.checked_size()
         if request.replicated and not config.uses_etcd:
             raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
-        return await vetter.apply(request)
+        return await merger.apply(request)
 
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | Places | None:
         if path == PLACES_CALL:
@@ -64,4 +69,4 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
             await wait_for_company(config, node, coordinator_called)
             stamp_folder(folder)
             places = places_of(node)
-            await run_together(back_end.run(), keep_stamped(folder, handshake))
+            await run_together(back_end.run(), merger.run(), keep_stamped(folder, handshake))

@@ -7,11 +7,10 @@ from slicefarm.model.roles import Role, forbidden
 
 
 def require_permitted(caller: Role, txn: Txn) -> None:
-    if caller != "coordinator" and (txn.delete_prefixes or not _only_adds_frames(txn)):
+    if caller != "coordinator" and (txn.put or txn.delete_prefixes or not _only_adds_frames(txn)):
         raise forbidden(caller, "change the ledger, except to add the record of a frame to an open scan")
 
 
 def _only_adds_frames(txn: Txn) -> bool:
-    scan_ids = set(map(scan_with_frames_at, txn.put))
-    are_open = all(scan_id and txn.expect.get(ScanKeys(scan_id).open) == OPEN for scan_id in scan_ids)
-    return are_open and dict.fromkeys(txn.put).items() <= txn.expect.items()
+    scan_ids = {scan_with_frames_at(key, entries) for key, entries in txn.add.items()}
+    return all(scan_id and txn.expect.get(ScanKeys(scan_id).open) == OPEN for scan_id in scan_ids)

@@ -5,11 +5,14 @@ import time
 import msgspec
 
 from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
+from slicefarm.model.blocks import Entries
 from slicefarm.model.errors import Problem, invalid
 
 MAX_KEYS = 5000
 MAX_BYTES = 8 << 20
 PAGE_KEYS = 1000
+MAX_ADDING_KEYS = 500
+"""For a transaction with `add`. Each block is then expected, written and perhaps read."""
 
 MARK_FILE = "ledger-mark"
 """In a caller's data_dir. See `marks`."""
@@ -41,19 +44,26 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
     delete_prefixes: list[str] = []
     read: list[str] = []
     page: Page | None = None
+    add: dict[str, Entries] = {}
+    """Entries for the blocks under these keys. Only `expect` can go with this. See `merging`."""
 
     def key_count(self) -> int:
-        listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read)
+        listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read) + len(self.add)
         return listed + (self.page.limit if self.page else 0)
 
     def checked_size(self) -> int:
         """The bytes in all keys and values. Raises if a back end could not take this transaction."""
-        keys = [*self.expect, *self.put, *self.delete_prefixes, *self.read]
+        keys = [*self.expect, *self.put, *self.delete_prefixes, *self.read, *self.add]
         values = [*self.expect.values(), *self.put.values()]
         try:
             size = sum(len(key.encode()) for key in keys) + sum(len(value or b"") for value in values)
         except UnicodeError as error:
             raise invalid(f"A ledger key must be valid Unicode: {error}.") from error
+        size += sum(sum(map(len, entries.values())) for entries in self.add.values())
+        if self.add and not len(self.add) + len(self.expect) == self.key_count() <= MAX_ADDING_KEYS:
+            raise invalid(
+                f"A transaction that adds to blocks does nothing else, and has {MAX_ADDING_KEYS} keys at most."
+            )
         if self.key_count() > MAX_KEYS or size > MAX_BYTES:
             raise invalid(f"A transaction holds at most {MAX_KEYS} keys and {MAX_BYTES >> 20} MiB. Split it.")
         prefixes = tuple(self.delete_prefixes)
@@ -88,6 +98,10 @@ class Applied(msgspec.Struct, frozen=True, tag=True):
     token: str
     succeeded: bool
     values: dict[str, bytes]
+    taken: dict[str, Entries] = {}
+    """Where an addition found an entry already."""
+    rival: int | None = None
+    """The place of a member that is adding to the same blocks. All would be quicker if the caller went there too."""
 
 
 class Superseded(msgspec.Struct, frozen=True, tag=True):

@@ -5,7 +5,7 @@ Record formats:
 1   lacks only fields that have defaults
 2   lacks the indexes, keeps all values in the ledger, and has each summary under a key of its own
 3   lacks the archive's identity
-4   (0.6.0 to 0.8.0) has flags in place of a recipe format, and may have a tail that was never finished
+4   (0.6.0 to 0.8.0) has a key for each record, flags in place of a recipe format, and perhaps unfinished tails
 
 Recipe formats. A scan keeps its own for ever, since its slices must keep their bytes:
 

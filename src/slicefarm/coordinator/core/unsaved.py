@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Collection, Iterator
 
-from slicefarm.model.scan import FRAME_KINDS, ScanSettings
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 
 class Unsaved(Collection[str]):
@@ -23,6 +23,11 @@ class Unsaved(Collection[str]):
     def first_position(self) -> int:
         """The number of frames, if none is lacking."""
         return self._lacking.find(1) if self._count else self._settings.frames
+
+    @property
+    def masks(self) -> dict[FrameKind, bytes]:
+        """A byte for each frame, which is 1 if it is lacking."""
+        return {kind: bytes(self._lacking[self._starts[kind] :][: self._settings.count(kind)]) for kind in FRAME_KINDS}
 
     def count_from(self, position: int) -> int:
         return self._lacking.count(1, position)

@@ -170,7 +170,7 @@ class Ingest:
         if not (found := (await self._ledger.transact(read=[key])).values):
             raise unknown_scan(name)
         keys = ScanKeys(scan_id := decode_header(found[key]).id)
-        records = [keys.manifest, *RecordSet(scan_id).keys_of(slots)] if slots else []
+        records = [keys.manifest, *RecordSet(scan_id).keys_of_frames(slots)] if slots else []
         found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
         if (header := decode_header(found[key])).phase == "deleted":
             raise deleted_scan(name)

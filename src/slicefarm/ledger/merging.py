@@ -1,0 +1,125 @@
+"""Adding entries to blocks, by compare-and-set, whichever back end holds them.
+
+Consecutive frames reach different stores, which would keep failing each other's compare-and-set of the block that those
+share. So the member that they call gathers their additions, and makes one for all. It remembers the blocks that it
+wrote last, and so seldom has to read. That memory is only a guess, which the back end checks like any expectation.
+
+One caller's request *carries* that transaction. Each other caller gets an empty one beside it, so that the ledger
+checks its mark and gives it a stamp, just as if it had written by itself.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Mapping
+
+from msgspec.structs import replace
+
+from slicefarm.ledger.batching import Batcher
+from slicefarm.ledger.protocol import MAX_ADDING_KEYS, Applied, Reply, Request, Txn
+from slicefarm.model.blocks import Block, Entries, add_entries
+from slicefarm.model.errors import Problem, unavailable
+
+_REMEMBERED_BLOCKS = 4096
+_MOST_TRIES = 20
+"""Each that fails is another member's success. The callers try again, unless they have left by then."""
+
+_Known = dict[str, bytes | None]
+
+
+class Merger:
+    def __init__(self, apply: Callable[[Request], Awaitable[Reply]], place: int, gather_s: float = 0) -> None:
+        """`place` is this member's, in the configuration."""
+        self._back_end, self._place = apply, place
+        self._blocks: _Known = {}
+        """As they were last seen, the oldest first."""
+        self._token: str | None = None
+        self._batcher = Batcher(self._answer_all, gather_s=gather_s)
+        self.run = self._batcher.run
+
+    async def apply(self, request: Request) -> Reply:
+        return await (self._batcher.submit if request.txn.add else self._back_end)(request)
+
+    async def _answer_all(self, requests: list[Request]) -> list[Reply | Problem]:
+        replies, waiting = dict[int, Reply | Problem](), deque(enumerate(requests))
+        while waiting:
+            group = self._next_group(waiting)
+            try:
+                await self._answer(group, replies)
+            except Problem as problem:
+                replies |= dict.fromkeys(group.keys() - replies.keys(), problem)
+        for key in list(self._blocks)[: -_REMEMBERED_BLOCKS // 2] if len(self._blocks) > _REMEMBERED_BLOCKS else ():
+            del self._blocks[key]
+        return [replies[place] for place in range(len(requests))]
+
+    def _next_group(self, waiting: deque[tuple[int, Request]]) -> dict[int, Request]:
+        """A caller that this generation has not served yet goes alone, since the ledger may refuse it."""
+        group, keys = dict[int, Request](), 0
+        while waiting:
+            place, request = waiting[0]
+            keys, is_new = keys + request.txn.key_count(), request.token != self._token
+            if group and (is_new or keys > MAX_ADDING_KEYS):
+                break
+            group[place] = waiting.popleft()[1]
+            if is_new:
+                break
+        return group
+
+    async def _answer(self, group: Mapping[int, Request], replies: dict[int, Reply | Problem]) -> None:
+        seen, rival = _Known(), None
+        for attempt in range(_MOST_TRIES):
+            if not (left := {place: request for place, request in group.items() if place not in replies}):
+                return
+            txn, taken = self._merged(left, seen)
+            txn = replace(txn, read=list(txn.expect)) if attempt else txn
+            carrier, *others = left
+            carried, *stamped = await asyncio.gather(
+                self._back_end(replace(left[carrier], txn=txn)), *(self._stamp(left[place]) for place in others)
+            )
+            if not isinstance(carried, Applied):
+                replies[carrier] = carried
+            elif carried.succeeded:
+                self._token = carried.token
+                self._blocks |= txn.put
+                for place, reply in zip(left, [carried, *stamped], strict=True):
+                    if isinstance(reply, Applied) and reply.stamp < carried.stamp:
+                        reply = await self._stamp(left[place])
+                    if isinstance(reply, Applied):
+                        reply = Applied(reply.stamp, reply.token, place in taken, {}, taken.get(place, {}), rival)
+                    replies[place] = reply
+                return
+            else:
+                seen = {key: carried.values.get(key) for key in txn.read}
+                blocks = {key: seen[key] for request in left.values() for key in request.txn.add if key in seen}
+                rival = self._earlier_rival(blocks) if rival is None else rival
+                self._blocks |= blocks
+        raise unavailable("Other members of the ledger keep adding to the same blocks.")
+
+    def _merged(self, requests: Mapping[int, Request], seen: _Known) -> tuple[Txn, dict[int, dict[str, Entries]]]:
+        """One transaction for all, and what was taken already of each request that succeeds if that does."""
+        expect, blocks, taken = _Known(), dict[str, Entries](), dict[int, dict[str, Entries]]()
+        changed = set[str]()
+        for place, request in requests.items():
+            for key, value in request.txn.expect.items():
+                expect.setdefault(key, seen.get(key, value))
+            if request.txn.expect.items() <= expect.items():
+                taken[place] = {}
+                for key, more in request.txn.add.items():
+                    if key not in blocks:
+                        blocks[key] = Block.decode(expect.setdefault(key, self._blocks.get(key))).entries
+                    if there := add_entries(blocks[key], more):
+                        taken[place][key] = there
+                    if len(there) < len(more):
+                        changed.add(key)
+        return Txn(expect=expect, put={key: Block(blocks[key], self._place).encode() for key in changed}), taken
+
+    def _earlier_rival(self, found: _Known) -> int | None:
+        """A member before this one that has added to a block since this one saw it, and so is serving."""
+        changed = (value for key, value in found.items() if self._blocks.get(key, value) != value)
+        writers = (Block.decode(value).writer for value in changed)
+        return min((place for place in writers if place is not None and place < self._place), default=None)
+
+    async def _stamp(self, request: Request) -> Reply | Problem:
+        try:
+            return await self._back_end(replace(request, txn=Txn()))
+        except Problem as problem:
+            return problem

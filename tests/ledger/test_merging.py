@@ -1,0 +1,120 @@
+"""Additions to blocks, at members that share a back end which is slow, reorders and loses answers."""
+
+import asyncio
+import random
+
+import pytest
+
+from slicefarm.ledger.merging import Merger
+from slicefarm.ledger.protocol import Admitted, Applied, Request, Superseded, Txn
+from slicefarm.model.blocks import Block
+from slicefarm.model.errors import Problem, unavailable
+
+
+class BackEnd:
+    def __init__(self):
+        self.values, self.applied, self.chance, self.losing = {}, [], random.Random(0), 0
+        self.most_wait_s, self.written_at = 0, {}
+
+    async def apply(self, request):
+        await asyncio.sleep(self.chance.uniform(0, self.most_wait_s))
+        if request.token != "now":
+            return Admitted("now")
+        if request.round < 0:
+            return Superseded(0)
+        self.applied.append(txn := request.txn)
+        if succeeded := all(self.values.get(key) == value for key, value in txn.expect.items()):
+            self.values |= txn.put
+            for key, value in txn.put.items():
+                self.written_at = {(key, n): len(self.applied) for n in Block.decode(value).entries} | self.written_at
+        if self.chance.random() < self.losing:
+            raise unavailable("The answer is lost.")
+        return Applied(len(self.applied), "now", succeeded, {k: self.values[k] for k in txn.read if k in self.values})
+
+    def entries(self, key="b"):
+        return Block.decode(self.values.get(key)).entries
+
+
+@pytest.fixture
+def back_end():
+    return BackEnd()
+
+
+@pytest.fixture
+async def members(back_end):
+    mergers = [Merger(back_end.apply, place) for place in range(3)]
+    running = [asyncio.create_task(merger.run()) for merger in mergers]
+    for place, merger in enumerate(mergers):
+        await merger.apply(adding({0: b""}, f"first-{place}"))
+    back_end.applied.clear()
+    yield mergers
+    for task in running:
+        task.cancel()
+
+
+def adding(entries, key="b", expect=(), **fields):
+    txn = Txn(add={key: entries}, expect=dict(expect))
+    return Request(**{"caller": "store", "floor": 0, "round": 0, "token": "now", "txn": txn} | fields)
+
+
+async def test_many_callers_share_one_write_of_a_block_and_the_first_of_each_entry_wins(back_end, members):
+    for first in 0, 10:
+        requests = [adding({n: b"mine", n + 1: b"next"}) for n in range(first, first + 10)]
+        replies = await asyncio.gather(*map(members[0].apply, requests))
+    assert [reply.taken for reply in replies] == [{"b": {n: b"next"}} for n in range(10, 20)]
+    assert back_end.entries() == {0: b"mine"} | dict.fromkeys(range(1, 21), b"next")
+    assert sum(txn != Txn() for txn in back_end.applied) == 2
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_caller_that_is_refused_adds_nothing_and_holds_up_no_other(back_end, members, order):
+    back_end.values["open"] = b"yes"
+    requests = [
+        adding({0: b""}, expect={"open": b"no"}),
+        adding({1: b""}, expect={"open": b"yes"}),
+        adding({2: b""}, expect={"open": b"yes", "ended": b"no"}),
+        adding({3: b""}, token="from another history"),
+        adding({4: b""}),
+    ]
+    replies = (await asyncio.gather(*map(members[0].apply, requests[::order])))[::order]
+    assert [getattr(reply, "succeeded", None) for reply in replies] == [False, True, False, None, True]
+    assert back_end.entries().keys() == {1, 4}
+
+
+async def test_another_request_carries_the_write_if_the_first_is_superseded(back_end, members):
+    late, other = await asyncio.gather(*map(members[0].apply, [adding({0: b"a"}, round=-1), adding({0: b"b"})]))
+    assert (late, other.taken, back_end.entries()) == (Superseded(0), {}, {0: b"b"})
+
+
+async def test_no_answer_rests_on_a_remembered_block(back_end, members):
+    await members[0].apply(adding({0: b"a"}))
+    del back_end.values["b"]
+    assert (await members[0].apply(adding({0: b"b"}))).taken == {}
+    assert back_end.entries() == {0: b"b"}
+
+
+async def test_callers_are_pointed_only_to_an_earlier_member_that_is_seen_to_serve(members):
+    turns = [0, 1, 0, 1, 2, 1]
+    replies = [await members[place].apply(adding({n: b""})) for n, place in enumerate(turns)]
+    assert [reply.rival for reply in replies] == [None, None, None, 0, None, None]
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_each_entry_has_one_winner_for_ever_and_every_stamp_covers_it(back_end, members, seed):
+    back_end.chance, back_end.losing, back_end.most_wait_s = (chance := random.Random(seed)), 0.05, 0.01
+    told = []
+
+    async def store(name):
+        for turn in range(30):
+            key, first = f"b{chance.randrange(4)}", chance.randrange(200)
+            entries = dict.fromkeys(range(first, first + chance.randint(1, 5)), f"{name} {turn}".encode())
+            try:
+                reply = await chance.choice(members).apply(adding(entries, key))
+            except Problem:
+                continue
+            told.extend((key, n, value, reply.stamp) for n, value in (entries | reply.taken.get(key, {})).items())
+
+    await asyncio.gather(*map(store, range(8)))
+    assert len(told) > 400
+    for key, number, value, stamp in told:
+        assert back_end.entries(key)[number] == value and stamp >= back_end.written_at[key, number]

@@ -1,6 +1,7 @@
 """How a leader reads the blocks of frames' records, and makes them from an earlier format's keys."""
 
 import contextlib
+import itertools
 
 import msgspec
 import pytest
@@ -12,7 +13,7 @@ from slicefarm.model.records import FORMAT_KEY, UNFOLDED, Record, ScanKeys
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.commits import Commit, Committer
 from tests.coordinator.memory_ledger import MemoryLedger
-from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings
+from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings, under
 from tests.coordinator.terms import next_term
 
 
@@ -93,3 +94,21 @@ async def test_a_frame_whose_block_went_with_a_damaged_ledger_keeps_its_slot_if_
     record_frames(stage.ledger, scan.id, projections([64]))
     async with next_term(stage):
         assert [await resent(stage, scan, index) for index in (3, 4, 64)] == ["old", "new", "old"]
+
+
+def test_the_slices_of_one_write_share_a_key_for_each_scan_and_keep_their_order():
+    stage = Stage()
+    scans = [stage.accept(f"g/{name}", settings(6, 16)) for name in "abc"]
+    for scan in scans:
+        stage.save(scan)
+    for rows in [4, 1, 5], [0, 3]:
+        for row, scan in itertools.product(rows, scans):
+            stage.result("w0", scan, row, digest=f"d{row}")
+        if 0 in rows:
+            stage.farm.lifecycle.scan_deleted(scans[2])
+        stage.settle()
+    assert [len(under(stage.ledger, RecordSet(scan.id).prefix)) for scan in scans] == [2, 2, 0]
+    stage.fail_over()
+    for scan in scans[:2]:
+        loaded = stage.farm.catalog.open[scan.id]
+        assert loaded.publications == scan.publications and [it.row for it in scan.publications] == [4, 1, 5, 0, 3]

@@ -515,7 +515,7 @@ async def test_a_complete_scan_whose_record_went_with_a_damaged_ledger_keeps_tha
     (stage := Upkeep()).finish(stage.scan)
     stage.write()
     stage.settle()
-    del stage.ledger[f"data/{stage.scan.id}/records/slices/0"]
+    del stage.ledger[f"data/{stage.scan.id}/records/runs/0"]
     stage.fail_over()
     stage.stores_report()
     auditor = Auditor(Term(stage.farm, stage.disks), stage.disks)

@@ -164,7 +164,7 @@ class _Coordinator:
                 if problem.status != 503:
                     await term.settle()
                 raise
-            if RESTS_ON not in response or not term.vouches_for(response[RESTS_ON]):
+            if RESTS_ON not in response or not term.vouches_for(*response[RESTS_ON]):
                 await term.settle()
             return response
 

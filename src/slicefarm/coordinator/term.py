@@ -7,7 +7,7 @@ import logging
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Collection, Iterator, Sequence
 from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.client import Stores
@@ -112,10 +112,11 @@ class Term:
         except TimeoutError:
             raise unavailable("This coordinator cannot prove that it still leads.") from None
 
-    def vouches_for(self, keys: Set[str]) -> bool:
-        """Whether these keys are in the ledger as the farm has them, and no other coordinator can have deleted them."""
-        unlanded = (*self._being_written, *self.farm.catalog.writes)
-        return not self._over and self.fence.holds_read_lease and all(keys.isdisjoint(w.put) for w in unlanded)
+    def vouches_for(self, scan_id: str, rows: Collection[int]) -> bool:
+        """Whether the ledger has these published slices, and no other coordinator can have deleted them."""
+        writes = (*self._being_written, *self.farm.catalog.writes)
+        unlanded = (run.entries for write in writes if (run := write.run) and run.scan_id == scan_id)
+        return not self._over and self.fence.holds_read_lease and all(run.keys().isdisjoint(rows) for run in unlanded)
 
     async def changed(self, topic: Topic, timeout_s: float) -> None:
         self.act()

@@ -3,6 +3,8 @@
 Under data/ID/records/ are:
 
 blocks/KIND/NUMBER    a `Block` with the records of 64 consecutive frames, by index. Stores add to it
+runs/ROW              a `Block` with the records of slices that were published together, by row. It is written once,
+                      and named after any one of them
 KIND/INDEX            one record, which overrides any other of its slot. A leader writes it when copies have moved.
                       Up to format 4, every record had such a key
 """
@@ -29,16 +31,16 @@ class RecordSet:
     def __init__(self, scan_id: str) -> None:
         keys = ScanKeys(scan_id)
         self.prefix, self._manifest = keys.everything + "records/", keys.manifest
-        self.blocks = self.prefix + "blocks/"
+        self.blocks, self._runs = self.prefix + "blocks/", self.prefix + "runs/"
         self.lone_frames = [f"{self.prefix}{kind}/" for kind in FRAME_KINDS]
 
     @property
     def parts(self) -> list[str]:
         """Prefixes that cover it. Each is best paged by itself, since their values differ in size."""
-        return [self.blocks, *self.lone_frames, self.prefix + "slices/"]
+        return [self.blocks, self._runs, *self.lone_frames, self.prefix + "slices/"]
 
-    def keys_of(self, slots: Iterable[str]) -> list[str]:
-        return [self.prefix + slot for slot in slots]
+    def run_key(self, row: int) -> str:
+        return f"{self._runs}{row}"
 
     def values_of(self, records: Mapping[str, Record]) -> dict[str, bytes]:
         return {self.prefix + slot: msgspec.msgpack.encode(record) for slot, record in records.items()}
@@ -84,6 +86,8 @@ class RecordSet:
         for key, value in values.items():
             if key.startswith(self.blocks):
                 encoded |= self._by_slot(key, Block.decode(value).entries)
+            elif key.startswith(self._runs):
+                encoded |= {f"slices/{row}": entry for row, entry in Block.decode(value).entries.items()}
             elif key.startswith(self.prefix):
                 overriding[key.removeprefix(self.prefix)] = value
         encoded |= overriding

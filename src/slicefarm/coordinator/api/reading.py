@@ -17,13 +17,12 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import Record, blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.server import parse, requested_scan
 
-RESTS_ON = web.ResponseKey[set[str]]("rests_on")
-"""The ledger keys of the publications that an answer gives. They never change, so nothing else has to be settled."""
+RESTS_ON = web.ResponseKey[tuple[str, list[int]]]("rests_on")
+"""A scan's id, and the published rows that an answer gives. Those never change, so nothing else has to be settled."""
 
 _Side = Annotated[int, msgspec.Meta(ge=1)]
 
@@ -134,5 +133,5 @@ def redirect(
     url = first + link.path(Credentials(config.secret).links)
     response = web.Response(status=307, headers={"Location": url, ALSO_AT_HEADER: " ".join(rest), **headers})
     if record.seq:
-        response[RESTS_ON] = set(RecordSet(scan.header.id).keys_of([place, *others]))
+        response[RESTS_ON] = scan.header.id, [int(each.removeprefix("slices/")) for each in (place, *others)]
     return response

@@ -25,7 +25,7 @@ from slicefarm.coordinator.core.scan_values import (
     description,
     link_rerun,
 )
-from slicefarm.coordinator.core.writes import FORMAT_MARK, Write
+from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
@@ -57,6 +57,7 @@ from slicefarm.model.scan import slot
 from slicefarm.model.summaries import shortened
 
 _MOST_FREE_NAMES = 1000
+_RUN_BYTES = 250_000
 _IDLE_SCANS_IN_MEMORY = 48
 _IDLE_RECORDS_IN_MEMORY = 250_000
 """As many Kestrel scans, and about 120 MB."""
@@ -164,11 +165,13 @@ class Catalog(CatalogView):
     def publish(self, scan: Scan, row: int, record: Record) -> None:
         place, record = slot("slices", row), replace(record, seq=len(scan.publications) + 1)
         scan.remember(place, record)
-        if scan.unpublished:
-            self.save_records(scan, [place])
-        else:
-            last = RecordSet(scan.id).values_of({place: scan.records[place]})
-            self.change_phase(scan, "complete", last)
+        run = self.writes[-1].run if self.writes else None
+        if not scan.unpublished:
+            (run := Run(scan.id)).add(row, scan.records[place])
+            return self.change_phase(scan, "complete", run)
+        if not run or run.scan_id != scan.id or run.size_bytes > _RUN_BYTES:
+            self.writes.append(Write({}, keeps=[scan], run=(run := Run(scan.id))))
+        return run.add(row, scan.records[place])
 
     def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""
@@ -177,13 +180,13 @@ class Catalog(CatalogView):
             for place in slots:
                 self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
 
-    def change_phase(self, scan: Scan, phase: Phase, put: Mapping[str, bytes] = {}) -> None:
+    def change_phase(self, scan: Scan, phase: Phase, run: Run | None = None) -> None:
         """A scan that turns active again queues behind all live ones."""
         if phase == "deleted":
             return self.delete(self._entry_of[scan])
         order = self.next_order() if phase == "active" else scan.header.order
         scan.header, scan.has_resumed = replace(scan.header, phase=phase, order=order), phase == "active"
-        return self._save_header(scan, put, [ScanKeys(scan.id).open] if scan.header.ended else [])
+        return self._save_header(scan, {}, [ScanKeys(scan.id).open] if scan.header.ended else [], run)
 
     def delete(self, entry: Entry) -> None:
         """The scan need not be in memory, nor its manifest in reach."""
@@ -252,7 +255,9 @@ class Catalog(CatalogView):
         self.archive_identity = identity
         self.writes.append(Write({ARCHIVE_KEY: msgspec.msgpack.encode(identity)} | FORMAT_MARK))
 
-    def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = ()) -> None:
+    def _save_header(
+        self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = (), run: Run | None = None
+    ) -> None:
         if scan.header.phase == "deleted":
             return
         is_at_rest = scan.compacted or scan.header.phase == "stalled"
@@ -268,7 +273,7 @@ class Catalog(CatalogView):
         entry = self._entry_of[scan] = self.enter(scan.name, scan.header)
         entry.header = scan.header
         indexed, gone = self.indexes.change(scan.name, before, scan.header)
-        self.writes.append(Write({**indexed, **put}, [*gone, *delete_prefixes], [scan]))
+        self.writes.append(Write({**indexed, **put}, [*gone, *delete_prefixes], [scan], run))
         self._file(scan)
 
     def _file(self, scan: Scan) -> None:

@@ -7,12 +7,28 @@ from dataclasses import dataclass, field
 import msgspec
 
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.blocks import Block, Entries
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
     FORMAT,
     FORMAT_KEY,
+    Record,
 )
 
 FORMAT_MARK = {FORMAT_KEY: msgspec.msgpack.encode(FORMAT)}
+
+
+@dataclass
+class Run:
+    """The records of some slices that have just been published."""
+
+    scan_id: str
+    entries: Entries = field(default_factory=dict)
+    size_bytes: int = 0
+
+    def add(self, row: int, record: Record) -> None:
+        self.entries[row] = entry = msgspec.msgpack.encode(record)
+        self.size_bytes += len(entry)
 
 
 @dataclass(frozen=True)
@@ -23,6 +39,12 @@ class Write:
     delete_prefixes: list[str] = field(default_factory=list)
     keeps: list[object] = field(default_factory=list, compare=False)
     """What must stay in memory until then."""
+    run: Run | None = None
+    """`take_batch` joins those of a scan, and puts them under one key."""
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.put.values())) + (self.run.size_bytes if self.run else 0)
 
 
 @dataclass(frozen=True)
@@ -36,9 +58,9 @@ class Flush:
 
 def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000_000) -> Write:
     """Merges the oldest writes into one with the same effect."""
-    batch, size_bytes = Write({}), 0
+    batch, size_bytes, runs = Write({}), 0, dict[str, tuple[str, Entries]]()
     while writes and len(batch.put) + len(batch.delete_prefixes) < max_puts:
-        size_bytes += (next_bytes := sum(map(len, writes[0].put.values())))
+        size_bytes += (next_bytes := writes[0].size_bytes)
         if size_bytes > max(max_bytes, next_bytes):
             break  # A large write goes alone.
         if any(key.startswith(tuple(batch.delete_prefixes)) for key in writes[0].put):
@@ -50,4 +72,9 @@ def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000
         batch.put.update(write.put)
         batch.delete_prefixes.extend(write.delete_prefixes)
         batch.keeps.extend(write.keeps)
+        if run := write.run:
+            key, entries = runs.setdefault(run.scan_id, (RecordSet(run.scan_id).run_key(min(run.entries)), {}))
+            entries |= run.entries
+            batch.put[key] = b""  # A later write may delete it.
+    batch.put.update({key: Block(entries).encode() for key, entries in runs.values() if key in batch.put})
     return batch

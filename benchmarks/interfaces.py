@@ -185,7 +185,7 @@ def _measure(flags: argparse.Namespace) -> Figures:
     for shape in flags.shapes:
         with contextlib.ExitStack() as stack:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.data_in)))
-            plan = LocalPlan(worker_cores=2, archive_dir=folder / "archive")
+            plan = LocalPlan(worker_cores=2, archive_dir=folder / "cluster/archive")
             cluster = stack.enter_context(local_cluster(folder / "cluster", plan))
             trial = made_up_trial(cluster, folder / "scan.h5", _SHAPES[shape])
             apis = {"client": stack.enter_context(Client.from_file(cluster)), "HTTP": PlainHttp(cluster)}

@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.repair import Copy, Targets, plan_repairs
-from slicefarm.coordinator.core.upkeep.room import Space
+from slicefarm.coordinator.core.upkeep.room import Purpose, Space
 from slicefarm.model.config import StoreNode
 from slicefarm.model.membership import Membership
 from slicefarm.model.records import Record, blob_name
@@ -18,7 +18,11 @@ BLOB = blob_name("slices/0", "d1")
 
 
 def ample(stores, draining=()):
-    spaces = {name: Space(1e12) for name, store in stores.items() if store.zone == "tier" and name not in draining}
+    spaces = {
+        name: Space(dict.fromkeys(Purpose, 1e12))
+        for name, store in stores.items()
+        if store.zone == "tier" and name not in draining
+    }
     return Targets(Membership(stores.values()), spaces, lambda _: 0)
 
 
@@ -29,7 +33,9 @@ def plan(holders, disks, ended=False, damaged=(), draining=()):
 
 
 def test_a_lost_copy_is_made_again_on_another_machine():
-    assert plan(("a", "b"), {"a": [BLOB], "a2": [], "c": ["x.0.0"]}).copies == [Copy(BLOB, "a", "c", below_mark=True)]
+    assert plan(("a", "b"), {"a": [BLOB], "a2": [], "c": ["x.0.0"]}).copies == [
+        Copy(BLOB, "a", "c", purpose=Purpose.STAND_IN)
+    ]
 
 
 def test_two_copies_on_one_machine_count_as_one_and_neither_is_dropped():

@@ -7,6 +7,7 @@ import pytest
 
 from slicefarm.blobs.protocol import TARGET_FAILED, Listing
 from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.core.upkeep.room import Purpose
 from slicefarm.coordinator.salvage import Salvage
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import StoreReport
@@ -99,23 +100,25 @@ class Filling(Stage):
         return sum(not self.disks.silent.isdisjoint(record.holders) for record in records)
 
 
-async def without_one_of(stores, fill):
+async def filled(stores, fill):
     stage = Filling(stores=stores, repair_after_s=1)
     while sum(stage.fills()) / stores < fill:
         stage.send(stage.open())
     await stage.audit_all(passes=2)
+    return stage
+
+
+async def without_one_of(stores, fill):
+    stage = await filled(stores, fill)
     stage.disks.silent.add("s0")
     stage.wait(4)
     return stage
 
 
-@pytest.mark.parametrize("stalled", [False, True])
 @pytest.mark.parametrize("drained", [False, True])
-async def test_repairs_and_drains_leave_an_accepted_scan_its_room(drained, stalled):
+async def test_repairs_and_drains_leave_a_running_scan_its_room(drained):
     stage = await without_one_of(3, 0.7)
     scan = stage.open(angles=150)
-    stage.wait(70 * stalled)
-    assert (scan.state == "stalled") == stalled
     stage.farm.upkeep.draining_requested("s0", drained)
     before = stage.single_copies()
     await stage.audit_all()
@@ -147,9 +150,27 @@ async def test_copies_of_a_store_that_is_gone_for_good_are_made_past_the_high_wa
     assert not stage.single_copies()
 
 
+async def test_an_abandoned_scan_keeps_no_data_on_one_machine():
+    stage = await without_one_of(3, 0.25)
+    abandoned = stage.open(angles=700)
+    stage.wait(70)
+    await stage.audit_all()
+    assert abandoned.state == "stalled" and not stage.single_copies()
+
+
+async def test_a_drain_that_does_not_fit_leaves_room_for_stalled_scans_and_new_ones():
+    stage = await filled(3, 0.7)
+    paused = stage.open(angles=120)
+    stage.wait(70)
+    stage.farm.upkeep.draining_requested("s0", True)
+    await stage.audit_all()
+    assert paused.state == "stalled" and stage.fills()[0] < 0.65
+    stage.open(angles=80)
+
+
 def test_a_disk_that_other_programs_have_filled_past_the_mark_still_takes_repairs():
     stage = Stage(free_gb=50)
     stage.stores = {"total_bytes": int(1e12)}
     stage.finish(stage.accept("g/a", SMALL))
     stage.stores_report()
-    assert stage.farm.upkeep.spaces()["s0"].room_bytes(below_mark=True) == pytest.approx(45e9, rel=0.01)
+    assert stage.farm.upkeep.spaces()["s0"].room_bytes[Purpose.STAND_IN] == pytest.approx(45e9, rel=0.01)

@@ -17,5 +17,12 @@ def farm(cluster_file):
 @pytest.fixture
 def start_farm(start_cluster):
     """Starts a cluster of the test's own."""
+
+    def start(begins_archive=True, **plan):
+        farm = stack.enter_context(contextlib.closing(Farm(start_cluster(**plan))))
+        if begins_archive and (folder := plan.get("archive_dir")):
+            farm.begin_archive(folder)
+        return farm
+
     with contextlib.ExitStack() as stack:
-        yield lambda **plan: stack.enter_context(contextlib.closing(Farm(start_cluster(**plan))))
+        yield start

@@ -128,6 +128,10 @@ class Farm:
         self.send(scan, scan.slots)
         self.check(scan)
 
+    def begin_archive(self, folder):
+        folder.mkdir(exist_ok=True)
+        assert self.ask("PUT", "/v1/cluster/archive").ok
+
     def cluster(self):
         return self.get("/v1/cluster").json()
 

@@ -1,4 +1,4 @@
-"""Scripts of fixed bugs whose archive is an empty folder, which only `begin-archive` tells from a bare mount point."""
+"""Scripts of fixed bugs whose archive is outside the cluster's folder, and so needs `begin-archive`."""
 
 import os
 import subprocess
@@ -14,6 +14,7 @@ SCRIPTS = [
     "operator/archived_since_ledger_backup",
     "operator/ledgers_moved_one_at_a_time",
     "operator/migrated_archive_forgets_owner",
+    "operator/snapshot_erases_archive",
     "record/deleted_scan_returns_to_archive",
     "record/killed_store_leaves_draft_in_archive",
     "record/one_network_outage_hangs_scan",

@@ -31,6 +31,8 @@ NEXT_SEARCH_S = 240
 def running(folder, archive):
     plan = steady_plan(workers=1, stores=2, archive_dir=archive)
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
+        if archive and not archive.exists():
+            farm.begin_archive(archive)
         yield farm
 
 

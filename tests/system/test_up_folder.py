@@ -38,6 +38,7 @@ def refused(folder, *flags):
 
 def leave_archived(folder, archive, *flags):
     with up(folder, *SMALL, "--archive-dir", archive, *flags) as (farm, _):
+        farm.begin_archive(archive)
         farm.run(scan := random_scan())
         archived(farm, scan)
     return scan
@@ -147,6 +148,7 @@ def test_a_copy_is_known_after_its_original_has_moved_and_can_be_told_to_replace
 def test_nodes_that_are_started_by_hand_on_a_copy_leave_the_archive_of_the_original_alone(tmp_path):
     folder, copy, archive = tmp_path / "farm", tmp_path / "copy", tmp_path / "archive"
     with up(folder, *SMALL, "--archive-dir", archive) as (farm, _):
+        farm.begin_archive(archive)
         farm.run(scan := random_scan())
         archived(farm, scan)
         described = farm.file.read_text()
@@ -173,6 +175,7 @@ def test_nodes_that_are_started_by_hand_on_a_copy_leave_the_archive_of_the_origi
 
 def test_a_new_archive_gets_the_identity_that_the_ledger_has_from_an_earlier_secret(tmp_path):
     with up(folder := tmp_path / "farm", *SMALL, "--archive-dir", tmp_path / "old") as (farm, _):
+        farm.begin_archive(tmp_path / "old")
         farm.run(scan := random_scan())
         archived(farm, scan)
         assert farm.ask("DELETE", scan_path(scan.name)).ok

@@ -23,9 +23,7 @@ class FolderArchive(Archive):
         self.location, self._root = str(Path(location).absolute()), root or Path(location)
 
     @contextlib.contextmanager
-    def opened(self, create: bool = False) -> Iterator[Archive]:
-        if create:
-            self._root.mkdir(parents=True, exist_ok=True)
+    def opened(self) -> Iterator[Archive]:
         descriptor = os.open(self._root, os.O_RDONLY | os.O_DIRECTORY)
         try:
             yield FolderArchive(self.location, Path(f"/proc/self/fd/{descriptor}"))

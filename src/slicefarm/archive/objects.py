@@ -13,7 +13,7 @@ class Archive(Protocol):
     location: str
     """By which the operator knows it."""
 
-    def opened(self, create: bool = False) -> AbstractContextManager["Archive"]:
+    def opened(self) -> AbstractContextManager["Archive"]:
         """It stays the same place, even if another is mounted at its location meanwhile."""
 
     def put(self, key: str, content: Bytes) -> None:

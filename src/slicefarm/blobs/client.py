@@ -17,6 +17,7 @@ from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
     ArchiveCheck,
     ArchiveErasure,
+    ArchiveProbe,
     ArchiveRequest,
     BandRequest,
     BlobRequest,
@@ -165,6 +166,9 @@ class Stores:
     async def claim_archive(self, store: str, archived_ids: list[str]) -> None:
         """The store creates the identity file, if most of these scans are in its archive."""
         await self._call_archive(store, "claims", SummaryRequest(archived_ids), type(None))
+
+    async def probe_archive(self, store: str, request: ArchiveProbe) -> bool:
+        return await self._call_archive(store, "probes", request, bool)
 
     async def write_to_archive(self, store: str, request: ArchiveRequest) -> None:
         await self._call_archive(store, "writes", request, type(None))

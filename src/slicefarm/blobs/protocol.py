@@ -6,7 +6,7 @@ import hashlib
 import itertools
 import struct
 from collections.abc import Iterable, Sequence
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -143,6 +143,13 @@ def archive_identity(secret: str) -> str:
 
 
 NOT_SOLE_OWNER = "not_sole_owner"
+
+
+class ArchiveProbe(msgspec.Struct, frozen=True):
+    """A throwaway file shows whether stores see the same archive. The answer says whether it is there afterwards."""
+
+    name: Annotated[str, msgspec.Meta(pattern=r"\A\.probe-[0-9a-f]+\Z")]
+    step: Literal["put", "find", "delete"]
 
 
 class ArchiveErasure(msgspec.Struct, frozen=True):

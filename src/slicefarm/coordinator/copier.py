@@ -58,7 +58,7 @@ class Copier:
     def _fits(self, copy: Copy) -> bool:
         """Other scans' copies, or a new scan, may have taken the room since it was planned."""
         space = self._farm.upkeep.spaces().get(copy.target)
-        return bool(space and space.room_bytes(copy.below_mark) >= copy.size_bytes)
+        return bool(space and space.room_bytes[copy.purpose] >= copy.size_bytes)
 
     async def _copy(self, scan_id: str, copy: Copy) -> None:
         usual_s, patience, began = _USUAL_S + copy.size_bytes / _USUAL_BYTES_PER_S, self._patience, time.monotonic()

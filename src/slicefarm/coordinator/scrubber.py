@@ -72,7 +72,7 @@ class Scrubber:
     async def _claim(self) -> None:
         if not self._farm.catalog.archive_identity:
             with self._complaints.noting("The archive cannot be used yet"):
-                await claim_archive(self._term, may_be_empty=False)
+                await claim_archive(self._term)
 
     async def _keep_scrubbing(self) -> None:
         """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""

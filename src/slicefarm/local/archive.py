@@ -30,21 +30,18 @@ def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterC
 
 
 def create_archive(config: ClusterConfig, identity_name: str, holds_scans: bool) -> None:
-    """Begins it only where no mount can be missing. Elsewhere that waits for the operator's command.
-
-    A folder that holds the cluster's own is in use, so it is no bare mount point. Nor is a new one inside it,
-    except in the root, where systemd and containers make mount points on demand.
-    """
+    """Begins one in the cluster's own folder. Any other may lack its mount, so it waits for the operator's command."""
     archive, home = Path(config.archive_dir or ""), home_of(config).resolve()
     try:
-        is_new_beside = not exists(archive) and archive.parent in home.parents[:-1]
         if (identity := Identity(FolderArchive(archive), identity_name)).is_there():
             return
-        if holds_scans or is_new_beside or archive.is_relative_to(home):
+        if holds_scans or archive.is_relative_to(home):
             archive.mkdir(parents=True, exist_ok=True)
             identity.create(LedgerPlaces(config.ledgers).current())
         else:
-            log.warning("Check that %s is mounted, and then run `slicefarm begin-archive` to archive there.", archive)
+            log.warning(
+                "To archive in %s, see that it exists and is mounted. Then run `slicefarm begin-archive`.", archive
+            )
     except OSError as error:
         raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
 

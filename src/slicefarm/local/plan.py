@@ -31,7 +31,7 @@ class LocalPlan:
     link_mb_s: float | None = None
     gups: float | None = None
     archive_dir: Path | str | None = None
-    """It is created. Defaults to the one that the cluster had before, if any."""
+    """Defaults to the one that the cluster had before, if any."""
 
     shared_link: bool = False
     """Whether `link_mb_s` caps the sum of both directions, rather than each."""

@@ -16,12 +16,11 @@ from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
 from slicefarm.coordinator.api.upgrades import finalize, get_versions
-from slicefarm.coordinator.archive_claim import claim_archive
+from slicefarm.coordinator.archive_claim import begin_archive
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
@@ -180,9 +179,8 @@ async def change_draining(term: Term, request: web.Request) -> web.Response:
     return await get_cluster(term, request)
 
 
-async def begin_archive(term: Term, request: web.Request) -> web.Response:
-    require_archive(term.farm.config)
-    await claim_archive(term, may_be_empty=True)
+async def put_archive(term: Term, request: web.Request) -> web.Response:
+    await begin_archive(term)
     return await get_cluster(term, request)
 
 
@@ -241,7 +239,7 @@ ROUTES = [
     ("GET", "/v1/cluster/health", get_health),
     ("GET", "/v1/cluster/versions", get_versions),
     ("POST", "/v1/cluster/finalize", finalize),
-    ("PUT", "/v1/cluster/archive", begin_archive),
+    ("PUT", "/v1/cluster/archive", put_archive),
     ("POST", "/v1/cluster/retire", retire_workers),
     ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
     ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),

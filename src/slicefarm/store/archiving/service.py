@@ -20,6 +20,7 @@ from slicefarm.blobs.protocol import (
     NOT_SOLE_OWNER,
     ArchiveCheck,
     ArchiveErasure,
+    ArchiveProbe,
     ArchiveRequest,
     ScanRequest,
     SummaryRequest,
@@ -33,7 +34,6 @@ from slicefarm.store.keeping.disk import Disk
 T = TypeVar("T")
 
 _BATCH_S = 3.0
-_ADVICE = "Is it mounted? If it is, and the archive is new, run `slicefarm begin-archive`"
 
 
 class ArchiveService:
@@ -48,6 +48,7 @@ class ArchiveService:
 
     def routes(self) -> list[web.RouteDef]:
         return [
+            self._route("probes", ArchiveProbe, self._probe),
             self._route("claims", SummaryRequest, self._claim),
             self._route("writes", ArchiveRequest, self._write),
             self._route("checks", ArchiveRequest, self._check),
@@ -65,7 +66,9 @@ class ArchiveService:
             try:
                 return message_response(await asyncio.wrap_future(self._thread.submit(work, *arguments)))
             except OSError as error:
-                advice = f" {_ADVICE}." * isinstance(error, FileNotFoundError)
+                advice = " Is it mounted? A new one must exist before `slicefarm begin-archive`." * isinstance(
+                    error, FileNotFoundError
+                )
                 detail = f"The archive {self._archive.location} cannot be used: {error.strerror}.{advice}"
                 raise unavailable(detail) from error
 
@@ -75,16 +78,25 @@ class ArchiveService:
     def _own(self, name: str) -> Iterator[Identity]:
         with self._archive.opened() as archive:
             if not (identity := Identity(archive, name)).is_there():
-                raise unavailable(f"{self._lacks(name)}. {_ADVICE} to create that file.")
+                advice = "If it is, and the archive is new, run `slicefarm begin-archive` to create that file."
+                raise unavailable(f"{self._lacks(name)}. Is it mounted? {advice}")
             identity.claim(self._ledgers.current())
             yield identity
 
     def _lacks(self, name: str) -> str:
         return f"The archive {self._archive.location} lacks this cluster's file {name}"
 
+    def _probe(self, _: str, asked: ArchiveProbe) -> bool:
+        with self._archive.opened() as archive:
+            if asked.step == "put":
+                archive.put(asked.name, b"")
+            elif asked.step == "delete":
+                archive.delete(asked.name)
+            return archive.modified_ns(asked.name) is not None
+
     def _claim(self, name: str, asked: SummaryRequest) -> None:
         """With no scans to know the archive by, the leader asks only on the operator's command."""
-        with self._archive.opened(create=not asked.scan_ids) as archive:
+        with self._archive.opened() as archive:
             identity, places = Identity(archive, name), self._ledgers.current()
             if not identity.is_there():
                 if asked.scan_ids and 2 * len({*asked.scan_ids} & {*archive.names()}) <= len(asked.scan_ids):

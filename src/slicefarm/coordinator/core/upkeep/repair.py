@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Container, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import UNREADABLE, Listing, summary_of
-from slicefarm.coordinator.core.upkeep.room import Space
+from slicefarm.coordinator.core.upkeep.room import Purpose, Space
 from slicefarm.model.membership import Membership
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name, blob_slot
@@ -21,8 +21,7 @@ class Copy:
     target: str
     size_bytes: float = 0
     """At most."""
-    below_mark: bool = False
-    """It only stands in for one on a silent store, so it must not fill its target past the high-water mark."""
+    purpose: Purpose = Purpose.REPLACE
     is_damaged: bool = False
 
 
@@ -41,13 +40,18 @@ class Targets:
     _planned_bytes: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
 
     def next_copy(
-        self, blob: str, source: str, staying: list[str], listings: Mapping[str, Listing], below_mark: bool = False
+        self,
+        blob: str,
+        source: str,
+        staying: list[str],
+        listings: Mapping[str, Listing],
+        purpose: Purpose = Purpose.REPLACE,
     ) -> Copy | None:
         offers = (
             Offer(
                 store,
                 drawbacks=(self.shunned.get(store, 0),),
-                room_bytes=space.room_bytes(below_mark) - self._planned_bytes[store],
+                room_bytes=space.room_bytes[purpose] - self._planned_bytes[store],
                 load=self._planned[store] + len(listings[store].sound),
             )
             for store, space in self.spaces.items()
@@ -57,7 +61,7 @@ class Targets:
         for target in place(self.members, 1, offers, size_bytes, beside=staying):
             self._planned[target] += 1
             self._planned_bytes[target] += size_bytes
-            return Copy(blob, source, target, size_bytes, below_mark)
+            return Copy(blob, source, target, size_bytes, purpose)
         return None
 
 
@@ -192,8 +196,13 @@ def plan_repairs(
             repairs.waiting += 1
         elif len(staying) < 2:
             repairs.at_risk |= len(kept) < 2
-            stands_in = len(kept) == len(staying) and not silent.difference(draining).isdisjoint(holders)
-            if copy := targets.next_copy(blob, kept[0], staying, listings, below_mark=stands_in and not running):
+            if len(kept) == 2:  # Slices that are on their way to the tier had their room there from admission.
+                purpose = Purpose.MOVE if all(stores[s].zone == "tier" for s in kept) else Purpose.REPLACE
+            elif staying and not running and not silent.difference(draining).isdisjoint(holders):
+                purpose = Purpose.STAND_IN
+            else:
+                purpose = Purpose.REPLACE
+            if copy := targets.next_copy(blob, kept[0], staying, listings, purpose):
                 (repairs.copies if len(kept) < 2 else moves).append(copy)
             else:
                 repairs.short += 1

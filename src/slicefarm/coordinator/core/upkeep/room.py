@@ -1,9 +1,11 @@
 """How much of each store's free space the copies of upkeep may take.
 
-Accepted scans come first: each store keeps its part of the room that admission has promised them. A copy that only
-stands in for one on a silent store also stops at a high-water mark, so that an outage does not shut new scans out.
+Running scans come first: each store keeps its part of the room that admission has promised them. What else a copy must
+leave depends on its purpose. A high-water mark keeps an outage or a drain from shutting new scans out.
 """
 
+import enum
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
@@ -13,17 +15,20 @@ from slicefarm.coordinator.core.fleet import Fleet
 _HIGH_WATER = 0.9
 
 
+class Purpose(enum.Enum):
+    REPLACE = enum.auto()
+    """A copy is gone. It may take the room of stalled scans, or an abandoned one would keep data on one machine."""
+    STAND_IN = enum.auto()
+    """The same, for a copy on a silent store. That may well come back, so it stops at the high-water mark."""
+    MOVE = enum.auto()
+    """No copy is lacking. It stops at the mark, and leaves stalled scans their room."""
+
+
 @dataclass(frozen=True)
 class Space:
-    spare_bytes: float = 0
-    """Free, and not promised to any scan."""
-    headroom_bytes: float = 0
-    """Between the high-water mark and a full disk."""
+    room_bytes: Mapping[Purpose, float]
     fill: float = 0
     """The used share of its disk."""
-
-    def room_bytes(self, below_mark: bool) -> float:
-        return self.spare_bytes - below_mark * self.headroom_bytes
 
 
 def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
@@ -31,16 +36,22 @@ def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
 
     The mark is taken of what the cluster could use of a disk, since other programs may have filled most of it.
     """
-    stores, reserved, spaces = fleet.tier_in_use(), reserved_in(catalog), {}
-    promised_bytes, stored_bytes = reserved.running_bytes + reserved.stalled_bytes, sum(catalog.stored_bytes().values())
-    room_bytes = fleet.room_bytes(spare=False)
-    promised_share = min(1, promised_bytes / room_bytes) if room_bytes else 1
-    for store in stores:
+    reserved, stored_bytes = reserved_in(catalog), sum(catalog.stored_bytes().values())
+    room_for_scans_bytes, spaces = fleet.room_bytes(spare=False), {}
+
+    def left_by(promised_bytes: float, free_bytes: float) -> float:
+        share = min(1, promised_bytes / room_for_scans_bytes) if room_for_scans_bytes else 1
+        return free_bytes - min(share * free_bytes, promised_bytes)
+
+    for store in fleet.tier_in_use():
         if report := store.report:
-            spare_bytes = store.free_bytes - min(promised_share * store.free_bytes, promised_bytes)
-            spaces[store.node.name] = Space(
-                spare_bytes=spare_bytes if report.takes_writes else 0,
-                headroom_bytes=(1 - _HIGH_WATER) * min(report.total_bytes, report.free_bytes + stored_bytes),
-                fill=1 - store.free_bytes / report.total_bytes if report.total_bytes else 0,
-            )
+            free_bytes = store.free_bytes * report.takes_writes
+            above_mark_bytes = (1 - _HIGH_WATER) * min(report.total_bytes, report.free_bytes + stored_bytes)
+            room_bytes = {
+                Purpose.REPLACE: (spare_bytes := left_by(reserved.running_bytes, free_bytes)),
+                Purpose.STAND_IN: spare_bytes - above_mark_bytes,
+                Purpose.MOVE: left_by(reserved.running_bytes + reserved.stalled_bytes, free_bytes) - above_mark_bytes,
+            }
+            fill = 1 - store.free_bytes / report.total_bytes if report.total_bytes else 0
+            spaces[store.node.name] = Space(room_bytes, fill)
     return spaces

@@ -12,7 +12,14 @@ def native(package: str) -> Extension:
         sources=sorted(map(str, folder.glob("*.c"))),
         depends=sorted(map(str, folder.glob("*.h"))),
         # The bytes of a slice depend on the compiler fusing and reordering nothing by itself.
-        extra_compile_args=["-O3", "-fno-fast-math", "-ffp-contract=off", "-fvisibility=hidden", "-Wno-psabi"],
+        extra_compile_args=[
+            "-O3",
+            "-fno-fast-math",
+            "-fno-math-errno",
+            "-ffp-contract=off",
+            "-fvisibility=hidden",
+            "-Wno-psabi",
+        ],
         libraries=["m", "pthread"],
         define_macros=[("Py_LIMITED_API", "0x030B0000")],
         py_limited_api=True,

@@ -25,6 +25,7 @@ from slicefarm.client.asynchronous import slice_digest
 from slicefarm.detector.children import run_in_children
 from slicefarm.detector.schedule import Share
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import with_found_center
 from slicefarm.sources.synthetic import SyntheticScan
 
 _ROWS_WORTH_A_PROCESS = 16
@@ -50,6 +51,7 @@ class _Served(NamedTuple):
     scan: Scan
     center: float
     digests: dict[int, str]
+    was_found: bool
 
 
 def verify(
@@ -58,7 +60,8 @@ def verify(
     reference, checked, wrong = functools.cache(_reference_digests), 0, list[str]()
     for served in uvloop.run(_collect(cluster, workload, share, digests_only, timeout_s)):
         rows = _part(range(served.scan.settings.rows), share)
-        expected = zip(rows, reference(served.scan.settings, served.center, rows, cores, served.scan.seed), strict=True)
+        right = reference(served.scan.settings, served.center, rows, cores, served.scan.seed, served.was_found)
+        expected = zip(rows, right, strict=True)
         wrong += [f"{served.name}/slices/{row}" for row, digest in expected if served.digests.get(row) != digest]
         checked += len(rows)
     return Verdict(checked, wrong, "published digests" if digests_only else "bytes")
@@ -86,11 +89,12 @@ async def _collect(
 
     async def served(client: AsyncClient, scan: Scan, name: str, center: float | None) -> _Served:
         digests = await digests_of(client, name, range(scan.settings.rows))
+        was_found = center is None and scan.declared.center is None
         if center is None:
             center = (await client.recipe(name)).settings.known_center
             if abs(center - scan.settings.known_center) > _CENTER_TOLERANCE:
                 raise Problem(500, "wrong_center", f"{name} has the centre {scan.settings.center}, not {center}.")
-        return _Served(name, scan, center, digests)
+        return _Served(name, scan, center, digests, was_found)
 
     wanted = [(scan, scan.name, scan.declared.center) for scan in workload.series]
     wanted += [(scan, scan.rerun_name, scan.rerun_center) for scan in workload.series if workload.rerun]
@@ -113,20 +117,27 @@ async def _until_accepted(client: AsyncClient, scan: str) -> None:
         await asyncio.sleep(_POLL_S)
 
 
-def _reference_digests(settings: ScanSettings, center: float, rows: range, cores: int, seed: int) -> list[str]:
+def _reference_digests(
+    settings: ScanSettings, center: float, rows: range, cores: int, seed: int, was_found: bool
+) -> list[str]:
     """In processes rather than the engine's threads, since making the frames is a good part of the work."""
     count = min(cores, math.ceil(len(rows) / _ROWS_WORTH_A_PROCESS))
     jobs = [
-        functools.partial(slice_digests, settings, center, _part(rows, Share(number, count)), seed, cores // count)
+        functools.partial(
+            slice_digests, settings, center, _part(rows, Share(number, count)), seed, cores // count, was_found
+        )
         for number in range(count)
     ]
     return [digest for digests in run_in_children(jobs, in_background=True) for digest in digests]
 
 
-def slice_digests(settings: ScanSettings, center: float, rows: range, seed: int, cores: int) -> list[str]:
+def slice_digests(
+    settings: ScanSettings, center: float, rows: range, seed: int, cores: int, was_found: bool = False
+) -> list[str]:
+    recipe = msgspec.structs.replace(settings, center=None if was_found else center)
     with engine.Threads(cores) as threads:
         slices = engine.reconstruct(
-            msgspec.structs.replace(settings, center=center), SyntheticScan(settings, seed).read_band, threads, rows
+            with_found_center(recipe, center), SyntheticScan(settings, seed).read_band, threads, rows
         )
         return list(map(slice_digest, slices))
 

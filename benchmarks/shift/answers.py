@@ -16,7 +16,9 @@ def wrong_answers(offers: list[Offer], seen: Seen) -> list[str]:
     with ProcessPoolExecutor(mp_context=SPAWN) as pool:
         jobs = [
             [
-                pool.submit(slice_digests, offer.settings, seen.centers[offer.name], rows, offer.seed, 1)
+                pool.submit(
+                    slice_digests, offer.settings, seen.centers[offer.name], rows, offer.seed, 1, offer.hides_center
+                )
                 for rows in _pieces(offer)
             ]
             for offer in finished

@@ -65,4 +65,4 @@ def test_a_share_of_a_sweep_takes_the_rows_that_its_widest_value_needs():
         narrow = Sums(widest, range(1), threads, sweep)
         for kind in FRAME_KINDS:
             narrow.add(kind, frames[kind][:, band.start : band.stop])
-        assert RunningSum.slice(*narrow.at(0)).tobytes() == slices_of(settings, frames)[32].tobytes()
+        assert narrow.close(0).final.image.tobytes() == slices_of(settings, frames)[32].tobytes()

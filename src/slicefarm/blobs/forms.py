@@ -12,12 +12,14 @@ import numpy as np
 from numcodecs import blosc
 
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_HEADER_BYTES, Image, Strip, npy_header, npy_shape
+from slicefarm.engine.sectors import codec
 
-BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC = b"SFB1", b"SFS2", b"SFS1"
-PARTED_MAGICS = {STRIPS_MAGIC}
+BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC, SECTORS_MAGIC = b"SFB1", b"SFS2", b"SFS1", b"SFC1"
+PARTED_MAGICS = {STRIPS_MAGIC, SECTORS_MAGIC}
+BASE_BYTES = 16
 HEAD_BYTES = STRIP_HEADER_BYTES
 """So much of a block is enough to tell its base."""
-_LAYERS_ROOM = 4
+_LAYERS_ROOM, _PIECE_BYTES = 4, 1 << 20
 
 
 class Blocks(NamedTuple):
@@ -113,8 +115,34 @@ class _Layers(Form):
             yield rows
 
 
+class _Sectors(Form):
+    """Cells of the slice's spectrum. A block has the digest of the one before it, and a chunk of their codec."""
+
+    def shape(self, blocks: Blocks) -> tuple[int, int]:
+        return (codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).columns,) * 2
+
+    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+        if self.base(blocks.at(0)):
+            raise ValueError("It is not a whole slice")
+        *sectors, closing = (blocks.at(place)[BASE_BYTES:] for place in range(blocks.length))
+        codec.decode(sectors, codec.closing_of(closing), image)
+
+    def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
+        self.unpack(blocks, image := np.empty(self.shape(blocks), np.float32), "")
+        pixels = image.data.cast("B")
+        yield npy_header(image.shape)
+        yield from (pixels[start : start + _PIECE_BYTES] for start in range(0, len(pixels), _PIECE_BYTES))
+
+    def base(self, head: memoryview) -> str | None:
+        return head[:BASE_BYTES].hex() if any(head[:BASE_BYTES]) else ""
+
+    def room_bytes(self, first_part_bytes: int, file_bytes: int) -> int:
+        return file_bytes
+
+
 FORMS: dict[bytes, Form] = {
     BLOSC_MAGIC: _Floats(),
     STRIPS_MAGIC: _Layers(is_old=False),
+    SECTORS_MAGIC: _Sectors(),
     OLD_STRIPS_MAGIC: _Layers(is_old=True),
 }

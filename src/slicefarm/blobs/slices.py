@@ -1,13 +1,14 @@
 """Packing a slice or a preview into a blob, and back. Its digest is that of the `.npy` file that readers get."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.forms import BLOSC_MAGIC, FORMS, STRIPS_MAGIC
-from slicefarm.blobs.strips import Estimate, Image, npy_header, pack_strips
+from slicefarm.blobs.forms import BASE_BYTES, BLOSC_MAGIC, FORMS, SECTORS_MAGIC, STRIPS_MAGIC
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, pack_strips
 from slicefarm.model.records import blob_name, digest_of
 
 _BLOSC_PIXELS = 1 << 18
@@ -32,6 +33,16 @@ def pack_slice(slot: str, image: Image, step: float = 0, base: Estimate | None =
         pieces += (pixels[first : first + _BLOSC_PIXELS].data for first in range(0, image.size, _BLOSC_PIXELS))
         magic, chunks = BLOSC_MAGIC, [blob_format.blosc_chunk(piece, 4) for piece in pieces]
     return Packed(name, digest, blob_format.join_blocks(name, magic, len(header) + image.nbytes, chunks))
+
+
+def pack_sectors(slot: str, chunks: Sequence[bytes], columns: int, base: str, image: Image | None = None) -> Packed:
+    """One part, to follow that whose digest is `base`. With the slice's `image`, the chunks are its last."""
+    blocks = []
+    for chunk in chunks:
+        blocks.append(bytes.fromhex(base).ljust(BASE_BYTES, b"\0") + chunk)
+        base = digest_of(blocks[-1])
+    name = blob_name(slot, digest := base if image is None else digest_of(npy_header(image.shape), image.data))
+    return Packed(name, digest, blob_format.join_blocks(name, SECTORS_MAGIC, NPY_HEADER_BYTES + 4 * columns**2, blocks))
 
 
 def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "") -> Image:

@@ -18,6 +18,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from slicefarm.blobs import _native
+from slicefarm.engine.sectors.codec import HUFFMAN
 
 Image = NDArray[np.float32]
 
@@ -33,8 +34,6 @@ _OLD_NEIGHBOURS = [13 * row + column for row in (3, 4, 5) for column in range(3,
 _PIXELS_A_SAMPLE, _LEAST_SAMPLES, _MOST_SAMPLES = 50, 300, 4000
 _DAMPING = 1e-7
 """Huge weights gain little in the circle, and lose more at its edge."""
-_HUFFMAN = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=21)
-"""Repeats in noise are chance, and cost more than they save. So zstd gets its smallest table for finding them."""
 
 
 class Estimate(NamedTuple):
@@ -68,7 +67,7 @@ class Strip(NamedTuple):
     def unpack(self, out: Image) -> None:
         """If the strip has a base, `out` must hold those rows of it."""
         packed = np.empty(self.rows * (4 + _MOST_PLANES * self.shape[1]), np.uint8).data
-        zstd = zstandard.ZstdDecompressor(max_window_size=1 << _HUFFMAN.window_log)
+        zstd = zstandard.ZstdDecompressor(max_window_size=1 << HUFFMAN.window_log)
         try:
             is_swapped = zstandard.frame_content_size(self.frames) == 4 * self.rows
             size = zstd.stream_reader(self.frames, len(self.frames), read_across_frames=True).readinto(packed)
@@ -101,7 +100,7 @@ def pack_strips(image: Image, step: float, base: Estimate | None = None) -> Iter
     height, columns = image.shape
     most_rows, weights = min(height, STRIP_PIXELS // columns), _fitted_weights(image, step, base)
     digest = bytes.fromhex(base.digest if base else "")
-    room, zstd = np.empty(_MOST_PLANES * most_rows * columns, np.uint8), zstandard.ZstdCompressor(0, None, _HUFFMAN)
+    room, zstd = np.empty(_MOST_PLANES * most_rows * columns, np.uint8), zstandard.ZstdCompressor(0, None, HUFFMAN)
     for first in range(0, height, most_rows):
         strip, below = image[first : first + most_rows], base.image[first : first + most_rows] if base else b""
         spans, planes = np.empty((len(strip), 2), "<u2"), room[: _MOST_PLANES * strip.size].reshape(_MOST_PLANES, -1)

@@ -33,6 +33,7 @@ from slicefarm.model.recipe import (
 )
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import with_found_center
 from slicefarm.sources.companions import own_recipe, recipe_path, remove_metadata
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
@@ -117,7 +118,7 @@ class Reconstruction:
             settings = sweep.applied_to(settings)
         with contextlib.nullcontext(opened) if opened else self._by_bands(range(settings.rows)) as source:
             search = engine.find_centers(settings, source.read_band, sweep)
-        return msgspec.structs.replace(settings, center=search.center), search
+        return with_found_center(settings, search.center), search
 
     def _by_bands(self, rows: range, spare_bytes: int = 0) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
         if not self.scan.packed:

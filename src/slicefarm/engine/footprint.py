@@ -4,10 +4,14 @@ from typing import NamedTuple
 
 from slicefarm.engine.bad_exposures import MOST_PARTS, PART_COLUMNS
 from slicefarm.engine.bad_projections import OPENING
+from slicefarm.engine.grid import floats_per_sum, points_for
 from slicefarm.engine.rings import PARTS, SPLITS
 from slicefarm.engine.running_sum import sum_bytes
+from slicefarm.engine.sectors.bounds import watched_pairs
+from slicefarm.engine.sectors.bundle import INNER_SAMPLES, core_samples
 from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import SECTORS_FACTOR, assumed_center, in_sectors, is_corrected_late, passes
 
 _FIELD_BYTES, _STRIPES_BYTES = 128, 1400
 """For each pixel of a line: its flat field, and the work of finding its stripes."""
@@ -15,6 +19,8 @@ _JUDGING_BYTES = 40
 """For each pixel by which darks and flats are compared."""
 _FACTORS_BYTES = 16
 """For each pixel of a line. The stripes' factors differ for each centre and each part of the scan."""
+_OPEN_BYTES_A_COLUMN = 1400
+"""For the tiles along the two edges of a sector."""
 
 
 class Footprint(NamedTuple):
@@ -32,10 +38,11 @@ class Footprint(NamedTuple):
         exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
         parts = PARTS * SPLITS * settings.remove_rings
         held_bytes = references * exposure_bytes + (_FIELD_BYTES + 8 * parts) * columns
+        held_bytes += len(watched_pairs(2)) * exposure_bytes * (in_sectors(settings) and is_corrected_late(settings))
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
         opening_bytes = 2 * min(OPENING, settings.angles) * (4 * columns if settings.paganin else exposure_bytes)
-        line_bytes, one_sum_bytes = held_bytes + scratch_bytes, sum_bytes(settings, 1)
+        line_bytes, one_sum_bytes = held_bytes + scratch_bytes, sum_bytes(settings, 1) + _more_for_sectors(settings)
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
         if not (sweep := origin and origin.asked.sweep):
             return cls(margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes))
@@ -44,3 +51,14 @@ class Footprint(NamedTuple):
             return cls(lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)
         factors_bytes = lines * columns * _FACTORS_BYTES * (parts if settings.ring_strength else bool(parts))
         return cls(lines * line_bytes + opening_bytes, one_sum_bytes + factors_bytes)
+
+
+def _more_for_sectors(settings: ScanSettings) -> int:
+    """Than a whole grid takes. Any row may still need one for the exact pass, so this is never negative."""
+    if not in_sectors(settings):
+        return 0
+    side, grid_bytes = settings.slice_columns, 4 * floats_per_sum(settings.slice_columns)
+    open_bytes = min(grid_bytes, grid_bytes / 6 + _OPEN_BYTES_A_COLUMN * side) if passes(settings) < 1.1 else grid_bytes
+    kept = INNER_SAMPLES if assumed_center(settings) is None else core_samples(points_for(side))
+    held_bytes = SECTORS_FACTOR * settings.packed_slice_bytes + 8 * kept * settings.angles
+    return max(0, int(open_bytes + grid_bytes / 10 + held_bytes) - grid_bytes)

@@ -8,13 +8,11 @@ from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights, without_j
 from slicefarm.model.errors import Problem
 from slicefarm.model.phase import check_optics
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import CENTRED_WITHIN, OVERLAP_FROM_ARC_DEG
 from slicefarm.model.wedges import arc_deg
 
 LEAST_MARGIN = 2
 """In columns, from the axis to the nearer edge. The two halves of a turn are blended over twice that."""
-CENTRED_WITHIN = 0.02
-"""Of the width, from the middle. What is seen only once is then the slice's outermost rim."""
-OVERLAP_FROM_ARC_DEG = 190
 HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
 
 

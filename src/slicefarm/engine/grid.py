@@ -49,6 +49,11 @@ def tiles(columns: int) -> tuple[tuple[int, int], ...]:
     )
 
 
+def tiles_at_origin(columns: int) -> list[int]:
+    near = range(-TILE - 2 * WINDOW, 2 * WINDOW)
+    return [index for index, (across, down) in enumerate(tiles(columns)) if across in near and down in near]
+
+
 def floats_per_sum(columns: int) -> int:
     return len(tiles(columns)) * 2 * (TILE + WINDOW) ** 2
 

@@ -29,12 +29,19 @@ class Plan:
         self.directions_deg = degrees - self.period_deg * np.floor(degrees / self.period_deg)
         self.by_direction = np.argsort(self.directions_deg, kind="stable")
         cells, points = grid.cells_for(slice_columns), grid.points_for(slice_columns)
+        self.slice_columns, self.cells, self.step_cells = slice_columns, cells, cells / (2 * points)
+        self.samples = points + -points % grid.BUNCH
+        self.sides = np.where(cos_sin(degrees)[1] < 0, -1, 1)
+        """-1 for the rays that are mirrored."""
+        rays = _rays(degrees, weights, unpaired if one_sided else 1 + unpaired, self.step_cells)
+        self.headings = np.stack([rays["across"], rays["down"]]) / (self.step_cells * _FIXED_ONE)
+        """Each ray's unit vector on the grid."""
         floats = twiddles(points), twiddles(cells), grid.kernel(), grid.unblur(slice_columns)
         self.native = _native.new_plan(
             columns,
             slice_columns,
             grid.RAY_ORIGIN,
-            _rays(degrees, weights, unpaired if one_sided else 1 + unpaired, cells / (2 * points)).tobytes(),
+            rays.tobytes(),
             np.array(grid.tiles(slice_columns), np.int32).tobytes(),
             *(table.astype(np.float32).tobytes() for table in floats),
         )

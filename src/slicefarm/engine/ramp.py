@@ -35,10 +35,15 @@ def response(name: FilterName, sharp: bool, slice_columns: int, center: float) -
     return np.column_stack(factors).astype(np.float32)
 
 
+def passed(name: FilterName, sharp: bool, frequency: np.ndarray) -> np.ndarray:
+    """The filter's response without the ramp."""
+    return np.asarray(_window(name, frequency) * (1 if sharp else _roll_off(frequency)))
+
+
 @functools.lru_cache(maxsize=16)
 def _shared_by_centers(name: FilterName, sharp: bool, points: int) -> tuple[np.ndarray, np.ndarray, Complex]:
     frequency = np.arange(points) / (2 * points)
-    gain = _window(name, frequency) * (1 if sharp else _roll_off(frequency)) / (4 * points)
+    gain = passed(name, sharp, frequency) / (4 * points)
     gain[0] /= 2  # Every other frequency gets a mirror image.
     return frequency, gain, cos_sin(360 * frequency)
 

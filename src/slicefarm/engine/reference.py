@@ -8,12 +8,14 @@ import numpy as np
 
 from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.full_turn import check_geometry
-from slicefarm.engine.running_sum import RunningSum, sum_bytes
+from slicefarm.engine.running_sum import sum_bytes
+from slicefarm.engine.sectors.bundle import BUNDLE
 from slicefarm.engine.sweeps import Sums
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws, Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
+from slicefarm.model.sectors import in_sectors
 
 SUM_BYTES = 1 << 29
 READ_BYTES = 1 << 26
@@ -36,6 +38,7 @@ def reconstruct(
     if rows.step != 1 or not 0 <= rows.start <= rows.stop <= settings.slices:
         raise invalid(f"Cannot reconstruct {rows}. Choose consecutive rows from 0 to {settings.slices - 1}.")
     check_geometry(settings)
+    _ = settings.known_center
     yield from _slices(settings, read_band, threads, rows, None, on_flaws)
 
 
@@ -67,15 +70,27 @@ def _slices(
 ) -> Iterator[np.ndarray]:
     """Each batch reads its margins anew, which is worth up to four times the memory."""
     usual = max(4, SUM_BYTES // sum_bytes(settings, 1) // settings.bin**2 // 4 * 4)
-    for batch in _pieces(slices, max(usual, min(4 * usual, 4 * settings.margin_rows))):
-        sums = _fed(Sums(settings, batch, threads, sweep, found), settings, read)
-        with ThreadPoolExecutor(threads.count) as inverters:
+    height = max(usual, min(4 * usual, 4 * settings.margin_rows))
+
+    def summed(batch: range, exact: Sequence[int] = ()) -> Sums:
+        return _fed(Sums(settings, batch, threads, sweep, found, exact), settings, read)
+
+    for batch in _pieces(slices, (in_sectors(settings) and height // BUNDLE * BUNDLE) or height):
+        sums = [summed(batch)] * len(batch)
+        if exact := [index for index in range(len(batch)) if sums[index].needs_exact_pass(index)]:
+            both = sums[0], summed(batch, exact)
+            sums = [both[index in exact] for index in range(len(batch))]
+            del both
+        with ThreadPoolExecutor(threads.count) as closers:
             for some in _pieces(range(len(batch)), threads.count):
-                images = [inverters.submit(RunningSum.slice, *sums.at(index)) for index in some]
-                for index, image in zip(some, images, strict=True):
+                for index, closing in [(index, closers.submit(sums[index].close, index)) for index in some]:
+                    if not (closed := closing.result()):
+                        sums[index] = summed(batch, [index])
+                        closed = sums[index].close(index)
+                    assert closed
                     if told:
-                        told(RunningSum.flaws(*sums.at(index)))
-                    yield image.result()
+                        told(sums[index].flaws(index))
+                    yield closed.final.image
         del sums  # Before the next are allocated.
 
 

@@ -43,6 +43,7 @@ class Resampler:
             saturation_value=ceiling,
             slice_width=settings.slice_columns,
             center=None,
+            center_guess=None,
             bin=1,
             tilt_deg=0,
         )
@@ -57,6 +58,10 @@ class Resampler:
         middle_row = (self._raw.rows / size - 1) / 2
         shifts = (np.array(self._rows) - middle_row + self._middle * slope) * slope
         return np.asarray(((halfway[:, None] - (size - 1) / 2) / size + shifts) / (1 + slope * slope))
+
+    def shift(self, columns: float) -> float:
+        """How far those centres move if the axis does by so many columns of the detector."""
+        return columns / self._raw.bin / (1 + self._slope * self._slope)
 
     def __call__(self, frames: np.ndarray) -> np.ndarray:
         if self.settings is self._raw:

@@ -54,7 +54,7 @@ class Stripes:
         """`good` is (projection, row), for every projection so far. A row starts afresh if its earlier ones are not."""
         afresh = ~good[: self._seen].any(axis=0)
         self._totals[:, afresh], self._counts[:, afresh] = 0, 0
-        step = max(1, PASS_PIXELS // field.gain.size)
+        self._good, step = good, max(1, PASS_PIXELS // field.gain.size)
         for start in range(0, len(frames), step):
             for lines in field.logarithms(frames[start : start + step]):  # One by one, for a fixed order.
                 if change:
@@ -63,6 +63,13 @@ class Stripes:
                 self._totals[self._part_of[self._seen]] += lines
                 self._counts[self._part_of[self._seen], :, 0] += good[self._seen]
                 self._seen += 1
+
+    def correct(self, steady: np.ndarray, change: BeamChange) -> None:
+        """As if the watched transmissions had been multiplied by `steady`, and had followed this change."""
+        shares = np.zeros(self._counts.shape[:2])
+        np.add.at(shares, self._part_of, self._good[: self._needed] * change.shares[: self._needed, None])
+        self._totals += self._counts * BeamChange.of(steady, change.shares).logarithms
+        self._totals += shares[..., None] * change.logarithms
 
     def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).

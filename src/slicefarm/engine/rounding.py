@@ -19,6 +19,10 @@ default is lost in the noise, a hundred times over, or else it is below the engi
 _PIXELS_A_SAMPLE, _MOST_SAMPLES = 8, 1000
 _MARGIN = 0.999
 """The bounds hold even for somebody who checks them in single precision."""
+_FLOAT_ERROR = 5e-6
+"""Of a slice's RMS. Single precision rounds otherwise in sectors than in the exact pass."""
+_SPENT_MARGIN, _MOST_SPENT = 1.1, 0.95
+"""On the square of an earlier change, which is known only as it is to be expected."""
 _SMALLEST_STEP, _LARGEST_STEP = 2.0**-100, 2.0**100
 """No product or change that matters is then denormal or infinite."""
 
@@ -29,14 +33,23 @@ class Rounded(NamedTuple):
     """Each pixel is the float32 product of this and a whole number. It is 0 if the image was left as it was."""
 
 
-def rounded(image: NDArray[np.float32], tolerance: float) -> Rounded:
-    """With the coarsest step whose measured change keeps both bounds, or else not at all."""
+def rounded(image: NDArray[np.float32], tolerance: float, spent: float = 0, coded_rms: float = 0) -> Rounded:
+    """With the coarsest step whose measured change keeps both bounds, or else not at all.
+
+    The rounding of sectors has already changed the image by an RMS of `spent`. If that leaves too little, the
+    tolerance is taken of the RMS that was coded, of which much has then cancelled in the slice.
+    """
     if not tolerance:
         return Rounded(image, 0)
     image = np.ascontiguousarray(image, np.float32)
     if not 0 < (rms := math.sqrt(_native.sum_of_squares(image) / image.size)) < math.inf:
         return Rounded(image, 0)
-    allowed = tolerance * min(rms, max(_FINEST_SHARE * rms, noise_of(image) / _ROUGH))
+    allowed = allowed_change(tolerance, rms, roughness := noise_of(image))
+    if spent:
+        earlier = _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms)
+        if earlier > _MOST_SPENT * allowed * allowed:
+            allowed = allowed_change(tolerance, max(rms, min(coded_rms, 1.2 * spent / tolerance)), roughness)
+        allowed = math.sqrt(max(0, allowed * allowed - earlier))
     result = np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:
@@ -48,6 +61,10 @@ def rounded(image: NDArray[np.float32], tolerance: float) -> Rounded:
         if max(math.sqrt(squares / image.size), most / 2) * step <= _MARGIN * allowed:
             return Rounded(result, step)
     return Rounded(image, 0)
+
+
+def allowed_change(tolerance: float, rms: float, roughness: float) -> float:
+    return tolerance * min(rms, max(_FINEST_SHARE * rms, roughness / _ROUGH))
 
 
 def noise_of(image: NDArray[np.float32]) -> float:

@@ -3,11 +3,10 @@
 import itertools
 import math
 from collections.abc import Sequence
-from typing import Any
 
 import numpy as np
 
-from slicefarm.engine import _native
+from slicefarm.engine import _native, grid
 from slicefarm.engine.drift import Drift
 from slicefarm.engine.flat_field import FlatField, readable
 from slicefarm.engine.full_turn import column_shares
@@ -20,6 +19,7 @@ from slicefarm.engine.summing import NONE, Summing, View, equal_runs
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import READING
+from slicefarm.model import sectors
 from slicefarm.model.scan import ScanSettings
 
 PASS_PIXELS = 1 << 22
@@ -44,7 +44,7 @@ class RunningSum(Summing):
         floats = floats_per_sum(self._settings.slice_columns)
         self._sums = threads.memory.zeros(self._count * floats).reshape(self._count, floats)
 
-    def _arrange(self, views: list[View]) -> list[Plan]:
+    def _arrange(self, views: list[View], flats: np.ndarray, field: FlatField) -> list[Plan]:
         settings, columns = self._settings, self._settings.columns
         self._plans: list[Plan] = []
         self._off_middle: list[tuple[slice, Drift, UnseenRays | None, np.ndarray]] = []
@@ -162,7 +162,14 @@ class RunningSum(Summing):
     def _spread_gain(self, gain: np.ndarray, weights: np.ndarray) -> None:
         """Adds a projection with these transmissions at each angle so far."""
         ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *gain.shape))
+        # The cells about the origin are so large that they would swallow each small term, so those are summed apart.
+        # Narrow slices do without that, and keep the bytes of earlier releases.
+        columns = self._settings.slice_columns
+        tiles = self._sums.reshape(self._count, len(grid.tiles(columns)), -1)
+        apart = grid.tiles_at_origin(columns) if self._settings.columns >= sectors.LEAST_COLUMNS else []
+        before, tiles[:, apart] = tiles[:, apart], 0
         self._spread(ones, 0, FlatField.of_gain(gain), weights)
+        tiles[:, apart] += before
 
     def _spread(
         self,
@@ -189,24 +196,6 @@ class RunningSum(Summing):
                 self._sums[sums],
                 measured[angles, sums],
             )
-        return readings
-
-    def _add_natively(
-        self,
-        plan: Plan,
-        first_angle: int,
-        frames: np.ndarray,
-        tables: Sequence[np.ndarray],
-        weights: np.ndarray,
-        histories: np.ndarray,
-        sums: np.ndarray,
-        measured: np.ndarray = NONE,
-    ) -> np.ndarray:
-        readings = np.empty(frames.shape[:2], READING)
-        if given := measured.size > 0:
-            readings[:] = measured
-        arrays: Any = frames, *tables, np.ascontiguousarray(weights, np.float32), histories, readings, sums, given
-        _native.add(self._threads.team, self._threads.instruction_set, plan.native, first_angle, *arrays)
         return readings
 
 

@@ -4,10 +4,11 @@ import abc
 import itertools
 import threading
 from collections.abc import Iterable, Iterator, Sequence
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
+from slicefarm.engine import _native
 from slicefarm.engine.bad_projections import Screen
 from slicefarm.engine.beam_change import BeamChange, halfway
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
@@ -18,7 +19,7 @@ from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.verdicts import GOOD, listed
+from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model.errors import invalid
 from slicefarm.model.phase import decay_pixels, phase_margin
@@ -31,15 +32,31 @@ View = tuple[float, range | None]
 """A sum's centre, and its lit columns if opposite projections have different shares of them."""
 
 
+class _Calibration(NamedTuple):
+    field: FlatField
+    change: BeamChange | None
+    verdicts: dict[FrameKind, np.ndarray]
+    saturated: np.ndarray
+    """These two are of the own rows, and the others of all lines."""
+    flats: np.ndarray
+
+
 class Summing(abc.ABC):
     """The sums of `rows` consecutive slices, from the one numbered `first` on.
 
     Feed it all darks, then all flats, then the projections, each with the rows `band` of the detector.
+    The projections are summed without the last `late_flats`, which may come after them.
     With several `centers`, it has one row's sums about each of those, all as wide as the settings say.
     """
 
     def __init__(
-        self, settings: ScanSettings, rows: int, threads: Threads, first: int, centers: Sequence[float]
+        self,
+        settings: ScanSettings,
+        rows: int,
+        threads: Threads,
+        first: int,
+        centers: Sequence[float],
+        late_flats: int = 0,
     ) -> None:
         if not (rows >= 1 and 0 <= first <= settings.slices - rows):
             raise invalid(f"A sum of this scan holds 1 to {settings.slices} rows, not {rows} from row {first} on.")
@@ -68,15 +85,15 @@ class Summing(abc.ABC):
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
         self._clipped = {kind: np.zeros((settings.count(kind), rows), np.uint16) for kind in FRAME_KINDS[1:]}
-        self._first = first
+        self._first, self._late_flats = first, late_flats
         self._stripes = Stripes(settings, len(lines)) if settings.remove_rings else None
         self._count = rows * len(self._centers)
         self._continued = np.zeros(self._count, int)
         self._changing = threading.Lock()
 
     @abc.abstractmethod
-    def _arrange(self, views: list[View]) -> list[Plan]:
-        """Weighs each sum's columns and angles, and returns their plans."""
+    def _arrange(self, views: list[View], flats: np.ndarray, field: FlatField) -> list[Plan]:
+        """Weighs each sum's columns and angles, and returns their plans. The flats and field have all the lines."""
 
     @abc.abstractmethod
     def _spread(
@@ -177,28 +194,36 @@ class Summing(abc.ABC):
                 f"but got {frames.dtype} shaped {frames.shape}."
             )
         for earlier in FRAME_KINDS[: FRAME_KINDS.index(kind)]:
-            if self._given[earlier] < settings.count(earlier):
-                raise invalid(f"Add all {settings.count(earlier)} {earlier} before any {kind}.")
+            if self._given[earlier] < (needed := settings.count(earlier) - self._late_flats * (earlier == "flats")):
+                raise invalid(f"Add all {needed} {earlier} before any {kind}.")
         if self._given[kind] + len(frames) > settings.count(kind):
             raise invalid(f"The scan has {settings.count(kind)} {kind}, not {self._given[kind] + len(frames)}.")
 
+    def _calibration(self, unused: int) -> _Calibration:
+        """Without so many of the last flats."""
+        darks, flats = map(np.concatenate, self._exposures.values())
+        flats, change = flats[: self._settings.flats - unused], None
+        field, verdicts, saturated = flat_field(self._settings, darks, flats)
+        if self._settings.closing_flats and not unused:
+            field, change = halfway(self._declared, field, flats, verdicts["flats"] == GOOD)
+        verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
+        return _Calibration(field, change, verdicts, saturated[self._own], flats)
+
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
-            darks, flats = map(np.concatenate, self._exposures.values())
-            field, verdicts, saturated = flat_field(self._settings, darks, flats)
-            if self._settings.closing_flats:
-                field, self._band_change = halfway(self._declared, field, flats, verdicts["flats"] == GOOD)
+            unused = (self._settings.closing_flats or 0) if self._late_flats else 0
+            field, self._band_change, self._verdicts, self._saturated, flats = self._calibration(unused)
+            self._band_field = field
             self._zingers = Zingers(field) if self._settings.remove_zingers else None
             if self._decay:
                 self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
-                field, saturated = self._retrieval.field, saturated[self._own]
-                verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
+                field = self._retrieval.field
             if change := self._band_change:
                 factors = self._retrieval.blurred(change.factors) if self._retrieval else change.factors
                 self._change = BeamChange.of(np.repeat(factors, len(self._centers), axis=0), change.shares)
-            self._screen = Screen(self._settings, self._arrange(self._views(field.lit())))
+            self._screen = Screen(self._settings, self._arrange(self._views(field.lit()), flats, self._band_field))
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
-            self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
+            self._exposures = self._exposures if unused else {}
         frames = self._zingers.removed(frames) if self._zingers else frames
         while len(frames):
             count = self._until_next_stop()
@@ -232,6 +257,26 @@ class Summing(abc.ABC):
             field, self._stripes = self._cancel(self._stripes, field), None
         self._stretch_added(field)
         return field
+
+    def _add_natively(
+        self,
+        plan: Plan,
+        first_angle: int,
+        frames: np.ndarray,
+        tables: Sequence[np.ndarray],
+        weights: np.ndarray,
+        histories: np.ndarray,
+        sums: np.ndarray,
+        measured: np.ndarray = NONE,
+        bundled: bool = False,
+    ) -> np.ndarray:
+        readings = np.empty(frames.shape[:2], READING)
+        if given := measured.size > 0:
+            readings[:] = measured
+        weights = np.ascontiguousarray(weights, np.float32)
+        arrays: Any = frames, *tables, weights, histories, readings, sums, given, bundled
+        _native.add(self._threads.team, self._threads.instruction_set, plan.native, first_angle, *arrays)
+        return readings
 
 
 def equal_runs(items: Iterable[_T]) -> Iterator[tuple[slice, _T]]:

@@ -43,11 +43,19 @@ class SumsMemory:
 
     def zeros(self, floats: int) -> np.ndarray:
         """Aligned to a page."""
+        sums, used_floats = self._taken(floats)
+        sums[:used_floats] = 0
+        return sums
+
+    def empty(self, floats: int) -> np.ndarray:
+        return self._taken(floats)[0] if floats else np.empty(0, np.float32)
+
+    def _taken(self, floats: int) -> tuple[np.ndarray, int]:
+        """With how many of the first may not be zero."""
         size_bytes = 4 * floats
         with self._lock:
             if (sums := self._from_reserve(floats)) is not None:
-                sums.fill(0)
-                return sums
+                return sums, floats
             free = sorted(self._free(), key=lambda mapping: -abs(len(mapping) - size_bytes))
             used_bytes = min(size_bytes, len(free[-1])) if free else 0
             mapping = free.pop() if free else mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
@@ -59,8 +67,7 @@ class SumsMemory:
             _advise(mapping, _MADV_HUGEPAGE)
             self._users[mapping] = weakref.ref(sums := np.frombuffer(mapping, np.float32))
         # A mapping that shrank and grew again may have old bytes up to the end of its page.
-        sums[: (used_bytes + mmap.PAGESIZE) // 4] = 0
-        return sums
+        return sums, (used_bytes + mmap.PAGESIZE) // 4
 
     def lend(self) -> None:
         """Lets the operating system take the free mappings' pages, should it run short."""

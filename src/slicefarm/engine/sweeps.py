@@ -1,17 +1,21 @@
 """The sums of some of a result's slices, which are consecutive ones or those of a sweep."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine.center.search import find_center
 from slicefarm.engine.chosen import ReadBand
+from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
+from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Sweep
+from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.sectors import in_sectors
+from slicefarm.model.selection import runs_of
 
 
 def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | None) -> CenterSearch:
@@ -45,7 +49,8 @@ def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | Non
 class Sums:
     """`slices` are numbered as in the whole volume, or as in the sweep. `settings` have all the detector's rows.
 
-    `found` are the centres of a sweep's values, if each has its own.
+    `found` are the centres of a sweep's values, if each has its own. Slices are indexed from 0 here.
+    With `exact`, there are only those, and they take the exact pass.
     """
 
     def __init__(
@@ -55,21 +60,32 @@ class Sums:
         threads: Threads,
         sweep: Sweep | None = None,
         found: Sequence[float] = (),
+        exact: Collection[int] = (),
     ) -> None:
         own = range(sweep.row // settings.bin, sweep.row // settings.bin + 1) if sweep else slices
         self.band = settings.with_margins(own)
         """The rows that `add` takes. A sweep's are those that its widest value needs, whichever values are here."""
-        if not sweep:
-            self._parts = [RunningSum(settings, len(slices), threads, slices.start)]
-        elif not sweep.setting:
-            centers = sweep.centers[slices.start : slices.stop]
-            self._parts = [RunningSum(settings, 1, threads, own.start, centers)]
-        else:  # Each value needs a sum of its own, with the margins that suit it.
-            each = [settings.changed({sweep.setting: sweep.values[index]}) for index in slices]
-            if found:  # The slices of a sweep have one width.
-                each = [replace(one, center=found[index]) for index, one in zip(slices, each, strict=True)]
-                each = [one.as_wide_as(settings) for one in each]
-            self._parts = [RunningSum(one, 1, threads, own.start) for one in each]
+        self._places: dict[int, tuple[RunningSum | SectorSum, int]] = {}
+
+        def begin(some: range, one: ScanSettings, rows: int, first: int, centers: Sequence[float] = ()) -> None:
+            kind = SectorSum if not exact and in_sectors(one) else RunningSum
+            part = kind(settings if centers else one, rows, threads, first, centers)
+            self._places |= {number - slices.start: (part, row) for row, number in enumerate(some)}
+
+        for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:
+            if not sweep:
+                begin(some, settings, len(some), some.start)
+            elif not sweep.setting:
+                centers = sweep.centers[some.start : some.stop]
+                nearest = min(centers, key=lambda center: abs(2 * center + 1 - settings.columns))
+                begin(some, settings.changed({"center": nearest}), 1, own.start, centers)
+            else:  # Each value needs a sum of its own, with the margins that suit it.
+                for number in some:
+                    one = settings.changed({sweep.setting: sweep.values[number]})
+                    if found:  # The slices of a sweep have one width.
+                        one = replace(one, center=found[number]).as_wide_as(settings)
+                    begin(range(number, number + 1), one, 1, own.start)
+        self._parts = list(dict.fromkeys(part for part, _ in self._places.values()))
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         if frames.shape[1] != len(self.band):
@@ -77,6 +93,36 @@ class Sums:
         for part in self._parts:
             part.add(kind, frames[:, part.band.start - self.band.start :][:, : len(part.band)])
 
-    def at(self, index: int) -> tuple[RunningSum, int]:
-        """The sum that has this one of its slices, and the slice's place there."""
-        return (self._parts[index], 0) if self._parts[1:] else (self._parts[0], index)
+    def take_center(self, center: float) -> None:
+        """For sums in sectors that were begun without one."""
+        for part in self._parts:
+            if isinstance(part, SectorSum) and part.center is None:
+                part.center = center
+
+    def sectors(self, index: int) -> list[bytes]:
+        """Those that are finished so far."""
+        part, row = self._places[index]
+        return part.sectors(row) if isinstance(part, SectorSum) else []
+
+    def needs_exact_pass(self, index: int) -> bool:
+        part, row = self._places[index]
+        return isinstance(part, SectorSum) and part.needs_exact_pass(row)
+
+    def close(self, index: int) -> Closed | None:
+        """None if these sums cannot give that slice. It has no chunks unless it was summed in sectors."""
+        part, row = self._places.get(index, (None, 0))
+        return Closed(part.final(row), []) if isinstance(part, RunningSum) else part.close(row) if part else None
+
+    def preview(self, index: int, center: float | None = None) -> tuple[np.ndarray, int]:
+        """Sums that were begun without a centre show it about this one."""
+        part, row = self._places[index]
+        return part.preview(row, center) if isinstance(part, SectorSum) else part.preview(row)
+
+    def estimate(self, index: int) -> Rounded:
+        part, row = self._places[index]
+        assert isinstance(part, RunningSum), "Only whole grids have layers."
+        return part.estimate(row)
+
+    def flaws(self, index: int) -> Flaws:
+        part, row = self._places[index]
+        return part.flaws(row)

@@ -37,6 +37,10 @@ Numbers = tuple[int, ...]
 class Processing(msgspec.Struct, frozen=True, kw_only=True):
     center: Annotated[float | None, About("The rotation axis, as a column. The middle of column k is k.")] = None
     """Without one, the centre is searched for once every frame is there."""
+    center_guess: Annotated[
+        float | None, About("Roughly where the axis is, if it is far from the middle. It is still searched for.")
+    ] = None
+    """A large scan is summed about this, or else the middle, until the search ends. The recipe then keeps it."""
     tilt_deg: Annotated[
         float, About("Corrects an axis that is tilted so far, as the report gives it. Usually 0.", (-10, 10))
     ] = 0.0
@@ -108,7 +112,7 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
 
 SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in Processing.__annotations__.items()}
 """The type of each, and what else is known of it."""
-QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None)]
+QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None) and name != "center_guess"]
 """Those that can be swept."""
 COUNTING = {"flats": ("skip_flats", "closing_flats"), "darks": ("skip_darks",)}
 """The settings that count one kind of frame, and so mean nothing once other frames take its place."""
@@ -134,9 +138,10 @@ def given(settings: Changes) -> dict[str, Any]:
 
 
 def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, Any]:
-    """A turn and picked projections replace each other, and keeping the rings drops their strength."""
+    """A turn and picked projections replace each other. Keeping rings drops their strength, and a centre its guess."""
     replaced: dict[str, Any] = {"ring_strength": None} if later.get("remove_rings") is False else {}
     replaced |= {"turn": None, "pick_projections": ()} if later.keys() & {"turn", "pick_projections"} else {}
+    replaced |= {"center_guess": None} if later.get("center") is not None else {}
     return {**earlier, **replaced, **later}
 
 

@@ -164,7 +164,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     def __post_init__(self) -> None:
         drop_repeats(self)
         msgspec.structs.force_setattr(self, "metadata", checked(self.metadata))
-        for name in (*QUANTITIES, "deadline_s"):  # JSON would carry these as null, which leaves a setting as it was.
+        for name in (*QUANTITIES, "center_guess", "deadline_s"):  # JSON would make these null, which changes nothing.
             if isinstance(value := getattr(self, name), numbers.Real) and not math.isfinite(value):
                 raise invalid(f"{name} is {value}, but must be a finite number.")
 
@@ -199,6 +199,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
 class KeptCenter(msgspec.Struct, frozen=True):
     center: float
     doubts: tuple[str, ...]
+    guess: float | None = None
 
 
 class Origin(msgspec.Struct, frozen=True, kw_only=True):

@@ -83,6 +83,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
         require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
         require_within("center", self.center or 0, 0, self.columns - 1)
+        require_within("center_guess", self.center_guess or 0, 0, self.columns - 1)
         require_within("fps", self.fps, 0.001, 1e6)
         require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
         require_within("lost_frames", self.lost_frames, 0, 1e9)

@@ -17,9 +17,10 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
+from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.messages.workers import Usage
-from slicefarm.model.recipe import Flaws
+from slicefarm.model.recipe import Flaws, detector_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk, Job
@@ -55,7 +56,9 @@ class Computer:
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         """Chunks are added in the order of these calls."""
         job = chunk.job
-        work = len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
+        if not job.position and job.computing == len(chunk.frames):  # An earlier pass is over.
+            self._sums.pop(job, None)
+        work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.scan.settings.updates(*work)
         frames = self._unpacker.submit(unpack_bands, chunk.frames, range(len(job.band)), job.scan.settings)
         elapsed_s = await self._run(lambda: self._add(chunk, frames, updates))
@@ -67,20 +70,28 @@ class Computer:
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
-    def final_slice(self, job: Job[Pixels], row: int) -> Rounded:
-        """Any thread may call this, once the job is summed."""
-        return RunningSum.final(*self._sums[job].at(row - job.task.start))
+    def sectors(self, job: Job[Pixels], row: int) -> list[bytes]:
+        """Those that are finished so far."""
+        return self._sums[job].sectors(row - job.task.start) if job.in_sectors and job.position else []
+
+    def final_slice(self, job: Job[Pixels], row: int) -> Closed | None:
+        """Any thread may call this, once the job is summed. None if the row needs another pass."""
+        self._sums[job].take_center(job.scan.settings.known_center)
+        return self._sums[job].close(row - job.task.start)
 
     def estimate(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
-        return RunningSum.estimate(*self._sums[job].at(row - job.task.start))
+        return self._sums[job].estimate(row - job.task.start)
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
-        return RunningSum.flaws(*self._sums[job].at(row - job.task.start))
+        return self._sums[job].flaws(row - job.task.start)
 
     def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
         """Any thread may call this. It waits for a chunk that is being added to this sum, but for no other."""
-        return RunningSum.preview(*self._sums[job].at(row - job.task.start))
+        center, stand_ins = job.scan.settings.center, job.scan.stand_ins
+        return self._sums[job].preview(
+            row - job.task.start, stand_ins.center if center is None and stand_ins else center
+        )
 
     async def reserve(self, size_bytes: int) -> None:
         """Makes this much memory ready for sums, and half as much for buffers. Adding goes on meanwhile."""
@@ -96,7 +107,9 @@ class Computer:
 
     def _new_sum(self, job: Job[Pixels]) -> Sums:
         slices = job.task.rows if job.scan.sweep else job.scan.whole_slices(job.task)
-        sums = Sums(job.scan.detector, slices, self._threads, job.scan.sweep, job.scan.centers_by_value)
+        exact = [row - job.task.start for row in job.exact_rows]
+        settings = detector_of(job.settings, job.scan.origin)
+        sums = Sums(settings, slices, self._threads, job.scan.sweep, job.scan.centers_by_value, exact)
         if job.scan.settings.margin_rows:  # Its margins were planned into the memory that earlier sums have left.
             self._threads.memory.lend()
         return sums

@@ -1,6 +1,6 @@
 """What a worker should fetch, compute and return next. Pure: the stages ask for a step, do it, and say how it went.
 
-Frames may be fetched in any order, but are computed strictly by position, which is what makes the bytes the same
+Frames may be fetched in any order, but are computed in one fixed order, which is what makes the bytes the same
 everywhere. Each stage serves the most urgent job that it can, so a job that waits for frames holds no core.
 """
 
@@ -8,7 +8,7 @@ import functools
 import heapq
 import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -25,6 +25,7 @@ from slicefarm.model.messages.workers import WINDOW_S, ScanNews, StandIns, Windo
 from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
+from slicefarm.model.sectors import in_sectors, is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.paces import Pace
 
@@ -106,7 +107,7 @@ class KnownScan:
         if not self._has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
             return False
         before = self.settings
-        self.settings = skipping_blanks(replace(self.declared, center=before.center), self._blanks)
+        self.settings = skipping_blanks(with_found_center(self.declared, before.center), self._blanks)
         self._has_new_blanks = False
         return self.settings != before
 
@@ -126,10 +127,12 @@ class KnownScan:
         """The detector's rows that are fetched for it."""
         return self.detector.with_margins(self.whole_slices(task))
 
-    def kind_at(self, position: int) -> tuple[FrameKind, int]:
-        """The kind of this frame, and the position at which that kind ends."""
-        ends = ((kind, self.settings.position(kind, self.settings.count(kind))) for kind in FRAME_KINDS)
-        return next((kind, end) for kind, end in ends if position < end)
+    def frame_order(self, closes_late: bool) -> list[tuple[FrameKind, int]]:
+        """Each frame's kind and position, as a sum takes them."""
+        kinds = [kind for kind in FRAME_KINDS for _ in range(self.settings.count(kind))]
+        frames, first = [(kind, position) for position, kind in enumerate(kinds)], len(kinds) - self.settings.angles
+        early = first - closes_late * late_flats(self.settings)
+        return frames[:early] + frames[first:] + frames[early:first]
 
 
 @dataclass(eq=False)
@@ -145,7 +148,7 @@ class Job(Generic[Pixels]):
     fetching: set[int] = field(default_factory=set)
     staged: dict[int, Pixels] = field(default_factory=dict)
     position: int = 0
-    """Every frame before this one is in the running sum."""
+    """So many frames of its `order` are in the running sum."""
     computing: int = 0
     """How many frames from there on have been handed out to be added."""
     fetched_at_s: float = float("-inf")
@@ -161,6 +164,33 @@ class Job(Generic[Pixels]):
     cut_rows: set[int] = field(default_factory=set)
     cutting: set[int] = field(default_factory=set)
     """Rows whose early layer was begun, and those of them whose layer is not on the stores yet."""
+    kept: dict[int, Pixels] = field(default_factory=dict)
+    """Frames that are summed in sectors, in case the exact pass needs them. They give way to any that are staged."""
+    unclosed_rows: set[int] = field(default_factory=set)
+    """Rows that its sums have turned out not to give."""
+    exact_rows: frozenset[int] = frozenset()
+    """If there are any, it is summing only these, in the exact pass."""
+
+    def __post_init__(self) -> None:
+        self.choose_method()
+
+    def choose_method(self) -> None:
+        """By what is known now. Once a frame is added, the choice stays."""
+        self.settings = self.scan.settings
+        self.in_sectors = in_sectors(self.scan.settings) and not self.exact_rows
+        self.order = self.scan.frame_order(self.in_sectors and not self.scan.sweep)
+
+    def coming(self, count: int) -> list[int]:
+        """The positions of the next frames to be added."""
+        return [position for _, position in self.order[self.position : self.position + count]]
+
+    def begin_again(self) -> None:
+        """For the unclosed rows. Those of an exact pass had been returned and were lost, and so need sectors."""
+        self.started_rows -= self.unclosed_rows
+        self.exact_rows, self.unclosed_rows = frozenset(() if self.exact_rows else self.unclosed_rows), set()
+        self.position, self.staged, self.kept = 0, self.kept, {}
+        self.unfetched = sorted(self.scan.frames.keys() - self.staged.keys())
+        self.choose_method()
 
     @property
     def first_slice(self) -> int:
@@ -173,12 +203,15 @@ class Job(Generic[Pixels]):
 
     @property
     def computable(self) -> bool:
-        """Without a centre it can only be staged."""
-        return self.scan.settings.center is not None
+        """Without a centre it can only be staged, unless it is summed in sectors."""
+        return self.scan.settings.center is not None or (self.in_sectors and not self.scan.sweep)
 
     @property
     def projections(self) -> int:
-        return max(0, self.position - self.scan.settings.position("projections", 0))
+        (kind, position), settings = self.order[self.position - 1], self.scan.settings
+        if self.position and kind == "projections":
+            return position + 1 - settings.position(kind, 0)
+        return settings.angles if 0 < self.position != position + 1 else 0
 
     @property
     def progress(self) -> Progress:
@@ -191,7 +224,7 @@ class Job(Generic[Pixels]):
 
     @property
     def summed(self) -> bool:
-        return self.position == self.scan.settings.frames
+        return self.position == self.scan.settings.frames and self.scan.settings.center is not None
 
     @property
     def band_bytes(self) -> int:
@@ -216,7 +249,7 @@ class Job(Generic[Pixels]):
         """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
         awaited = self.scan.awaited
         alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
-        room = 0 if first in self.cut_rows else slices_per_batch(self.scan.settings.slice_bytes) - 1
+        room = 0 if self.in_sectors or first in self.cut_rows else slices_per_batch(self.scan.settings.slice_bytes) - 1
         others = heapq.nsmallest(
             room, (row for row in alike if row not in self.cut_rows), key=lambda row: abs(row - first)
         )
@@ -235,11 +268,14 @@ class Job(Generic[Pixels]):
     @property
     def is_behind(self) -> bool:
         """More frames are ready to be added than come at once."""
-        return len(self.staged) > (_CHUNKS_AHEAD + 1) * self.chunk_angles and self.position in self.staged
+        return len(self.staged) > (_CHUNKS_AHEAD + 1) * self.chunk_angles and self.is_next_in(self.staged)
+
+    def is_next_in(self, positions: Container[int]) -> bool:
+        return any(position in positions for position in self.coming(1))
 
     def lined_up(self, most: int) -> int:
         """How many frames from the next one on are staged or on their way, without a gap."""
-        coming = (p in self.staged or p in self.fetching for p in range(self.position, self.position + most))
+        coming = (p in self.staged or p in self.fetching for p in self.coming(most))
         return sum(itertools.takewhile(bool, coming))
 
 
@@ -351,29 +387,52 @@ class Conveyor(Generic[Pixels]):
             heapq.heappush(job.unfetched, position)
             job.rests_until_s = now_s + RETRY_S
         job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
+        room_bytes = self._room_bytes()
+        for keeper in self.jobs.values():
+            while keeper.kept and len(keeper.kept) * keeper.band_bytes > room_bytes:
+                keeper.kept.popitem()
+            room_bytes -= len(keeper.kept) * keeper.band_bytes
 
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """Chunks must be added in the order in which they are handed out."""
         for job in self.jobs.values():
-            if (start := job.position + job.computing) in job.staged and job.computable:
-                kind, end = job.scan.kind_at(start)
+            if not job.position + job.computing and job.settings is not job.scan.settings:
+                job.choose_method()
+            coming = job.order[(start := job.position + job.computing) : start + job.chunk_angles]
+            if coming and coming[0][1] in job.staged and job.computable:
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
-                stop = min(end, start + min(job.chunk_angles, max(1, affordable)))
-                frames = [job.staged[p] for p in itertools.takewhile(job.staged.__contains__, range(start, stop))]
+                kind, alike = next(itertools.groupby(coming[: max(1, affordable)], key=lambda frame: frame[0]))
+                ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
+                frames = [job.staged[position] for position in ready]
                 job.computing += len(frames)
                 return ComputeChunk(job, kind, frames)
         return None
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
-        chunk.job.computing -= len(chunk.frames)
-        for _ in chunk.frames:
-            del chunk.job.staged[chunk.job.position]
-            chunk.job.position += 1
+        job, count = chunk.job, len(chunk.frames)
+        added = {position: job.staged.pop(position) for position in job.coming(count)}
+        job.computing, job.position = job.computing - count, job.position + count
+        if job.in_sectors and is_corrected_late(job.scan.settings):
+            job.kept |= added
+
+    def cannot_close(self, batch: Return[Pixels], rows: list[int]) -> None:
+        """Some of its rows need another pass over the frames."""
+        batch.job.unclosed_rows.update(rows)
+        batch.rows = [row for row in batch.rows if row not in rows]
+        if not batch.rows:
+            self.returned(batch)
+
+    def begin_other_passes(self) -> None:
+        """A job's sums are needed until the rows that they do give have been told."""
+        for job in (job for job in self.jobs.values() if job.unclosed_rows):
+            others = job.started_rows - job.unclosed_rows
+            if not job.rows_to_return() and others <= job.told_rows:
+                job.begin_again()
 
     def waits_for_data(self) -> bool:
         """There is nothing to compute, and some job's next frame is on its way here."""
-        busy = any(job.position in job.staged and job.computable for job in self.jobs.values())
-        return not busy and any(job.position in job.fetching for job in self.jobs.values())
+        busy = any(job.is_next_in(job.staged) and job.computable for job in self.jobs.values())
+        return not busy and any(job.is_next_in(job.fetching) for job in self.jobs.values())
 
     def may_calibrate(self, busy_share: float) -> bool:
         """A slow detector's steps are too short to show the speed, and its scan may last for hours."""
@@ -433,7 +492,8 @@ class Conveyor(Generic[Pixels]):
         if self.returns or any(job.is_behind for job in self._computable()):
             return None
         for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 3):
-            jobs, layer_bytes = self._computable(scan), FIRST_LAYER * scan.settings.packed_slice_bytes
+            jobs = [job for job in self._computable(scan) if not (job.in_sectors or job.exact_rows or scan.sweep)]
+            layer_bytes = FIRST_LAYER * scan.settings.packed_slice_bytes
             bytes_per_s = min(_CUTTING_PACE * scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
             uncut = sum(len(job.task.rows) - len(job.cut_rows) for job in jobs)
             is_time = uncut * layer_bytes / bytes_per_s >= scan.left_s - _CUTS_END_S
@@ -506,7 +566,7 @@ class Conveyor(Generic[Pixels]):
             for position in new_positions if job.scan is scan else ():
                 heapq.heappush(job.unfetched, position)
         if scan.settings.center is None and news.center is not None:
-            scan.settings = replace(scan.settings, center=news.center)
+            scan.settings = with_found_center(scan.settings, news.center)
         scan.centers_by_value = news.centers_by_value or scan.centers_by_value
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
         scan.from_archive, scan.windows, scan.stand_ins = (

@@ -162,6 +162,7 @@ class _Worker:
         """Each step's locals end with it, so a finished job's memory is freed at once."""
         while True:
             await step()
+            self._conveyor.begin_other_passes()
             self._news.ring()
 
     async def _keep_in_touch(self) -> None:
@@ -214,13 +215,17 @@ class _Worker:
             await self._pack(batch)
 
     async def _pack(self, batch: Return[Pixels]) -> None:
-        def pack(row: int) -> tuple[Packed, tuple[str, ...]]:
+        def pack(row: int) -> tuple[Packed, tuple[str, ...]] | None:
             with self._computer.witness.busy_with(batch.job.scan.work):
-                final = self._computer.final_slice(batch.job, row)
+                if not (closed := self._computer.final_slice(batch.job, row)):
+                    return None
+                final = closed.final
                 return self._layering.last_layer(batch.job, row, final) or (pack_slice(slot("slices", row), *final), ())
 
-        packed = await asyncio.wrap_future(self._packers.submit(lambda: list(map(pack, batch.rows))))
-        batch.slices, batch.holders = [each for each, _ in packed], packed[0][1]
+        packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
+        self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
+        if closed := [each for each in packed.values() if each]:
+            batch.slices, batch.holders = [each for each, _ in closed], closed[0][1]
 
     async def _cut_a_layer(self) -> None:
         job, row = await self._news.until(lambda: self._conveyor.next_cut(self._cores))

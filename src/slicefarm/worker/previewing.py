@@ -29,7 +29,9 @@ from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.work import Preview, Task
+from slicefarm.model.messages.workers import StandIns
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
+from slicefarm.model.sectors import in_sectors, with_found_center
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell
@@ -85,13 +87,19 @@ class _Order:
 
     @property
     def summed(self) -> Job[Pixels] | None:
-        return self.job if self.job and self.job.projections else None
+        """The job, if its sums can show this row about the centre that a preview should have."""
+        job, settings, stand_ins = self.job, self.scan.settings, self.scan.stand_ins
+        if not job or not job.projections or self.row not in (job.exact_rows or job.task.rows):
+            return None
+        if settings.center is None:
+            return job if stand_ins and in_sectors(with_found_center(settings, stand_ins.center)) else None
+        return job if not job.in_sectors or in_sectors(settings) else None
 
     @property
     def lags(self) -> bool:
         count, fps = len(self.saved["projections"]), self.scan.settings.fps
         least = max(1, count - max(_USUAL_LAG_S * fps, _LAGGING_SHARE * count)) if self.scan.stand_ins else 1
-        return not self.job or self.job.projections < least
+        return not self.summed or self.summed.projections < least
 
     def picture_bytes(self, settings: ScanSettings) -> int:
         side = min(self.size, settings.slice_columns)
@@ -171,6 +179,8 @@ class Previewer:
             async with self._room.taking(sketch[1] + kept_bytes):
                 made = await self._compute(order, await self._sketch(order, sketch[0]))
         elif order.summed and (needed_bytes := order.picture_bytes(scan.settings)) <= self._room.size_bytes:
+            if scan.settings.center is None and scan.stand_ins:
+                order.assumed.append(_about_center(scan.stand_ins))
             async with self._room.taking(needed_bytes):
                 made = await self._compute(order, functools.partial(self._computer.preview, order.summed, row))
         elif order.summed or (scan.stand_ins and order.saved["projections"][1:]):
@@ -216,7 +226,9 @@ class Previewer:
         staged, fetched = job.staged if job else {}, dict[int, Pixels]()
         for count in (most, min(most, _MOST_FETCHED_ANGLES)):
             planned = _spread(come, count)
-            wanted = planned[bisect_left(planned, summed.position) if summed else 0 :]
+            wanted = planned[
+                bisect_left(planned, settings.position("projections", summed.projections if summed else 0)) :
+            ]
             if len(lacking := [position for position in wanted if position not in staged]) <= _MOST_FETCHED_ANGLES:
                 break
         staged = {position: staged[position] for position in wanted if position in staged}
@@ -235,7 +247,7 @@ class Previewer:
         if settings.center is None:
             settings = replace(settings, center=stand_ins.center)
             order.columns = settings.slice_columns
-            assumed.append(f"The centre, {stand_ins.center:g}, is {stand_ins.center_source}.")
+            assumed.append(_about_center(stand_ins))
         references = {kind: await self._references(scan, kind, saved[kind], band, assumed) for kind in FRAME_KINDS[:2]}
         first, skipped_rows = settings.position("projections", 0), band.start - job.band.start if job else 0
 
@@ -323,6 +335,10 @@ def _for_a_sketch(
     columns, center = few.columns // joined, max(0, (few.known_center + 0.5) / joined - 0.5)
     width = min(few.slice_columns // joined, 2 * columns)
     return replace(few, columns=columns, center=min(center, columns - 1), slice_width=width, dtype="float32"), joined
+
+
+def _about_center(stand_ins: StandIns) -> str:
+    return f"The centre, {stand_ins.center:g}, is {stand_ins.center_source}."
 
 
 def _saved(scan: KnownScan, kind: FrameKind) -> list[int]:

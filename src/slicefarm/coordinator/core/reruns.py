@@ -31,9 +31,9 @@ def plan_rerun(
     # A centre that was found with other angles or flats, or another tilt, is searched for again.
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
-        settings = replace(settings, center=kept.center)
+        settings = replace(settings, center=kept.center, center_guess=kept.guess)
     elif not _moves_center(asked, lender is not None):
-        settings = replace(settings, center=source.settings.center)
+        settings = replace(settings, center=source.settings.center, center_guess=source.settings.center_guess)
     changes = undone_in_reruns(source.header) | given(asked)
     changes["metadata"] = joined(settings.metadata, asked.metadata)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
@@ -87,7 +87,7 @@ def _center_of(rerun: Scan) -> KeptCenter | None:
     if rerun.origin and _tries_centers(rerun.origin.asked):
         return rerun.origin.before_sweep or None
     center = rerun.settings.center
-    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)))
+    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)), rerun.settings.center_guess)
 
 
 def _tries_centers(asked: Rerun) -> bool:

@@ -20,6 +20,7 @@ from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+from slicefarm.model.sectors import with_found_center
 
 log = logging.getLogger(__name__)
 
@@ -70,7 +71,7 @@ class ScanRecords:
     def settings(self) -> ScanSettings:
         """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
         if self.blanks and self._skipping != (len(self.blanks), self.header.engine):
-            centered = replace(self.declared, center=self._settings.center)
+            centered = with_found_center(self.declared, self._settings.center)
             self._settings = skipping_blanks_as(self.header.engine, centered, self.blanks)
             self._skipping = len(self.blanks), self.header.engine
         return self._settings
@@ -207,7 +208,7 @@ class ScanRecords:
 
     def use_found_center(self) -> None:
         if self.search and self.settings.center is None:
-            self._settings = replace(self.settings, center=self.search.center)
+            self._settings = with_found_center(self.settings, self.search.center)
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))

@@ -118,7 +118,7 @@ typedef struct {
     History *histories;      /* One for each row, or NULL to take every line as good. */
     Reading *readings;       /* One for each line. */
     Complex *spectra;        /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
-    float *sums;             /* (row, tile, down, across, 2) */
+    float *sums;             /* (row, tile, down, across, 2). If NULL, the spectra are laid out for a sheet. */
     bool measured;           /* The readings are given, and are those of the lines before phase retrieval. */
 } Chunk;
 
@@ -135,6 +135,13 @@ typedef struct {
     float *re, *im, *counted; /* Scratch: a value for each row, with room for the widest sum on both sides. */
 } Retrieval;
 
+static inline int smaller(int a, int b) { return a < b ? a : b; }
+static inline int larger(int a, int b) { return a > b ? a : b; }
+static inline size_t round_up(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }
+static inline int wrap(int index, int size) { return (index % size + size) % size; }
+
+#include "sectors.h"
+
 /* The same arithmetic, compiled for one instruction set. Workspaces are aligned to cache lines. */
 typedef struct {
     int lanes;
@@ -143,13 +150,10 @@ typedef struct {
     void (*spread)(const Chunk *chunk, int tile, int first_row, int rows);
     void (*invert)(const Plan *plan, const float *sum, float scale, float *slice, void *workspace);
     void (*retrieve)(const Retrieval *task, int angle);
+    SectorKernels sectors;
 } Kernels;
 
 extern const Kernels portable_kernels, avx2_kernels, avx512_kernels;
-
-static inline int smaller(int a, int b) { return a < b ? a : b; }
-static inline size_t round_up(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }
-static inline int wrap(int index, int size) { return (index % size + size) % size; }
 
 /* The FFT's passes. Ending on 4 rather than 2 halves the number of the shortest loops. */
 static inline int radix_of(int size) { return size % 5 == 0 ? 5 : size % 3 == 0 ? 3 : size == 8 || size == 2 ? 2 : 4; }
@@ -188,6 +192,8 @@ typedef struct Team Team;
 Team *team_new(int threads);
 void team_free(Team *team);
 bool team_add(Team *team, const Kernels *kernels, Chunk chunk);
+typedef void (*Piece)(const void *task, size_t index, void *workspace);
+bool team_each(Team *team, Piece work, const void *task, size_t count, size_t workspace_bytes);
 
 /* What rounding did, in steps: the sum of the squared changes, the largest change, and the largest value. */
 typedef struct {

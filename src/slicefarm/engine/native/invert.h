@@ -41,10 +41,10 @@ TARGET static void turn_strip(const Plan *plan, const Point *points, int first_c
 }
 
 /* Adds the mirrored half of the spectrum. Columns are then real, so one transform does two of them. */
-TARGET static void complete_columns(const Plan *plan, const Pair *pairs, Point *points) {
+TARGET static void complete_columns(const Plan *plan, const Pair *pairs, int first_across, int cells, Point *points) {
     const int size = plan->grid_fft.size;
     memset(points, 0, size * sizeof *points);
-    for (int across = -WINDOW; across < (int)cells_across(plan) - WINDOW; across++, pairs++) {
+    for (int across = first_across; across < first_across + cells; across++, pairs++) {
         int own = across < 0 ? across + size : across, mirrored = own ? size - own : 0;
         points[own] = plus(points[own], plus_i(pairs->even, pairs->odd));
         points[mirrored] = plus(points[mirrored], conjugate(minus_i(pairs->even, pairs->odd)));
@@ -53,12 +53,14 @@ TARGET static void complete_columns(const Plan *plan, const Pair *pairs, Point *
 
 static inline bool in_circle(int columns, int x, int y) { return 4 * (x * x + y * y) <= columns * columns; }
 
-TARGET static void write_columns(const Plan *plan, const Point *points, int first_column, float scale, float *slice) {
+TARGET static void write_columns(const Plan *plan, const Point *points, int first_column, float scale, float step,
+                                 float *slice) {
     const int columns = plan->slice_columns, size = plan->grid_fft.size;
     const int x = first_column - columns / 2, count = smaller(2 * LANES, columns - first_column);
     for (int row = 0; row < columns; row++) {
         int y = columns / 2 - 1 - row;
         Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
+        if (step) point = (Point){nearest_whole(point.re / step) * step, nearest_whole(point.im / step) * step};
         float *to = slice + (size_t)row * columns + first_column, pixels[2 * LANES];
         if (count == 2 * LANES && in_circle(columns, x, y) && in_circle(columns, x + count - 1, y)) {
             store_zipped(to, point.re, point.im);
@@ -69,19 +71,30 @@ TARGET static void write_columns(const Plan *plan, const Point *points, int firs
     }
 }
 
+/* `pairs` are (column / (2 * LANES), cell), from this strip's first cell on. */
+TARGET static void invert_strip(const Plan *plan, Point *points, int cells, Pair *pairs) {
+    transform(&plan->grid_fft, points);
+    for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells)
+        turn_strip(plan, points, column, pairs);
+}
+
+/* With a step, the pixels are rounded to it. */
+TARGET static void invert_columns(const Plan *plan, const Pair *pairs, int first_across, int cells, Point *points,
+                                  float scale, float step, float *slice) {
+    for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells) {
+        complete_columns(plan, pairs, first_across, cells, points);
+        transform(&plan->grid_fft, points);
+        write_columns(plan, points, column, scale, step, slice);
+    }
+}
+
 TARGET static void invert(const Plan *plan, const float *sum, float scale, float *slice, void *workspace) {
     const int cells = (int)cells_across(plan);
     Point *points = workspace;
-    Pair *pairs = (Pair *)(points + plan->grid_fft.size); /* (column / (2 * LANES), cell) */
+    Pair *pairs = (Pair *)(points + plan->grid_fft.size);
     for (int cell = 0; cell < cells; cell += LANES) {
         gather_strip(plan, sum, cell - WINDOW, points);
-        transform(&plan->grid_fft, points);
-        for (int column = 0; column < plan->slice_columns; column += 2 * LANES)
-            turn_strip(plan, points, column, pairs + column / (2 * LANES) * cells + cell);
+        invert_strip(plan, points, cells, pairs + cell);
     }
-    for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells) {
-        complete_columns(plan, pairs, points);
-        transform(&plan->grid_fft, points);
-        write_columns(plan, points, column, scale, slice);
-    }
+    invert_columns(plan, pairs, -WINDOW, cells, points, scale, 0, slice);
 }

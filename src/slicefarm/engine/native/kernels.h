@@ -10,6 +10,11 @@
 #include "invert.h"
 #include "lines.h"
 #include "paganin.h"
+#include "rings.h"
 #include "spread.h"
 
-const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve};
+#include "cell_codec.h"
+#include "sheet.h"
+
+const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve,
+                         {spread_tile, flatten_run, encode, decode, tabulate, subtract_rings}};

@@ -22,6 +22,34 @@ INLINE Point filtered(Point a, const Complex *const responses[LANES], bool sweep
     return (Point){a.re * re - a.im * im, a.re * im + a.im * re};
 }
 
+/* Where the lanes' lines go. `rows` are those of a bundle, or 0 if each row has a grid of its own. */
+typedef struct {
+    float *first;
+    size_t samples;
+    int lines, rows;
+} Spectra;
+
+INLINE void store_in_bundle(const Spectra *to, int k, Point sample, const int rows) {
+    const int count = rows < LANES ? rows : LANES;
+    UNROLLED for (int line = 0; line < LANES; line += count) {
+        if (line >= to->lines) return;
+        float *re = to->first + 2 * (line * to->samples + k * rows);
+        memcpy(re, (float *)&sample.re + line, count * sizeof *re);
+        memcpy(re + rows, (float *)&sample.im + line, count * sizeof *re);
+    }
+}
+
+INLINE void store_sample(const Spectra *to, int k, Point sample) {
+    switch (to->rows) {
+        case 0: store_zipped(to->first + 2 * k * LANES, sample.re, sample.im); break;
+        case 1: store_in_bundle(to, k, sample, 1); break;
+        case 2: store_in_bundle(to, k, sample, 2); break;
+        case 4: store_in_bundle(to, k, sample, 4); break;
+        case 8: store_in_bundle(to, k, sample, 8); break;
+        default: store_in_bundle(to, k, sample, BUNDLE);
+    }
+}
+
 /* A line's even samples are the real parts and its odd samples the imaginary parts. Packing two lines into one
  * transform instead would make the rounding of each depend on the other. */
 TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int lines, void *workspace) {
@@ -57,11 +85,12 @@ TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int li
     memset(samples + column, 0, (2 * size - column) * sizeof *samples);
     transform(&plan->line_fft, points);
 
-    Complex *spectra = chunk->spectra + first_line * plan->samples;
+    const int rows = chunk->sums ? 0 : chunk->frames.rows, row = rows ? first_line % rows : 0;
+    const Spectra to = {(float *)(chunk->spectra + (first_line - row) * plan->samples) + row, plan->samples, lines, rows};
     for (int k = 0; k < size; k++) {
         Point own = filtered(points[place[k]], responses, sweep, 2 * k);
         Point sample = plus(own, filtered(conjugate(points[place[k ? size - k : 0]]), responses, sweep, 2 * k + 1));
-        store_zipped(spectra + k * LANES, sample.re * re_weights, sample.im * im_weights);
+        store_sample(&to, k, (Point){sample.re * re_weights, sample.im * im_weights});
     }
-    memset(spectra + size * LANES, 0, (plan->samples - size) * LANES * sizeof *spectra);
+    for (int k = size; k < plan->samples; k++) store_sample(&to, k, (Point){0});
 }

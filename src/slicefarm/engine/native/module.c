@@ -1,44 +1,9 @@
 /* The Python face of the native code, typed in _native.pyi. Whatever could move a pointer is checked here. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdlib.h>
-#include <string.h>
-
-#include "engine.h"
-
-static const char PLAN[] = "slicefarm plan", TEAM[] = "slicefarm team";
+#include "module.h"
 
 /* Fastest first. */
 static const char *const INSTRUCTION_SETS[] = {"avx512", "avx2", "portable"};
 
-/* NULL if this CPU cannot run them. */
-static const Kernels *kernels_named(const char *name) {
-#ifdef __x86_64__
-    if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512f")) return &avx512_kernels;
-    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &avx2_kernels;
-#endif
-    return strcmp(name, "portable") ? NULL : &portable_kernels;
-}
-
-static bool require(bool condition, const char *complaint) {
-    if (!condition) PyErr_SetString(PyExc_ValueError, complaint);
-    return condition;
-}
-
-/* Every item consists of four-byte numbers. */
-static bool holds(const Py_buffer *buffer, size_t count, size_t item_bytes) {
-    return (size_t)buffer->len == count * item_bytes && (uintptr_t)buffer->buf % sizeof(float) == 0;
-}
-
-static bool holds_floats(const Py_buffer *buffer, size_t count) { return holds(buffer, count, sizeof(float)); }
-
-static int to_kernels(PyObject *name, void *kernels) {
-    const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
-    return text && require((*(const Kernels **)kernels = kernels_named(text)), "This CPU lacks that instruction set");
-}
-
-static int to_plan(PyObject *capsule, void *plan) { return !!(*(Plan **)plan = PyCapsule_GetPointer(capsule, PLAN)); }
-static int to_team(PyObject *capsule, void *team) { return !!(*(Team **)team = PyCapsule_GetPointer(capsule, TEAM)); }
 static void drop_team(PyObject *capsule) { team_free(PyCapsule_GetPointer(capsule, TEAM)); }
 
 static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
@@ -62,18 +27,6 @@ static PyObject *new_team(PyObject *module, PyObject *arguments) {
     return capsule;
 }
 
-/* The number of items in a table, or -1 if it is not whole or is absurdly long. */
-static int items_in(PyObject *table, size_t item_bytes) {
-    size_t bytes = PyBytes_Size(table);
-    return bytes % item_bytes || bytes / item_bytes > 1 << 20 ? -1 : (int)(bytes / item_bytes);
-}
-
-static bool suits_fft(int size, int columns) {
-    if (size < columns || size < 2 * MAX_LANES || size > 2 * MAX_COLUMNS) return false;
-    while (size % radix_of(size) == 0) size /= radix_of(size);
-    return size == 1;
-}
-
 /* A longer step would lead a bunch's last sample off the kernel's table. */
 static bool steps_fit(const Plan *plan) {
     const int64_t longest = ((OFFSET_CELLS - 1ll) << FRACTION_BITS) / (BUNCH - 1);
@@ -88,17 +41,6 @@ static bool tiles_fit(const Plan *plan) {
     for (const Tile *tile = plan->tiles; tile < plan->tiles + plan->tile_count; tile++)
         if (tile->across < -WINDOW || tile->across > size || tile->down < -size || tile->down > size) return false;
     return true;
-}
-
-static void list_places(Fft *fft, int *place) {
-    fft->place = place;
-    for (int k = 0; k < fft->size; k++) {
-        place[k] = 0;
-        for (int size = fft->size, digits = k, radix; size > 1; digits /= radix) {
-            size /= radix = radix_of(size);
-            place[k] += digits % radix * size;
-        }
-    }
 }
 
 static void drop_plan(PyObject *capsule) {
@@ -119,8 +61,8 @@ static PyObject *new_plan(PyObject *module, PyObject *arguments) {
         .slice_columns = slice_columns,
         .angles = items_in(rays, sizeof(Ray)),
         .tile_count = items_in(tiles, sizeof(Tile)),
-        .line_fft = {items_in(line_twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(line_twiddles), NULL},
-        .grid_fft = {items_in(grid_twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(grid_twiddles), NULL},
+        .line_fft = fft_of(line_twiddles),
+        .grid_fft = fft_of(grid_twiddles),
         .rays = (const Ray *)PyBytes_AsString(rays),
         .tiles = (const Tile *)PyBytes_AsString(tiles),
         .kernel = (const float *)PyBytes_AsString(kernel),
@@ -187,10 +129,6 @@ static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, cons
     return true;
 }
 
-static void release(Py_buffer *const buffers[]) {
-    while (*buffers) PyBuffer_Release(*buffers++);
-}
-
 static PyObject *correct(PyObject *module, PyObject *arguments) {
     const Kernels *kernels;
     Frames frames;
@@ -247,7 +185,7 @@ static PyObject *retrieve(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*Sy*y*iw*w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling,
                           &twiddles, &counts, &weights, &task.first_row, &readings, &lines))
         return NULL;
-    task.fft = (Fft){items_in(twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(twiddles), NULL};
+    task.fft = fft_of(twiddles);
     bool done = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
                 describe_frames(&pixels, &dark, &gain, &ceiling, &task.frames);
     const size_t angles = task.frames.angles, rows = done ? readings.len / sizeof(Reading) / angles : 0;
@@ -275,13 +213,13 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
     Team *team;
     const Kernels *kernels;
     const Plan *plan;
-    int first_angle, measured = false;
+    int first_angle, measured = false, bundled = false;
     Frames frames;
     PyObject *array;
     Py_buffer pixels = {0}, dark, gain, ceiling, response, shares, weights, histories, readings, sums;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*|p", to_team, &team, to_kernels, &kernels, to_plan, &plan,
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*|pp", to_team, &team, to_kernels, &kernels, to_plan, &plan,
                           &first_angle, &array, &dark, &gain, &ceiling, &response, &shares, &weights, &histories,
-                          &readings, &sums, &measured))
+                          &readings, &sums, &measured, &bundled))
         return NULL;
     const size_t centers = shares.len / sizeof(float) / plan->columns;
     bool done =
@@ -292,15 +230,16 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
         require((centers == 1 || centers == (size_t)frames.rows) && holds_floats(&shares, centers * plan->columns) &&
                     holds_floats(&response, centers * plan->line_fft.size * 4),
                 "There must be a response and shares for all rows, or for each") &&
-        require(holds_floats(&sums, frames.rows * sum_floats(plan)) &&
+        require(!bundled || is_bundle(frames.rows), "These rows are no bundle") &&
+        require(holds_floats(&sums, frames.rows * (bundled ? (size_t)frames.angles * 2 * plan->samples : sum_floats(plan))) &&
                     (!weights.len || holds_floats(&weights, (size_t)frames.angles * frames.rows)) &&
                     (!histories.len || holds(&histories, frames.rows, sizeof(History))) &&
                     holds(&readings, (size_t)frames.angles * frames.rows, sizeof(Reading)),
                 "The weights, histories, readings and sums must fit the frames");
     if (done) {
         Chunk chunk = {plan, first_angle, frames, centers > 1, response.buf, shares.buf,
-                       weights.len ? weights.buf : NULL, histories.len ? histories.buf : NULL, readings.buf, NULL,
-                       sums.buf, measured};
+                       weights.len ? weights.buf : NULL, histories.len ? histories.buf : NULL, readings.buf,
+                       bundled ? sums.buf : NULL, bundled ? NULL : sums.buf, measured};
         PyThreadState *state = PyEval_SaveThread();
         done = team_add(team, kernels, chunk);
         PyEval_RestoreThread(state);
@@ -382,6 +321,12 @@ static PyMethodDef functions[] = {
     {"invert", invert, METH_VARARGS, NULL},
     {"sum_of_squares", squares, METH_VARARGS, NULL},
     {"round_to_step", round_values, METH_VARARGS, NULL},
+    {"spread_sheet", spread_sheet, METH_VARARGS, NULL},
+    {"flatten_sheet", flatten_sheet, METH_VARARGS, NULL},
+    {"encode_cells", encode_cells, METH_VARARGS, NULL},
+    {"decode_sectors", decode_sectors, METH_VARARGS, NULL},
+    {"tabulate_rings", tabulate_rings, METH_VARARGS, NULL},
+    {"subtract_rings", subtract_rings, METH_VARARGS, NULL},
     {0},
 };
 

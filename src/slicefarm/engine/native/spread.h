@@ -28,6 +28,21 @@ INLINE Weights weights_at(const Plan *plan, int64_t offset) {
     return weights;
 }
 
+/* Gives the weights of the bunch from `sample` on. Returns its first cell in the tile, or -1 if it is another tile's. */
+INLINE int place_window(const Plan *plan, const Ray *ray, Tile tile, int sample, Weights *across_weights,
+                        Weights *down_weights) {
+    const int64_t one = 1ll << FRACTION_BITS;
+    int64_t across = plan->ray_origin + sample * ray->across - tile.across * one;
+    int64_t down = plan->ray_origin + sample * ray->down - tile.down * one;
+    int64_t left = window_start(across, ray->across), top = window_start(down, ray->down);
+    if (left < 0 || left >= TILE || top < 0 || top >= TILE) return -1;
+    UNROLLED for (int n = 0; n < BUNCH; n++) {
+        across_weights[n] = weights_at(plan, across + n * ray->across - left * one);
+        down_weights[n] = weights_at(plan, down + n * ray->down - top * one);
+    }
+    return (int)(top * SIDE + left);
+}
+
 INLINE void add_to_window(float *cells, const Complex *samples, const Weights across[], const Weights down[]) {
     UNROLLED for (int v = 0; v < WINDOW_VECTORS; v++) {
         Floats spread_across[BUNCH];
@@ -51,7 +66,6 @@ TARGET static void spread(const Chunk *chunk, int tile_index, int first_row, int
     const Tile tile = plan->tiles[tile_index];
     const size_t row_floats = sum_floats(plan);
     float *cells = chunk->sums + first_row * row_floats + (size_t)tile_index * TILE_FLOATS;
-    const int64_t one = 1ll << FRACTION_BITS;
 
     for (int angle = 0; angle < chunk->frames.angles; angle++) {
         const Ray ray = plan->rays[chunk->first_angle + angle];
@@ -66,18 +80,12 @@ TARGET static void spread(const Chunk *chunk, int tile_index, int first_row, int
             line_spectrum(chunk, first_line + (angle + 1 < chunk->frames.angles) * chunk->frames.rows);
 
         for (int sample = first * BUNCH; sample < end * BUNCH; sample += BUNCH) {
-            int64_t across = plan->ray_origin + sample * ray.across - tile.across * one;
-            int64_t down = plan->ray_origin + sample * ray.down - tile.down * one;
-            int64_t left = window_start(across, ray.across), top = window_start(down, ray.down);
-            if (left < 0 || left >= TILE || top < 0 || top >= TILE) continue;
-            UNROLLED for (int n = 0; n < BUNCH; n++) __builtin_prefetch(next_angle + (sample + n) * LANES);
             Weights across_weights[BUNCH], down_weights[BUNCH];
-            UNROLLED for (int n = 0; n < BUNCH; n++) {
-                across_weights[n] = weights_at(plan, across + n * ray.across - left * one);
-                down_weights[n] = weights_at(plan, down + n * ray.down - top * one);
-            }
+            const int cell = place_window(plan, &ray, tile, sample, across_weights, down_weights);
+            if (cell < 0) continue;
+            UNROLLED for (int n = 0; n < BUNCH; n++) __builtin_prefetch(next_angle + (sample + n) * LANES);
             /* Rows innermost: they share the weights, and a window's stores land before the next one loads them. */
-            float *window = cells + 2 * (top * SIDE + left);
+            float *window = cells + 2 * cell;
             for (int row = 0; row < rows; row++, window += row_floats)
                 add_to_window(window, spectra[row] + sample * LANES, across_weights, down_weights);
         }

@@ -17,6 +17,9 @@ enum { HUGE_PAGE_FLOATS = (2 << 20) / sizeof(float) };
 typedef struct {
     const Kernels *kernels;
     Chunk chunk;
+    Piece work; /* With this, there is no chunk, but so many pieces of a task. */
+    const void *task;
+    size_t count, workspace_bytes;
     char *workspaces;
     atomic_size_t next_workspace, next_page, next_line, prepared, next_piece;
     atomic_bool judged;
@@ -46,6 +49,12 @@ static int at_most(size_t value, int limit) { return value < (size_t)limit ? (in
 
 static void clear_spectrum(const Job *job, size_t line) {
     const size_t lanes = job->kernels->lanes, samples = job->chunk.plan->samples;
+    if (!job->chunk.sums) {
+        const size_t rows = job->chunk.frames.rows;
+        float *parts = (float *)job->chunk.spectra + line / rows * rows * 2 * samples + line % rows;
+        for (size_t part = 0; part < 2 * samples; part++) parts[part * rows] = 0;
+        return;
+    }
     Complex *spectrum = job->chunk.spectra + line / lanes * lanes * samples + line % lanes;
     for (size_t sample = 0; sample < samples; sample++) spectrum[sample * lanes] = (Complex){0, 0};
 }
@@ -57,7 +66,7 @@ static void leave_out_bad_lines(const Job *job) {
         for (size_t row = 0; row < rows; row++, line++) {
             judge(chunk->readings + line, chunk->histories + row);
             if (chunk->readings[line].verdict == FIRST_LIGHT) {
-                memset(chunk->sums + row * floats, 0, floats * sizeof(float));
+                if (chunk->sums) memset(chunk->sums + row * floats, 0, floats * sizeof(float));
                 for (size_t earlier = row; earlier < line; earlier += rows) clear_spectrum(job, earlier);
             } else if (chunk->readings[line].verdict != GOOD) {
                 clear_spectrum(job, line);
@@ -72,14 +81,13 @@ static void count_prepared(Job *job, size_t count, size_t all) {
     job->judged = true;
 }
 
-static void work_on(Job *job) {
+static void add_chunk(Job *job, void *workspace) {
     const Chunk *chunk = &job->chunk;
     const int lanes = job->kernels->lanes;
-    char *workspace = job->workspaces + job->next_workspace++ * lines_workspace_bytes(chunk->plan);
 
     /* Threads that meet on an untouched huge page each clear one, and all but one throw theirs away. */
     size_t lines = (size_t)chunk->frames.rows * chunk->frames.angles;
-    size_t pages = chunk->first_angle ? 0 : chunk->frames.rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
+    size_t pages = chunk->first_angle || !chunk->sums ? 0 : chunk->frames.rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
     for (size_t page; (page = job->next_page++) < pages; count_prepared(job, 1, pages + lines))
         atomic_fetch_or((atomic_uint *)(chunk->sums + page * HUGE_PAGE_FLOATS), 0); /* A write that changes nothing. */
 
@@ -88,6 +96,7 @@ static void work_on(Job *job) {
         job->kernels->transform_lines(chunk, line, count, workspace);
         count_prepared(job, count, pages + lines);
     }
+    if (!chunk->sums) return;
     while (!job->judged) sched_yield(); /* At most one piece long: shorter than a sleep. */
 
     size_t groups = round_up(chunk->frames.rows, GROUP_ROWS) / GROUP_ROWS;
@@ -95,6 +104,12 @@ static void work_on(Job *job) {
         int row = (int)(piece % groups) * GROUP_ROWS;
         job->kernels->spread(chunk, (int)(piece / groups), row, smaller(chunk->frames.rows - row, GROUP_ROWS));
     }
+}
+
+static void work_on(Job *job) {
+    void *workspace = job->workspaces + job->next_workspace++ * job->workspace_bytes;
+    if (!job->work) return add_chunk(job, workspace);
+    for (size_t piece; (piece = job->next_piece++) < job->count;) job->work(job->task, piece, workspace);
 }
 
 static void *serve(void *argument) {
@@ -143,16 +158,24 @@ static void *reserve(Scratch *scratch, size_t bytes) {
 }
 
 /* Returns false, with the sums untouched, if there is no memory for the scratch. */
-bool team_add(Team *team, const Kernels *kernels, Chunk chunk) {
-    int threads = team->started + 1;
+static bool run_in_turn(Team *team, Job *job) {
+    Chunk *chunk = &job->chunk;
     pthread_mutex_lock(&team->turn);
-    size_t lines = round_up((size_t)chunk.frames.rows * chunk.frames.angles, MAX_LANES);
-    chunk.spectra = reserve(&team->spectra, sizeof(Complex) * lines * chunk.plan->samples);
-    char *workspaces = reserve(&team->workspaces, threads * lines_workspace_bytes(chunk.plan));
-    bool reserved = chunk.spectra && workspaces;
-    if (reserved) run(team, &(Job){.kernels = kernels, .chunk = chunk, .workspaces = workspaces});
+    size_t lines = round_up((size_t)chunk->frames.rows * chunk->frames.angles, MAX_LANES);
+    if (chunk->sums) chunk->spectra = reserve(&team->spectra, sizeof(Complex) * lines * chunk->plan->samples);
+    job->workspaces = reserve(&team->workspaces, (team->started + 1) * job->workspace_bytes);
+    bool reserved = (job->work || chunk->spectra) && job->workspaces;
+    if (reserved) run(team, job);
     pthread_mutex_unlock(&team->turn);
     return reserved;
+}
+
+bool team_add(Team *team, const Kernels *kernels, Chunk chunk) {
+    return run_in_turn(team, &(Job){.kernels = kernels, .chunk = chunk, .workspace_bytes = lines_workspace_bytes(chunk.plan)});
+}
+
+bool team_each(Team *team, Piece work, const void *task, size_t count, size_t workspace_bytes) {
+    return run_in_turn(team, &(Job){.work = work, .task = task, .count = count, .workspace_bytes = workspace_bytes});
 }
 
 Team *team_new(int threads) {

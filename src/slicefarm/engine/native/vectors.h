@@ -53,6 +53,24 @@ INLINE Floats repeat(const Complex *number) {
     return (Floats)((Pairs){0} + pair);
 }
 
+/* The first 2, 4 or 8 lanes, again and again. */
+INLINE Floats cycled(Floats vector, const int count) {
+#define OF_2(lane) lane % 2
+#define OF_4(lane) lane % 4
+#define OF_8(lane) lane % 8
+    return count == 2 ? SHUFFLE(vector, vector, OF_2) : count == 4 ? SHUFFLE(vector, vector, OF_4) : SHUFFLE(vector, vector, OF_8);
+}
+
+/* Each of the first lanes 1, 2 or 4 times. */
+INLINE Floats stretched(Floats vector, const int times) {
+#define TWICE(lane) lane / 2
+#define FOUR_TIMES(lane) lane / 4
+    return times == 1 ? vector : times == 2 ? SHUFFLE(vector, vector, TWICE) : SHUFFLE(vector, vector, FOUR_TIMES);
+}
+
+/* For values below 2^22, as in round.c. */
+INLINE Floats nearest_whole(Floats value) { return value + 0x1.8p23f - 0x1.8p23f; }
+
 INLINE void transpose(Floats square[LANES]) {
     UNROLLED for (int round = 0; round < __builtin_ctz(LANES); round++) {
         Floats zipped[LANES];

@@ -1,0 +1,103 @@
+/* The cells of a sinogram that is made of two fixed lines, written by the slice theorem with no spreading.
+ *
+ * Stored slices depend on every bit of this.
+ */
+#define OWN(lane) lane
+
+INLINE Floats within(Floats value, float least, float most) {
+    const Ints low = value > least, high = value < most;
+    const Ints bound = (low & (Ints)((Floats){0} + most)) | (~low & (Ints)((Floats){0} + least));
+    return (Floats)((low & high & (Ints)value) | (~(low & high) & bound));
+}
+
+/* Of the cells from `across` on. */
+INLINE Floats radii(int across, int down) {
+    const Floats places = (Floats){EACH_LANE(OWN)} + (float)across;
+    Floats squares = places * places + (float)down * (float)down;
+    float roots[LANES];
+    for (int lane = 0; lane < LANES; lane++) roots[lane] = sqrtf(squares[lane]);
+    return load(roots);
+}
+
+/* exp(2 pi i turns), from the series of half the angle. */
+INLINE Point turned(Floats turns) {
+    const Floats x = (turns - nearest_whole(turns)) * 3.14159265f, z = x * x;
+    const Floats odd = 1.f / 120 - z * (1.f / 5040 - z * (1.f / 362880 - z * (1.f / 39916800)));
+    const Floats even = 1.f / 24 - z * (1.f / 720 - z * (1.f / 40320 - z * (1.f / 3628800)));
+    const Floats sin = x * (1 - z * (1.f / 6 - z * odd)), cos = 1 - z * (.5f - z * even);
+    return (Point){cos * cos - sin * sin, 2 * sin * cos};
+}
+
+INLINE Point product(Point a, Point b) { return (Point){a.re * b.re - a.im * b.im, a.re * b.im + a.im * b.re}; }
+
+/* The spectra of two lines of differences about a centre, divided by i. Each lane has its own fraction of a cell. */
+TARGET static void tabulate(const Fft *fft, const float *lines, int columns, float center, const float *gains,
+                            float *table, void *workspace) {
+    const int size = fft->size;
+    Point *points = workspace;
+    for (int line = 0; line < 2; line++)
+        for (int first = 0; first < FINE; first += LANES) {
+            const Floats fractions = ((Floats){EACH_LANE(OWN)} + (float)first) / (float)FINE;
+            for (int at = 0; at < columns; at++)
+                points[at] = scaled(turned(fractions * ((center - (float)at) / (float)size)), lines[line * columns + at]);
+            memset(points + columns, 0, (size - columns) * sizeof *points);
+            transform(fft, points);
+            for (int k = 0; k <= size / 2; k++) {
+                const float *knot = gains + k / KNOT_CELLS;
+                const Floats gain = knot[0] + (knot[1] - knot[0]) * ((fractions + (float)(k % KNOT_CELLS)) / (float)KNOT_CELLS);
+                const Point value = product(points[fft->place[k]], turned((Floats){0} + center / (float)size * (float)k));
+                const Floats re = value.im * gain, im = -value.re * gain;
+                float *to = table + 4 * (k * FINE + first) + 2 * line;
+                for (int lane = 0; lane < LANES; lane++) to[4 * lane] = re[lane], to[4 * lane + 1] = im[lane];
+            }
+        }
+}
+
+/* As a share of the half turn. The polynomial is Hastings's arctangent. */
+INLINE Floats direction_of(Floats radius, int across, int down) {
+    const Floats x = within((float)down / (radius + ((Floats){EACH_LANE(OWN)} + (float)across) + 1e-9f), -1, 1), z = x * x;
+    return .5f + .63661977f * x * (.999866f + z * (-.3302995f + z * (.180141f + z * (-.085133f + z * .0208351f))));
+}
+
+/* For LANES columns of a patch. None has a negative `across`. */
+TARGET static void predict(const Rings *rings, int size, int across, int down, Point cells[PATCH]) {
+    typedef float Entry __attribute__((vector_size(4 * sizeof(float)), aligned(4), may_alias));
+    Floats radius[PATCH], fractions[PATCH], entries[PATCH][4];
+    Ints places[PATCH];
+    for (int at = 0; at < PATCH; at++) {
+        const Floats place = within((radius[at] = radii(across, down + at)) * (float)FINE, 0, (float)(size / 2 * FINE));
+        places[at] = __builtin_convertvector(place, Ints);
+        fractions[at] = place - __builtin_convertvector(places[at], Floats);
+    }
+    for (int at = 0; at < PATCH * LANES; at++) {
+        const Entry *entry = (const Entry *)rings->table + ((const int32_t *)places)[at];
+        ((Entry *)entries)[at] = entry[0] + ((const float *)fractions)[at] * (entry[1] - entry[0]);
+    }
+    for (int at = 0; at < PATCH; at++) {
+        const Point left = unzip(entries[at][0], entries[at][1]), right = unzip(entries[at][2], entries[at][3]);
+        const Point re = unzip(left.re, right.re), im = unzip(left.im, right.im); /* Each has the two lines. */
+        const Floats direction = direction_of(radius[at], across, down + at), length = radius[at] * 3.14159265f;
+        Point sum = {0};
+        for (const Arc *arc = rings->arcs; arc < rings->end; arc++) {
+            const Floats along = direction - arc->from;
+            const Floats cover = within(along * length, -.5f, .5f) - within((direction - arc->to) * length, -.5f, .5f);
+            const Floats steady = cover * arc->steady, changing = cover * (arc->changing + along * arc->slope);
+            sum.re += re.re * steady + re.im * changing;
+            sum.im += (im.re * steady + im.im * changing) * arc->side;
+        }
+        cells[at] = sum;
+    }
+}
+
+TARGET static void subtract_rings(const Rings *rings, int size, const Run *run, const Run *end, float *cells) {
+    for (; run < end; run++)
+        for (int patch = run->first; patch < run->first + run->count; patch++, cells += PATCH_FLOATS)
+            for (int left = 0, across = FIRST_ACROSS + run->strip * PATCH; left < PATCH && across >= 0; left += LANES) {
+                Point predicted[PATCH];
+                predict(rings, size, across + left, patch * PATCH, predicted);
+                for (int at = 0; at < PATCH; at++) {
+                    float *re = cells + at * 2 * PATCH + left, *im = re + PATCH;
+                    store(re, load(re) - predicted[at].re), store(im, load(im) - predicted[at].im);
+                }
+            }
+}

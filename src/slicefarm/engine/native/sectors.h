@@ -1,0 +1,105 @@
+/* What the native files share about sectors. engine/sectors/ has the Python side, and docs/engine.md the method. */
+#pragma once
+
+enum {
+    BUNDLE = 16, /* The most rows that lie side by side in each cell. There may also be 1, 2, 4 or 8. */
+    PATCH = 16,  /* Cells are finished and coded in squares of this side. A strip is a column of patches. */
+    PATCH_FLOATS = 2 * PATCH * PATCH,
+    FIRST_ACROSS = -2 * PATCH, /* Of strip 0. */
+    MAX_RUN = 16,
+    MAX_REACH = 28,
+    BLOCK = 128, /* So many numbers of a patch are coded with one width, in `PATCH` columns. */
+    NIBBLE = 4,
+    FINE = 16,      /* Entries of a rings' table to a cell. */
+    KNOT_CELLS = 8, /* Between the values of their gain. */
+};
+
+/* Patches of one strip, one below the other. `first` is in patches from the origin. */
+typedef struct {
+    int16_t strip, first, count;
+} Run;
+
+/* The open tiles of a bundle's grids. */
+typedef struct {
+    const Plan *plan;
+    int rows;
+    const int32_t *slots; /* (across, down): where each tile is in the pool, or -1. */
+    float *pool;          /* (slot, down, across, 2, row) */
+} Sheet;
+
+typedef struct {
+    Sheet sheet;
+    int first_angle, angles, samples;
+    int side;               /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
+    const float *spectra;   /* (angle, sample, 2, row) */
+    const Complex *factors; /* One for each sample, or NULL. */
+    const float *mix;       /* (angle, 2, row), or NULL. With it, there are two spectra, and each ray has so much of each. */
+} Spreading;
+
+typedef struct {
+    Sheet sheet;
+    int reach, first_row, rows;
+    const float *taps; /* By distance. */
+    const Run *runs;
+    const size_t *starts; /* The patches before each run. */
+    size_t patches;
+    float *cells; /* (row, patch, down, 2, across) */
+} Flattening;
+
+/* A block's numbers are split into their top four bits, which are left to zstd, and the rest, which are noise. */
+typedef struct {
+    uint8_t *widths;   /* In bits, for each block. */
+    uint32_t *nibbles; /* `PATCH` words for each block that is not all zeros. */
+    uint32_t *lows;    /* `PATCH` streams of bits, whose words take turns. Each ends with spare words. */
+    size_t low_bits;   /* So far, in each stream. */
+} Streams;
+
+typedef struct {
+    float step, turns; /* Its phase grows by so many turns with each cell from the origin. */
+    const Run *runs, *end;
+    Streams streams;
+} Sector;
+
+/* Directions from one share of the half turn to another, and how much of each of two lines they have. */
+typedef struct {
+    float from, to, side, steady, changing, slope;
+} Arc;
+
+/* The cells of a sinogram that is made of two fixed lines, as if its angles were dense. */
+typedef struct {
+    const float *table; /* (radius * FINE, line, 2), or NULL. */
+    const Arc *arcs, *end;
+} Rings;
+
+typedef struct {
+    Plan plan; /* Only the slice's width, the grid's FFT and `unblur`. */
+    float scale, step;
+    Sector *sectors, *end;
+    Rings rings;
+} Decoding;
+
+typedef struct {
+    void (*spread)(const void *spreading, size_t tile, void *workspace);
+    void (*flatten)(const void *flattening, size_t run, void *workspace);
+    double (*encode)(const float *cells, size_t patches, float step, Streams *to);
+    void (*decode)(const Decoding *task, float *slice, void *workspace);
+    void (*tabulate)(const Fft *fft, const float *lines, int columns, float center, const float *gains, float *table,
+                     void *workspace);
+    void (*subtract)(const Rings *rings, int size, const Run *runs, const Run *end, float *cells);
+} SectorKernels;
+
+static inline int first_tile_down(const Plan *plan) { return -(plan->grid_fft.size / 2 + 1) - WINDOW; }
+static inline int tiles_across(const Plan *plan) { return (TILE - 1 - first_tile_down(plan)) / TILE; }
+static inline int tiles_down(const Plan *plan) { return (TILE - 1 - WINDOW - 2 * first_tile_down(plan)) / TILE; }
+static inline int strips_of(int size) { return (size / 2 - 2 * FIRST_ACROSS) / PATCH + 1; }
+static inline size_t low_words(size_t bits) { return (bits / 32 + 2) * PATCH; }
+static inline size_t table_floats(int size) { return (size / 2 + 1) * FINE * 4; }
+
+/* An odd number of lines, so that the columns of a run fall in different sets of the cache. */
+enum { RUN_LINES = MAX_RUN * PATCH + 2 * MAX_REACH + 1 };
+enum { FLATTEN_WORKSPACE_BYTES = (RUN_LINES * PATCH + PATCH + 2 * MAX_REACH) * BUNDLE * sizeof(Complex) };
+
+static inline size_t decode_workspace_bytes(const Plan *plan) {
+    const int size = plan->grid_fft.size;
+    return sizeof(Complex) * PATCH * (size + strips_of(size) * round_up(plan->slice_columns, 2 * MAX_LANES));
+}

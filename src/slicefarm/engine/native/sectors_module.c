@@ -1,0 +1,218 @@
+/* The Python face of the sectors' code, typed in _native.pyi. Whatever could move a pointer is checked here. */
+#include "module.h"
+
+enum { LEAST_GRID = 128 };
+
+static size_t count_of(const Py_buffer *buffer, size_t item_bytes) { return buffer->len / item_bytes; }
+
+static bool describe_sheet(const Plan *plan, int rows, const Py_buffer *slots, const Py_buffer *pool, Sheet *sheet) {
+    const size_t tiles = (size_t)tiles_across(plan) * tiles_down(plan);
+    *sheet = (Sheet){plan, rows, slots->buf, pool->buf};
+    bool fits = is_bundle(rows) && holds(slots, tiles, sizeof(int32_t)) && (uintptr_t)pool->buf % sizeof(float) == 0;
+    for (size_t tile = 0; fits && tile < tiles; tile++)
+        fits = sheet->slots[tile] < (ptrdiff_t)count_of(pool, TILE_FLOATS * rows * sizeof(float));
+    return require(fits, "The slots and the pool must fit the plan and a bundle");
+}
+
+/* The number of their patches, or -1 unless they are in order and on a grid of this size. */
+static ptrdiff_t count_patches(const Py_buffer *runs, int size) {
+    if (runs->len % sizeof(Run) || (runs->len && (uintptr_t)runs->buf % sizeof(int16_t))) return -1;
+    const Run *run = runs->buf;
+    ptrdiff_t patches = 0;
+    for (size_t left = count_of(runs, sizeof *run), strip = 0; left; left--, strip = run++->strip) {
+        if (run->strip < (int)strip || run->strip >= strips_of(size) || run->count < 1 || run->count > MAX_RUN ||
+            run->first * PATCH < -size || (run->first + run->count) * PATCH > size)
+            return -1;
+        patches += run->count;
+    }
+    return patches;
+}
+
+static bool describe_rings(const Py_buffer *table, const Py_buffer *arcs, int size, Rings *rings) {
+    const size_t count = count_of(arcs, sizeof(Arc));
+    *rings = (Rings){count ? table->buf : NULL, arcs->buf, (const Arc *)arcs->buf + count};
+    return require(!count || (size >= LEAST_GRID && holds_floats(table, table_floats(size)) && holds(arcs, count, sizeof(Arc))),
+                   "The rings' table and arcs must fit the grid");
+}
+
+static bool run_on_team(Team *team, Piece work, const void *task, size_t count, size_t workspace_bytes) {
+    PyThreadState *state = PyEval_SaveThread();
+    const bool done = team_each(team, work, task, count, workspace_bytes);
+    PyEval_RestoreThread(state);
+    return done || PyErr_NoMemory();
+}
+
+PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
+    Team *team;
+    const Kernels *kernels;
+    const Plan *plan;
+    int rows;
+    Spreading task;
+    Py_buffer slots, pool, spectra, factors, mix;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iy*w*iiiiy*y*y*", to_team, &team, to_kernels, &kernels, to_plan, &plan, &rows,
+                          &slots, &pool, &task.first_angle, &task.angles, &task.samples, &task.side, &spectra, &factors, &mix))
+        return NULL;
+    task.spectra = spectra.buf, task.factors = factors.len ? factors.buf : NULL, task.mix = mix.len ? mix.buf : NULL;
+    const bool done =
+        describe_sheet(plan, rows, &slots, &pool, &task.sheet) &&
+        require(task.first_angle >= 0 && task.angles >= 1 && task.angles <= plan->angles - task.first_angle &&
+                    task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1,
+                "The angles and samples must be among the plan's") &&
+        require(holds(&spectra, (size_t)(mix.len ? 2 : task.angles) * task.samples * rows, sizeof(Complex)) &&
+                    (!factors.len || holds(&factors, task.samples, sizeof(Complex))) &&
+                    (!mix.len || holds_floats(&mix, (size_t)task.angles * 2 * rows)),
+                "The spectra, the factors and the mix must fit the angles and samples") &&
+        run_on_team(team, kernels->sectors.spread, &task, count_of(&slots, sizeof(int32_t)), CACHE_LINE);
+    release((Py_buffer *[]){&slots, &pool, &spectra, &factors, &mix, NULL});
+    return done ? Py_NewRef(Py_None) : NULL;
+}
+
+PyObject *flatten_sheet(PyObject *module, PyObject *arguments) {
+    Team *team;
+    const Kernels *kernels;
+    const Plan *plan;
+    int rows;
+    Flattening task;
+    Py_buffer slots, pool, taps, runs, cells;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iy*y*y*y*iiw*", to_team, &team, to_kernels, &kernels, to_plan, &plan, &rows,
+                          &slots, &pool, &taps, &runs, &task.first_row, &task.rows, &cells))
+        return NULL;
+    const ptrdiff_t patches = count_patches(&runs, plan->grid_fft.size);
+    const size_t count = count_of(&runs, sizeof(Run)), length = count_of(&taps, sizeof(float));
+    size_t *starts = calloc(count + 1, sizeof *starts);
+    bool done = (starts || PyErr_NoMemory()) && describe_sheet(plan, rows, &slots, &pool, &task.sheet) &&
+                require(length >= 1 && length <= MAX_REACH + 1 && holds_floats(&taps, length), "These are no taps") &&
+                require(patches >= 0 && task.first_row >= 0 && task.rows >= 1 && task.rows <= rows - task.first_row &&
+                            holds_floats(&cells, patches * task.rows * PATCH_FLOATS),
+                        "The cells must be those of the runs, in some of the sheet's rows");
+    if (done) {
+        task.reach = (int)length - 1, task.taps = taps.buf, task.runs = runs.buf, task.starts = starts;
+        task.patches = patches, task.cells = cells.buf;
+        for (size_t run = 0; run < count; run++) starts[run + 1] = starts[run] + task.runs[run].count;
+        done = run_on_team(team, kernels->sectors.flatten, &task, count, FLATTEN_WORKSPACE_BYTES);
+    }
+    free(starts);
+    release((Py_buffer *[]){&slots, &pool, &taps, &runs, &cells, NULL});
+    return done ? Py_NewRef(Py_None) : NULL;
+}
+
+PyObject *encode_cells(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
+    float step;
+    Py_buffer cells, widths, nibbles, lows;
+    if (!PyArg_ParseTuple(arguments, "O&y*fw*w*w*", to_kernels, &kernels, &cells, &step, &widths, &nibbles, &lows)) return NULL;
+    const size_t patches = count_of(&cells, PATCH_FLOATS * sizeof(float)), blocks = patches * PATCH_FLOATS / BLOCK;
+    PyObject *result = NULL;
+    if (require(holds_floats(&cells, blocks * BLOCK) && (size_t)widths.len == blocks && holds_floats(&nibbles, blocks * PATCH) &&
+                    holds_floats(&lows, blocks * BLOCK + 2 * PATCH),
+                "The streams must have room for whole patches")) {
+        Streams streams = {widths.buf, nibbles.buf, lows.buf, 0};
+        PyThreadState *state = PyEval_SaveThread();
+        const double squares = kernels->sectors.encode(cells.buf, patches, step, &streams);
+        PyEval_RestoreThread(state);
+        result = Py_BuildValue("nnd", streams.nibbles - (uint32_t *)nibbles.buf, low_words(streams.low_bits), squares);
+    }
+    release((Py_buffer *[]){&cells, &widths, &nibbles, &lows, NULL});
+    return result;
+}
+
+/* The caller releases the four buffers, even if this fails. */
+static bool describe_sector(PyObject *fields, int size, Py_buffer held[4], Sector *sector) {
+    Py_buffer *runs = held, *widths = held + 1, *nibbles = held + 2, *lows = held + 3;
+    if (!require(PyTuple_Check(fields), "A sector is a tuple") ||
+        !PyArg_ParseTuple(fields, "ffy*y*y*y*", &sector->step, &sector->turns, runs, widths, nibbles, lows))
+        return false;
+    sector->runs = runs->buf, sector->end = sector->runs + count_of(runs, sizeof(Run));
+    sector->streams = (Streams){widths->buf, nibbles->buf, lows->buf, 0};
+    size_t blocks = 0, bits = 0;
+    int widest = 0;
+    for (Py_ssize_t at = 0; at < widths->len; at++) {
+        const int width = sector->streams.widths[at];
+        blocks += width > 0, bits += larger(width - NIBBLE, 0), widest = larger(widest, width);
+    }
+    return require(count_patches(runs, size) * (PATCH_FLOATS / BLOCK) == widths->len && widest <= 32 &&
+                       (size_t)nibbles->len == blocks * PATCH * sizeof(uint32_t) &&
+                       (size_t)lows->len == low_words(bits * (BLOCK / PATCH)) * sizeof(uint32_t),
+                   "A sector's streams must fit its patches, and those the grid");
+}
+
+/* Room for a workspace, and for the FFT's places after it. */
+static void *with_places(Fft *fft, size_t workspace_bytes) {
+    char *memory = aligned_alloc(CACHE_LINE, workspace_bytes + round_up(fft->size * sizeof(int), CACHE_LINE));
+    if (memory) list_places(fft, (int *)(memory + workspace_bytes));
+    return memory ? memory : (void *)PyErr_NoMemory();
+}
+
+PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
+    Decoding task = {0};
+    Plan *plan = &task.plan;
+    PyObject *twiddles, *sectors;
+    Py_buffer unblur, table, arcs, slice;
+    if (!PyArg_ParseTuple(arguments, "O&iSy*ffO!y*y*w*", to_kernels, &kernels, &plan->slice_columns, &twiddles, &unblur,
+                          &task.scale, &task.step, &PyTuple_Type, &sectors, &table, &arcs, &slice))
+        return NULL;
+    plan->grid_fft = fft_of(twiddles), plan->unblur = unblur.buf;
+    const int columns = plan->slice_columns, size = plan->grid_fft.size;
+    const size_t count = PyTuple_Size(sectors);
+    Py_buffer *held = calloc(4 * count + 1, sizeof *held);
+    task.sectors = calloc(count + 1, sizeof(Sector));
+    bool done = ((held && task.sectors) || PyErr_NoMemory()) &&
+                require(columns >= 2 && columns <= MAX_COLUMNS && suits_fft(size, larger(columns, LEAST_GRID)) &&
+                            holds_floats(&unblur, columns / 2 + 2) && holds_floats(&slice, columns * columns),
+                        "The tables and the slice must fit the columns") &&
+                describe_rings(&table, &arcs, size, &task.rings);
+    for (size_t at = 0; done && at < count; at++)
+        done = describe_sector(PyTuple_GetItem(sectors, at), size, held + 4 * at, task.sectors + at);
+    void *workspace = done ? with_places(&plan->grid_fft, decode_workspace_bytes(plan)) : NULL;
+    if ((done = workspace)) {
+        task.end = task.sectors + count;
+        PyThreadState *state = PyEval_SaveThread();
+        kernels->sectors.decode(&task, slice.buf, workspace);
+        PyEval_RestoreThread(state);
+    }
+    for (size_t at = 0; held && at < 4 * count; at++) PyBuffer_Release(held + at);
+    free(workspace), free(task.sectors), free(held);
+    release((Py_buffer *[]){&unblur, &table, &arcs, &slice, NULL});
+    return done ? Py_NewRef(Py_None) : NULL;
+}
+
+PyObject *tabulate_rings(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
+    PyObject *twiddles;
+    float center;
+    Py_buffer lines, gains, table;
+    if (!PyArg_ParseTuple(arguments, "O&Sy*fy*w*", to_kernels, &kernels, &twiddles, &lines, &center, &gains, &table)) return NULL;
+    Fft fft = fft_of(twiddles);
+    const size_t columns = count_of(&lines, 2 * sizeof(float));
+    bool done = require(suits_fft(fft.size, LEAST_GRID) && columns <= (size_t)fft.size && holds_floats(&lines, 2 * columns) &&
+                            holds_floats(&gains, fft.size / 2 / KNOT_CELLS + 2) && holds_floats(&table, table_floats(fft.size)),
+                        "The lines, the gains and the table must fit the grid");
+    void *workspace = done ? with_places(&fft, fft.size * MAX_LANES * sizeof(Complex)) : NULL;
+    if ((done = workspace)) {
+        PyThreadState *state = PyEval_SaveThread();
+        kernels->sectors.tabulate(&fft, lines.buf, (int)columns, center, gains.buf, table.buf, workspace);
+        PyEval_RestoreThread(state);
+    }
+    free(workspace);
+    release((Py_buffer *[]){&lines, &gains, &table, NULL});
+    return done ? Py_NewRef(Py_None) : NULL;
+}
+
+PyObject *subtract_rings(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
+    int size;
+    Rings rings;
+    Py_buffer table, arcs, runs, cells;
+    if (!PyArg_ParseTuple(arguments, "O&iy*y*y*w*", to_kernels, &kernels, &size, &table, &arcs, &runs, &cells)) return NULL;
+    const ptrdiff_t patches = suits_fft(size, LEAST_GRID) ? count_patches(&runs, size) : -1;
+    const bool fits = require(patches >= 0 && holds_floats(&cells, patches * PATCH_FLOATS), "The cells must fit the runs") &&
+                      describe_rings(&table, &arcs, size, &rings);
+    if (fits && rings.table) {
+        PyThreadState *state = PyEval_SaveThread();
+        kernels->sectors.subtract(&rings, size, runs.buf, (const Run *)runs.buf + count_of(&runs, sizeof(Run)), cells.buf);
+        PyEval_RestoreThread(state);
+    }
+    release((Py_buffer *[]){&table, &arcs, &runs, &cells, NULL});
+    return fits ? Py_NewRef(Py_None) : NULL;
+}

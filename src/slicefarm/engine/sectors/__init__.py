@@ -1,0 +1,1 @@
+"""Slices whose cells are finished, coded and freed while the scan runs. See docs/sectors.md."""

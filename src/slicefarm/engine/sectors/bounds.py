@@ -1,0 +1,55 @@
+"""How far late corrections may take a slice from the exact pass, and estimates of how far they do.
+
+Errors and noise are (2, sum): an RMS over the slice's pixels, and the same once it is binned by 16.
+`python -m benchmarks.sectors errors` compares these estimates with the true errors.
+"""
+
+import math
+
+import numpy as np
+
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.sectors import budget
+from slicefarm.engine.sectors.noise import binned_power
+
+NOISE_SHARE = 1 / 30
+_RESIDUAL_SHARE, _OTHERS_SHARE = 1 / 90, 1 / 37
+"""Of the noise: for the rounding of late lines, and for the errors below. Their squares leave some of the bound."""
+_PAIRS = 32
+_FLOATS, _PER_SHIFT, _OUTER, _OUTER_PER_SHIFT, _WRAPPED = 6e-7, 1.3e-3, 1e-4, 0.03, 0.27
+
+
+def watched_pairs(angles: int) -> np.ndarray:
+    """The projections that the estimates go by. Each has a neighbour, whose noise is not its own."""
+    return np.add.outer(np.arange(_PAIRS) * (angles - 2) // (_PAIRS - 1), [0, 1]).ravel()
+
+
+def residual_change(noise: np.ndarray) -> np.ndarray:
+    return np.asarray(_RESIDUAL_SHARE * noise[0])
+
+
+def are_within(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
+    return np.asarray((errors <= _OTHERS_SHARE * noise).all(axis=0))
+
+
+def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget) -> np.ndarray:
+    """`lines` are the watched ones, (projection, sum, column).
+
+    The ramp filter is exact only for the circle about the assumed centre. Beyond it, whatever a line does in its
+    outermost columns wraps round into the opposite rim. The smaller terms were fitted to made-up samples.
+    """
+    columns = lines.shape[2]
+    edge = (lines if shift > 0 else lines[..., ::-1])[..., : int(abs(shift)) + 2].astype(float)
+    rises, share = edge[..., 1:] - edge[..., :1], abs(shift) / columns
+    products = (rises[::2] * rises[1::2]).swapaxes(1, 2).reshape(-1, lines.shape[1])
+    wrapped = _WRAPPED * share / columns * np.sqrt(budget.total(products) / len(products))
+    floats = _FLOATS * math.sqrt(angles)
+    smooth = np.maximum(wrapped, (floats + _PER_SHIFT * share) * np.sqrt(spent.inner + spent.outer))
+    return np.stack([smooth + (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer), smooth])
+
+
+def of_spectra(plan: Plan, spectra: np.ndarray) -> np.ndarray:
+    """If the watched lines are off by lines with these spectra, at a weight of 1."""
+    energies = budget.energies(plan, spectra[::2], spectra[1::2], len(spectra) / 2)
+    binned = binned_power(np.arange(plan.samples) * (plan.step_cells / plan.cells))[:, None]
+    return np.sqrt([budget.total(energies), budget.total(energies * binned)])

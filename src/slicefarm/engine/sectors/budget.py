@@ -1,0 +1,73 @@
+"""Chooses each sector's step before the slice's RMS is known, and keeps count of what the rounding has changed.
+
+A wrong forecast costs only bytes or time: the closed slice shows whether the tolerance is kept.
+Energies are mean squares over all the slice's pixels, with one value for each row of a bundle.
+"""
+
+import math
+
+import numpy as np
+
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.rounding import allowed_change
+from slicefarm.engine.sectors.codec import PATCH_FLOATS
+
+CELLS_SHARE = 0.62
+"""Of the allowed change. The pixels' rounding takes what is left, so a forecast may be half as large again."""
+CHANGE_OF_A_SQUARE = math.pi / 2
+"""What a cell's squared change adds to that of the slice. It has a mirror image, and the corners are cleared."""
+_IN_THE_CIRCLE = 0.8
+"""Of the energy of the cells far from the origin. The rest is in the grid's corners."""
+_EVERY = 8
+
+
+class Budget:
+    def __init__(self, plan: Plan, rows: int, patches: int, tolerance: float) -> None:
+        self._plan, self._patches, self._tolerance = plan, patches, tolerance
+        self._outer, self._outer_patches = np.zeros(rows), 0
+        self.inner, self.coded, self.spent = np.zeros((3, rows))
+        """The energy near the origin, the most in all that a step was chosen for, and the squared change so far."""
+
+    @property
+    def outer(self) -> np.ndarray:
+        """The energy of the other cells, if those to come are like those so far."""
+        return self._outer * (self._patches / max(self._outer_patches, 1))
+
+    def count(self, squares: np.ndarray, patches: int) -> None:
+        oversampling = self._plan.cells / self._plan.slice_columns
+        self._outer += 2 * _IN_THE_CIRCLE * oversampling * oversampling * squares
+        self._outer_patches += patches
+
+    def steps(self, roughness: np.ndarray) -> np.ndarray:
+        self.coded = np.maximum(self.coded, self.inner + self.outer)
+        pairs = zip(np.sqrt(self.inner + self.outer).tolist(), np.sqrt(roughness).tolist(), strict=True)
+        return self.steps_for(CELLS_SHARE * np.array([allowed_change(self._tolerance, *pair) for pair in pairs]))
+
+    def steps_for(self, change: np.ndarray) -> np.ndarray:
+        """If all cells had them, they would change the slices by this RMS."""
+        return np.asarray(change * math.sqrt(12 / (CHANGE_OF_A_SQUARE * PATCH_FLOATS * self._patches)))
+
+
+def inner_energy(plan: Plan, spectra: np.ndarray) -> np.ndarray:
+    """That of these lowest samples, if all rays are like the first ones. The cells there are finished last."""
+    first, second = (spectra[start : len(spectra) - 1 + start : _EVERY] for start in (0, 1))
+    weights = (plan.weights[:-1] * plan.weights[1:])[::_EVERY][: len(first)]
+    return total(energies(plan, first, second, math.fsum(weights)))
+
+
+def energies(plan: Plan, first: np.ndarray, second: np.ndarray, weight: float) -> np.ndarray:
+    """(sample, row): a slice's energy by Parseval's theorem, from pairs of neighbouring rays.
+
+    Their noise cancels in the products, as it does in the slice. `weight` is the sum of their weights' products.
+    """
+    total = np.zeros(first.shape[1:])
+    for products in first * second:  # One by one, because numpy chooses its own order for a sum.
+        total += products
+    total[0] = total[1, 1] = 0  # A slope across the view, whose energy is mostly outside the circle.
+    spacing = plan.step_cells * plan.slice_columns / plan.cells
+    numbers = np.maximum(np.arange(len(total)), 1)[:, None]
+    return np.asarray((total[:, 0] + total[:, 1]) / numbers * (2 * math.pi / spacing / spacing / weight))
+
+
+def total(by_sample: np.ndarray) -> np.ndarray:
+    return np.asarray(np.maximum(np.cumsum(by_sample, axis=0)[-1], 0))

@@ -1,0 +1,153 @@
+"""Up to 16 sums that lie side by side in each cell, and the sectors that they have given.
+
+A late centre is a phase that grows with the distance from the grid's origin. Near the origin that is not smooth, so
+it cannot be applied to cells. There each ray's samples are kept instead, and spread at the end as the *core*.
+"""
+
+import functools
+import threading
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from slicefarm.engine import _native
+from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.sectors import budget
+from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
+from slicefarm.engine.sectors.codec import PATCH_FLOATS, Rings, encoded
+from slicefarm.engine.sectors.flattening import flattening_for
+from slicefarm.engine.sectors.schedule import Schedule, schedule_for
+from slicefarm.engine.sectors.sheet import Cells, Sheet
+from slicefarm.engine.summing import NONE
+from slicefarm.engine.threads import Threads
+
+BUNDLE = 16
+"""As in native/sectors.h."""
+INNER_SAMPLES = 32
+"""No cell within these is finished early."""
+_CORE_SHARE, _LEAST_CORE_SAMPLES = 8, 128
+
+
+def bundles_of(count: int) -> Iterator[slice]:
+    """Each has a power of two of the sums."""
+    start = 0
+    while start < count:
+        yield slice(start, start := start + min(BUNDLE, 1 << (count - start).bit_length() - 1))
+
+
+def core_samples(samples: int) -> int:
+    return max(_LEAST_CORE_SAMPLES, samples // _CORE_SHARE // 2 * 2)
+
+
+def in_core(plan: Plan, numbers: np.ndarray) -> np.ndarray:
+    """The share of each of these samples that belongs to the core."""
+    cos, _ = cos_sin(90 * (2 * numbers / core_samples(plan.samples) - 1).clip(0, 1))
+    return np.asarray(cos * cos)
+
+
+class Bundle:
+    """If it `shifts`, it is summed about an assumed centre."""
+
+    def __init__(self, plan: Plan, sums: slice, tolerance: float, shifts: bool, threads: Threads) -> None:
+        self.sums, self._rows = sums, sums.stop - sums.start
+        self._plan, self._shifts, self._threads = plan, shifts, threads
+        self.flattening = flattening_for(plan.slice_columns, shifts)
+        self._sides = sorted(set(plan.sides.tolist())) if shifts else [0]
+        self._sheets = [self._sheet(schedule_for(plan, self.flattening.reach, side), side) for side in self._sides]
+        self.budget = Budget(plan, self._rows, sum(sheet.schedule.patches for sheet in self._sheets), tolerance)
+        shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
+        self._kept = threads.memory.zeros(int(np.prod(shape))).reshape(shape)
+        self._steps = np.zeros(self._rows)
+        self.sectors: list[list[bytes]] = [[] for _ in range(self._rows)]
+        self.closing = threading.Lock()
+
+    @property
+    def next_cut(self) -> int:
+        return self._sheets[0].stages[0].end
+
+    def add(self, first_angle: int, spectra: np.ndarray) -> None:
+        self._kept[first_angle:][: len(spectra)] += spectra[:, : self._kept.shape[1]]
+        for sheet in self._sheets:
+            sheet.spread(first_angle, spectra, _outside_core(self._plan) if self._shifts else NONE)
+
+    def cut(self, roughness: np.ndarray) -> None:
+        """Codes what the projections up to `next_cut` have finished."""
+        end = self.next_cut
+        self.budget.inner = budget.inner_energy(self._plan, self._kept[:end, : self._kept.shape[1] * 3 // 4])
+        finished = [cells for sheet in self._sheets if (cells := sheet.cut()).runs]
+        for cells in finished if end < len(self._kept) or self._shifts else ():
+            squares = self._threads.map(_native.sum_of_squares, list(cells.floats))
+            self.budget.count(np.array(squares), cells.floats.shape[1] // PATCH_FLOATS)
+        self._steps = self.budget.steps(roughness)
+        for cells in finished:
+            self.budget.spent += self._code(cells, self._steps)
+
+    def reopen(self, angles: Sequence[int]) -> None:
+        """After the last cut, makes room to add these projections again. One more cut must follow."""
+        plan, rays, self._sheets = self._plan, np.array(angles), []
+        for side in self._sides:
+            if len(own := rays[plan.sides[rays] != -side]):
+                schedule = Schedule(plan, own, plan.samples, self.flattening.reach, [len(plan.sides)])
+                self._sheets.append(self._sheet(schedule, side))
+
+    def close_core(self, shift: float, lines: np.ndarray, mix: np.ndarray) -> None:
+        """Codes the low frequencies of the rays about their true centre, and of any late lines."""
+        if self._shifts or mix.size:
+            core = self._core(shift, len(self._kept))
+            if mix.size:
+                count = core_samples(self._plan.samples)
+                core.spread(0, np.ascontiguousarray(lines[:, :count]), _inside_core(self._plan, 0), mix)
+            self.budget.spent += self._code(core.cut(), self._steps)
+        self._kept = NONE
+
+    def code_residual(self, lines: np.ndarray, mix: np.ndarray, rings: Sequence[Rings], change: np.ndarray) -> None:
+        """Spreads two late lines exactly, and codes what `rings` miss of them, to within this RMS."""
+        sheet, size = self._sheet(schedule_for(self._plan, self.flattening.reach)), self._plan.cells
+        name, start = self._threads.instruction_set, 0
+        tables = [(each.table(size, name), each.arcs) for each in rings]
+        for end in sheet.schedule.ends:
+            sheet.spread(start, lines, _outside_core(self._plan), mix[start:end])
+            if (cells := sheet.cut()).runs:
+                self._code(cells, self.budget.steps_for(change), tables)
+            start = end
+
+    def open_cells(self, row: int, shift: float, summed: int) -> list[Cells]:
+        """What a preview needs besides the sectors."""
+        sheets = [sheet for sheet in self._sheets if sheet.stages]
+        sheets += [self._core(shift, summed)] if self._shifts and self._kept.size else []
+        return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
+
+    def _core(self, shift: float, summed: int) -> Sheet:
+        core = self._sheet(schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples)))
+        if self._shifts:
+            core.spread(0, self._kept[:summed], _inside_core(self._plan, shift))
+        return core
+
+    def _sheet(self, schedule: Schedule, side: int = 0) -> Sheet:
+        return Sheet(schedule, self._rows, self.flattening.taps, self._threads, side)
+
+    def _code(self, cells: Cells, steps: np.ndarray, less: Sequence[tuple[np.ndarray, bytes]] = ()) -> np.ndarray:
+        """Returns each slice's squared change."""
+        name = self._threads.instruction_set
+
+        def code(row: int) -> float:
+            if less:
+                _native.subtract_rings(name, self._plan.cells, *less[row], cells.runs, cells.floats[row])
+            sector, squares = encoded(cells.floats[row], cells.runs, steps[row], cells.side, name)
+            self.sectors[row].append(sector)
+            return CHANGE_OF_A_SQUARE * squares
+
+        return np.array(self._threads.map(code, range(self._rows)))
+
+
+@functools.lru_cache(16)
+def _outside_core(plan: Plan) -> np.ndarray:
+    share = 1 - in_core(plan, np.arange(plan.samples))
+    return np.column_stack([share, 0 * share]).astype(np.float32)
+
+
+def _inside_core(plan: Plan, shift: float) -> np.ndarray:
+    numbers = np.arange(core_samples(plan.samples))
+    phases = np.column_stack(cos_sin(numbers * (360 * shift * plan.step_cells / plan.cells)))
+    return np.asarray(in_core(plan, numbers)[:, None] * phases, np.float32)

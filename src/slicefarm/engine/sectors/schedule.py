@@ -1,0 +1,147 @@
+"""When each patch of the grid is finished, and for how long each tile needs memory. The angles alone decide."""
+
+import functools
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from slicefarm.engine import grid
+from slicefarm.engine.bad_projections import OPENING
+from slicefarm.engine.grid import TILE, WINDOW
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.sectors.codec import FIRST_ACROSS, MAX_RUN, PATCH
+
+CUT_AT = (1 / 8, 2 / 8, 3 / 8, 4 / 8, 5 / 8, 6 / 8, 0.86, 0.94, 0.98)
+"""Shares of the last pass over the directions. Sectors shrink, so that each can cross the link before the end."""
+_KERNEL_REACH = grid.KERNEL_CELLS / 2 + 0.05
+_TILE_BEHIND = 2, 4
+"""A window's first cell is between so many cells behind its samples."""
+_RAYS_AT_ONCE = 512
+
+
+class Stage(NamedTuple):
+    """The projections that finish one sector."""
+
+    end: int
+    slots: np.ndarray
+    """(across, down): where each open tile is in the pool, or -1."""
+    reused: list[int]
+    """The slots that another tile had before."""
+    runs: bytes
+    patches: int
+    open_runs: bytes
+    """With those of later sectors that these projections may reach."""
+
+
+class Schedule:
+    """For the first `samples` of some of a plan's rays, which are flattened by taps of this reach."""
+
+    def __init__(self, plan: Plan, rays: np.ndarray, samples: int, reach: int, ends: Sequence[int]) -> None:
+        self.plan, self.ends = plan, ends
+        patches, tiles = _patches(plan, rays, samples, reach), _tiles(plan, rays, samples)
+        needed = tiles.last.copy()
+        for across, down in np.argwhere(needed >= 0).tolist():
+            left = tiles.across + across * TILE - reach - patches.across
+            top = tiles.down + down * TILE - reach - patches.down
+            spans = (
+                slice(max(0, at // PATCH), (at + TILE + WINDOW + 2 * reach - 1) // PATCH + 1) for at in (left, top)
+            )
+            needed[across, down] = patches.last[tuple(spans)].max(initial=needed[across, down])
+        self.stages: list[Stage] = []
+        self.pool_tiles, free, slots = 0, list[int](), np.full(needed.shape, -1, np.int32)
+        for start, end in zip([0, *ends], ends, strict=False):
+            opened = (tiles.first >= start) & (tiles.first < end)
+            reused, free = free[: (count := int(opened.sum()))], free[count:]
+            slots[opened] = [*reused, *range(self.pool_tiles, self.pool_tiles + count - len(reused))]
+            self.pool_tiles += count - len(reused)
+            begun = (patches.last >= start) & (patches.first < end)
+            due = begun & (patches.last < end)
+            runs, open_runs = (_runs(some, patches.down // PATCH) for some in (due, begun))
+            self.stages.append(Stage(end, slots.copy(), reused, runs, int(due.sum()), open_runs))
+            free += slots[closed := (slots >= 0) & (needed < end)].tolist()
+            slots[closed] = -1
+        self.patches = sum(stage.patches for stage in self.stages)
+
+
+@functools.lru_cache(32)
+def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Schedule:
+    """For the rays of one side, or all. If only so many `samples` of each are summed, they make one sector."""
+    rays = np.flatnonzero(plan.sides != -side)
+    ends = [len(plan.sides)] if samples else _ends(plan, reach)
+    return Schedule(plan, rays, samples or plan.samples, reach, ends)
+
+
+def count_patches(runs: bytes) -> int:
+    return int(np.frombuffer(runs, "<i2")[2::3].sum())
+
+
+@functools.lru_cache(16)
+def _ends(plan: Plan, reach: int) -> list[int]:
+    """No sector ends within the opening, which may have to be summed again."""
+    angles = len(plan.sides)
+    last = _patches(plan, np.arange(angles), plan.samples, reach).last
+    due = np.sort(last[last >= 0])
+    start = max(0, 2 * int(due[len(due) // 2]) - angles)
+    return sorted({angles, *(max(OPENING, start + int(share * (angles - start))) for share in CUT_AT)})
+
+
+class _Visits(NamedTuple):
+    """The first and the last ray that reach each square, (across, down), and the first square's cell."""
+
+    first: np.ndarray
+    last: np.ndarray
+    across: int
+    down: int
+
+
+def _patches(plan: Plan, rays: np.ndarray, samples: int, reach: int) -> _Visits:
+    count = (plan.cells // 2 - FIRST_ACROSS) // PATCH + 1
+    margins, shape = (-reach - _KERNEL_REACH, reach + _KERNEL_REACH - 1), (count - FIRST_ACROSS // PATCH, 2 * count)
+    return _visits(plan, rays, samples, PATCH, margins, shape, (FIRST_ACROSS, -count * PATCH))
+
+
+def _tiles(plan: Plan, rays: np.ndarray, samples: int) -> _Visits:
+    radius = plan.cells // 2 + 1
+    shape = math.ceil((radius + WINDOW) / TILE), math.ceil((2 * radius + WINDOW) / TILE)
+    return _visits(plan, rays, samples, TILE, _TILE_BEHIND, shape, (-WINDOW, -radius - WINDOW))
+
+
+def _visits(
+    plan: Plan,
+    rays: np.ndarray,
+    samples: int,
+    side: int,
+    margins: tuple[float, float],
+    shape: tuple[int, int],
+    origin: tuple[int, int],
+) -> _Visits:
+    """A ray reaches a square if it has a sample between its two edges, once `margins` are added to those."""
+    first, last = np.full(math.prod(shape), len(plan.sides)), np.full(math.prod(shape), -1)
+    length, lefts = samples * plan.step_cells, origin[0] + side * np.arange(shape[0])
+    for some in _pieces(rays):
+        across, down = np.maximum(plan.headings[0, some, None], 1e-9), plan.headings[1, some]
+        enters, leaves = ((lefts + edge) / across for edge in (margins[0], side + margins[1]))
+        ray, column = np.nonzero((enters <= length) & (leaves >= 0))
+        ends = [down[ray] * along[ray, column].clip(0, length) - origin[1] for along in (enters, leaves)]
+        top = np.maximum((np.minimum(*ends) - margins[1]) // side, 0).astype(int)
+        counts = (np.minimum((np.maximum(*ends) - margins[0]) // side + 1, shape[1]).astype(int) - top).clip(0)
+        squares = np.repeat(column * shape[1] + top - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
+        np.minimum.at(first, squares, numbers := np.repeat(some[ray], counts))
+        np.maximum.at(last, squares, numbers)
+    return _Visits(first.reshape(shape), last.reshape(shape), *origin)
+
+
+def _pieces(rays: np.ndarray) -> Iterator[np.ndarray]:
+    return (rays[start : start + _RAYS_AT_ONCE] for start in range(0, len(rays), _RAYS_AT_ONCE))
+
+
+def _runs(marked: np.ndarray, first_patch: int) -> bytes:
+    strips, edges = (some.tolist() for some in np.nonzero(np.diff(marked, prepend=False, append=False)))
+    runs = [
+        (strip, first_patch + first, min(MAX_RUN, stop - first))
+        for strip, start, stop in zip(strips[::2], edges[::2], edges[1::2], strict=True)
+        for first in range(start, stop, MAX_RUN)
+    ]
+    return np.array(runs, "<i2").tobytes()

@@ -1,0 +1,66 @@
+"""The open cells of some rays, for a bundle of rows."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from slicefarm.engine import _native
+from slicefarm.engine.grid import TILE, WINDOW
+from slicefarm.engine.sectors.codec import PATCH_FLOATS
+from slicefarm.engine.sectors.schedule import Schedule, count_patches
+from slicefarm.engine.summing import NONE
+from slicefarm.engine.threads import Threads
+
+
+class Cells(NamedTuple):
+    """Flattened patches, as (row, float)."""
+
+    floats: np.ndarray
+    runs: bytes
+    side: int
+
+
+class Sheet:
+    """With a `side`, it takes only the rays of that side, since a late centre turns their phases opposite ways."""
+
+    def __init__(self, schedule: Schedule, rows: int, taps: np.ndarray, threads: Threads, side: int = 0) -> None:
+        self.schedule, self._rows, self._taps, self._threads, self._side = schedule, rows, taps, threads, side
+        self.stages = list(schedule.stages)
+        """Those that are left."""
+        floats = 2 * (TILE + WINDOW) ** 2 * rows
+        self._pool = threads.memory.zeros(schedule.pool_tiles * floats).reshape(-1, floats)
+
+    def spread(self, first_angle: int, spectra: np.ndarray, factors: np.ndarray = NONE, mix: np.ndarray = NONE) -> None:
+        """`spectra` are (angle, sample, 2, row), and `factors` (sample, 2).
+
+        With a `mix` of (angle, 2, row), there are two spectra, and each ray gets so much of each.
+        """
+        shape = len(mix if mix.size else spectra), spectra.shape[1]
+        arguments: Any = *self._native, first_angle, *shape, self._side, spectra, factors, mix
+        _native.spread_sheet(*arguments)
+
+    def cut(self) -> Cells:
+        """Takes out what this stage's rays have finished, and goes on to the next."""
+        cells = self._flattened(self.stages[0].runs, 0, self._rows)
+        del self.stages[0]
+        if self.stages:
+            self._threads.map(lambda slot: self._pool[slot].fill(0), self.stages[0].reused)
+        else:
+            self._pool = NONE
+        return cells
+
+    def peek(self, row: int) -> Cells:
+        """All that is open of one row."""
+        return self._flattened(self.stages[0].open_runs, row, 1)
+
+    def _flattened(self, runs: bytes, first_row: int, rows: int) -> Cells:
+        floats = count_patches(runs) * PATCH_FLOATS
+        cells = self._threads.memory.empty(rows * floats).reshape(rows, floats)
+        arguments: Any = *self._native, self._taps, runs, first_row, rows, cells
+        _native.flatten_sheet(*arguments)
+        return Cells(cells, runs, self._side)
+
+    @property
+    def _native(self) -> tuple[object, ...]:
+        threads, plan = self._threads, self.schedule.plan.native
+        return threads.team, threads.instruction_set, plan, self._rows, self.stages[0].slots, self._pool

@@ -1,0 +1,76 @@
+"""Which scans are summed in sectors. That follows from the recipe alone. See docs/sectors.md."""
+
+import functools
+import itertools
+import math
+import os
+
+from msgspec.structs import replace
+
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.wedges import arc_deg
+
+LEAST_COLUMNS = 512 if os.environ.get("SLICEFARM_SECTORS") else math.inf
+"""Sectors cut an ordinary scan's tail to a fraction. They are off until a cluster has passed its fault tests with them.
+To try them, set this variable for every node and for `reconstruct`. See journal/sectors.md."""
+LEAST_ANGLES, LEAST_TOLERANCE = 128, 5e-5
+MOST_PASSES = 4.5
+"""Cells are finished only in the last pass over their direction, and that pass must be long enough to return them."""
+MOST_SHIFT = 0.025
+"""Of a slice's width: how far the centre may turn out to be from the one that was assumed."""
+CENTRED_WITHIN = 0.02
+"""Of the width, from the middle. What a full turn sees only once is then the slice's outermost rim."""
+OVERLAP_FROM_ARC_DEG = 190
+SECTORS_FACTOR = 1.5
+"""About the bytes of a slice's sectors, over those of its whole pixels."""
+
+
+def in_sectors(settings: ScanSettings) -> bool:
+    """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
+    if settings.columns // settings.bin < LEAST_COLUMNS or settings.tolerance < LEAST_TOLERANCE:
+        return False
+    count, overlaps = _about_angles(settings.chosen.angles_deg)
+    if settings.chosen.angles < LEAST_ANGLES or count > MOST_PASSES or (settings.ring_strength or 1) > 1:
+        return False
+    center, guess = settings.center, assumed_center(settings)
+    if overlaps:
+        middle = (settings.columns - 1) / 2
+        return center is not None and guess is None and abs(center - middle) <= CENTRED_WITHIN * settings.columns
+    return center is None or guess is None or abs(center - guess) <= MOST_SHIFT * settings.columns
+
+
+def passes(settings: ScanSettings) -> float:
+    return _about_angles(settings.chosen.angles_deg)[0]
+
+
+def is_corrected_late(settings: ScanSettings) -> bool:
+    """If it is `in_sectors`. Some of its rows may then turn out to need the exact pass."""
+    return assumed_center(settings) is not None or bool(late_flats(settings)) or settings.remove_rings
+
+
+def assumed_center(settings: ScanSettings) -> float | None:
+    """The centre that sectors are summed about, if that is not the true one."""
+    if settings.center is None and settings.center_guess is None:
+        return (settings.columns - 1) / 2
+    return settings.center_guess
+
+
+def with_found_center(settings: ScanSettings, center: float | None) -> ScanSettings:
+    """The recipe keeps what was assumed until the search, since the slices' last bits depend on it."""
+    is_assumed = center is not None and settings.columns >= LEAST_COLUMNS
+    return replace(
+        settings, center=center, center_guess=assumed_center(settings) if is_assumed else settings.center_guess
+    )
+
+
+def late_flats(settings: ScanSettings) -> int:
+    """So many of the last flats are needed only to close a slice, if it is `in_sectors`."""
+    chosen = settings.chosen
+    return (settings.closing_flats or 0) if 0 < (chosen.closing_flats or 0) < chosen.flats else 0
+
+
+@functools.lru_cache(64)
+def _about_angles(angles_deg: tuple[float, ...]) -> tuple[float, bool]:
+    """How often they pass over each direction, and whether they have opposite views."""
+    travel_deg = math.fsum(abs((b - a + 90) % 180 - 90) for a, b in itertools.pairwise(angles_deg))
+    return travel_deg / 180, arc_deg(angles_deg) >= OVERLAP_FROM_ARC_DEG

@@ -1,0 +1,73 @@
+"""Scans that are summed in sectors compute while they run, and have the bytes of `reconstruct`."""
+
+import functools
+import io
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.phantoms import Phantom
+from slicefarm import engine
+from slicefarm.model import sectors
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import with_found_center
+from tests.engine.scans import reader
+from tests.system.farm import scan_path
+from tests.system.scans import Scan, random_scan
+from tests.system.test_reruns import rerun
+from tests.waiting import eventually
+
+ORDINARY = {"center": None, "remove_rings": True, "closing_flats": 5}
+CLOSING = [("flats", index) for index in range(5, 10)]
+
+
+@pytest.fixture
+def farm(start_farm, monkeypatch):
+    monkeypatch.setenv("SLICEFARM_SECTORS", "1")
+    monkeypatch.setattr(sectors, "LEAST_COLUMNS", 512)
+    return start_farm(workers=2)
+
+
+class Searched(Scan):
+    @functools.cached_property
+    def reference(self):
+        settings, read = msgspec.convert(self.settings, ScanSettings), reader(self.frames)
+        if settings.center is None:
+            settings = with_found_center(settings, engine.find_center(settings, read).center)
+        with engine.Threads(1) as threads:
+            return np.stack(list(engine.reconstruct(settings, read, threads)))
+
+
+def scan_of(off_middle=5.3, **recipe):
+    phantom = Phantom(rows=5, angles_deg=np.arange(300) * 0.6 - 20, off_middle=off_middle, photons=3000)
+    return Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**recipe)), phantom.frames())
+
+
+def test_a_plain_scan_has_the_bytes_of_reconstruct_in_any_order(farm):
+    farm.open(scan := scan_of())
+    farm.send(scan, scan.slots[::-1])
+    farm.check(scan)
+
+
+def test_an_ordinary_scan_is_summed_and_previewed_before_its_closing_flats_and_centre(farm):
+    farm.open(scan := scan_of(**ORDINARY, center_guess=260.5))
+    farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
+    eventually(lambda: farm.total("updates") >= scan.updates)
+    reply = eventually(lambda: farm.ask("GET", f"{scan_path(scan.name)}/previews/2"))
+    assert np.corrcoef(np.load(io.BytesIO(reply.content)).ravel(), scan.reference[2].ravel())[0, 1] > 0.8
+    assert farm.status(scan)["final_slices"] == 0
+    farm.send(scan, CLOSING)
+    farm.check(scan)
+    assert rerun(farm, scan).ok
+    farm.check(Searched(f"{scan.name}-again", scan.settings, scan.frames))
+
+
+def test_a_centre_far_from_the_guess_takes_the_exact_pass(farm):
+    farm.run(scan_of(off_middle=30, **ORDINARY))
+
+
+def test_a_row_whose_closing_flats_show_another_bad_pixel_takes_the_exact_pass(farm):
+    scan = scan_of(**ORDINARY)
+    scan.frames["flats"][5:, 3, 200] *= 3
+    farm.run(scan)

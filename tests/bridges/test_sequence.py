@@ -271,13 +271,17 @@ def test_flats_of_which_none_came_count_as_lost(flats, restart_at, setup):
     assert beamline.stop() == {0: []} and beamline.assembly.scans[0].has_lost_flats == (flats == "Start")
 
 
-@pytest.mark.parametrize("between", ["live view", "no tomoscan", "a refused scan", "an unseen scan", "only flats"])
+@pytest.mark.parametrize(
+    "between", ["live view", "no tomoscan", "a refused scan", "an unseen scan", "only flats", "an outage"]
+)
 def test_a_scan_may_borrow_only_if_nothing_can_have_been_missed_since_the_last(between):
     beamline = Beamline(tomoscan=between != "no tomoscan")
     beamline.scan()
     beamline.live_view(3, 3)
     if between == "an unseen scan":
         beamline.says(running=True)
+    elif between == "an outage":
+        beamline.frames([0], "live", reconnected=True)
     elif between in ("a refused scan", "only flats"):
         beamline.plan = dataclasses.replace(beamline.plan, refusal="No." if "refused" in between else None)
         beamline.scan(abort_at=0)

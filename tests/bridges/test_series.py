@@ -222,6 +222,24 @@ def test_flats_do_not_outlast_series_that_were_taken_while_the_bridge_was_away(i
     assert detector.take("p").scans() == [f"{flats}p{2 + missed}.0"]
 
 
+@pytest.mark.parametrize("lost", ["start", "images"])
+def test_flats_do_not_outlast_a_retake_that_was_partly_lost(lost):
+    detector = Detector().take("f")
+    if lost == "start":
+        image = Image(series_id=next(detector.ids), image_id=0)
+        Sorter(detector.assembly, detector.options, detector.memory).image(image, Frame(1, 0, SHAPE), "")
+        detector.truth.append("f2.0")
+    else:
+        detector.series("f", lost={0})
+    assert detector.take("p").scans() == ["p3.0"]
+
+
+def test_no_scan_may_borrow_across_a_lost_connection():
+    detector = Detector().take("f pp")
+    detector.is_away = True
+    assert detector.take("pp").assembly.scans[-1].unseen_after == 1
+
+
 @pytest.mark.parametrize("between", ["nothing", "a jump of the ids", "an unmarked series", "a series without images"])
 def test_a_scan_may_borrow_only_if_nothing_can_have_been_missed_since_the_last(between):
     detector = Detector().take("f pp")

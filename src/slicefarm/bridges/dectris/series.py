@@ -41,6 +41,7 @@ class Sorter:
     def was_away(self) -> None:
         """Series may have been taken meanwhile. The next one's id shows that."""
         self._was_away = True
+        self._assembly.lose_track()
 
     def started(self, start: Start, when: str) -> None:
         series = self._open(start, start, when)
@@ -93,12 +94,14 @@ class Sorter:
 
     def _open(self, message: Message, start: Start | None, when: str) -> Series:
         self.ended()
-        if self.memory.last_series_id not in (None, message.series_id - 1):
+        has_jumped = self.memory.last_series_id not in (None, message.series_id - 1)
+        if has_jumped:
             self._assembly.lose_track()
-            if self._was_away:
-                self._end_scan()
-                for part in list(self.memory.waiting):
-                    self._give_up(part, "other series followed them while the bridge was away", is_loss=True)
+        if has_jumped and self._was_away:
+            self._end_scan()
+        if (has_jumped and self._was_away) or not start:  # It may have been their projections, or a retake.
+            for part in list(self.memory.waiting):
+                self._give_up(part, "the bridge missed a series that followed them", is_loss=True)
         self.memory.last_series_id, self._was_away = message.series_id, False
         self.memory.series = Series(message.series, f"{when}-{message.series_id}", start)
         return self.memory.series
@@ -115,6 +118,8 @@ class Sorter:
             scan.has_lost_flats = scan.has_lost_flats or not scan.placed[kind]
         else:
             self.memory.lost_flats[self._owner(series).group] = start.number_of_images
+            for part in [part for part in self.memory.waiting if part.kind == start.marker == "flats"]:
+                self._give_up(part, "later ones were taken, and lost")
 
     def report_strays(self) -> bool:
         if not (series := self.memory.series) or not series.strays:

@@ -53,6 +53,8 @@ class Sequencer:
         if before and tick.gap >= tick.plan.angles > 1:  # Ids also jump while the channel's plugin is switched off.
             text = f"The frames between {before.frame.number} and {tick.frame.number} never came"
             self._assembly.remark(f"{text}: enough for a whole scan.", is_loss=tick.reconnected)
+        if tick.reconnected:
+            self._assembly.lose_track()
         if tick.starts or tick.opens_run:
             self._finish(tick)
             self._refusal = None

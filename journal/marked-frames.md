@@ -43,7 +43,7 @@ the counter, and the acquisition's length narrows it. Frames are sent once one v
 acquisitions that were proved.
 
 Of 2,036 scans in 1,000 simulated days for each row (`tests/bridges/stories.py`), these were complete. The counts were the same with one, two or three attributes,
-but for restarts. No frame had a wrong slot.
+but for restarts. They are from the first version of this design. It put no frame in a wrong slot, except on the two days that "Wrong guesses" tells of.
 
 | Fault | Complete |
 |---|---|

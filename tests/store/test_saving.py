@@ -168,3 +168,11 @@ async def test_frames_from_more_blocks_than_a_transaction_holds_are_all_recorded
     commits = [Commit("5c", {f"projections/{64 * n}": Record("aa", ())}) for n in range(1200)]
     assert all(saved.created for saved in await asyncio.gather(*map(store.committer.commit, commits)))
     assert len(await store.records("5c")) == 1200 and max(sizes) <= MAX_ADDING_KEYS
+
+
+def test_a_report_stays_small_however_long_no_coordinator_leads():
+    outbox = Outbox()
+    for first in range(0, 100_000, 5000):
+        outbox.frames_saved("5c", {f"projections/{first + n}": Record("aa", ()) for n in range(5000)})
+    saved = outbox.take_saved()
+    assert len(saved) == 4 and "projections/99999" in saved[-1].records and not outbox.take_saved()

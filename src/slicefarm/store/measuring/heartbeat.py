@@ -25,11 +25,14 @@ from slicefarm.store.saving.copies import CopyWriter
 
 _LEAST_GAP_S = 0.02
 _QUIET_S = 2.0
+_MOST_UNREPORTED = 20_000
+"""Frames. The leader finds older ones in the ledger."""
 
 
 class Outbox:
     def __init__(self) -> None:
-        self.saved: deque[SavedFrames] = deque(maxlen=1000)
+        self.saved: deque[SavedFrames] = deque()
+        self._unreported = 0
         self.leader_clock = LeaderClock()
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
@@ -42,8 +45,15 @@ class Outbox:
 
     def frames_saved(self, scan_id: str, records: dict[str, Record], just_now: bool = False) -> None:
         self.saved.append(SavedFrames(scan_id, records, self.leader_clock.at(time.monotonic()) if just_now else None))
+        self._unreported += len(records)
+        while self._unreported > _MOST_UNREPORTED:
+            self._unreported -= len(self.saved.popleft().records)
         if scan_id not in self.unhurried:
             self.has_news.set()
+
+    def take_saved(self) -> list[SavedFrames]:
+        self._unreported = 0
+        return [self.saved.popleft() for _ in range(len(self.saved))]
 
     def copy_written(self, scan_id: str) -> None:
         """Any thread may call this, and add to `to_repair`."""
@@ -94,7 +104,7 @@ async def keep_reporting(
             rates=rates,
             takes_writes=not disk.pulse.trouble,
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
-            saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
+            saved=outbox.take_saved(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],

@@ -33,6 +33,8 @@ class Merger:
         self._blocks: _Known = {}
         """As they were last seen, the oldest first."""
         self._token: str | None = None
+        self._had_to_read = False
+        """If so, the next transaction will probably have to as well."""
         self._batcher = Batcher(self._answer_all, gather_s=gather_s)
         self.run = self._batcher.run
 
@@ -70,15 +72,16 @@ class Merger:
             if not (left := {place: request for place, request in group.items() if place not in replies}):
                 return
             txn, taken = self._merged(left, seen)
-            txn = replace(txn, read=list(txn.expect)) if attempt else txn
+            txn = replace(txn, read=list(txn.expect)) if attempt or self._had_to_read else txn
             carrier, *others = left
             carried, *stamped = await asyncio.gather(
                 self._back_end(replace(left[carrier], txn=txn)), *(self._stamp(left[place]) for place in others)
             )
+            replies |= {at: it for at, it in zip(others, stamped, strict=True) if not isinstance(it, Applied)}
             if not isinstance(carried, Applied):
                 replies[carrier] = carried
             elif carried.succeeded:
-                self._token = carried.token
+                self._token, self._had_to_read = carried.token, attempt > 0
                 self._blocks |= txn.put
                 for place, reply in zip(left, [carried, *stamped], strict=True):
                     if isinstance(reply, Applied) and reply.stamp < carried.stamp:

@@ -174,7 +174,7 @@ def test_a_scan_whose_frames_busy_stores_may_be_holding_back_stalls_later():
 
 def test_an_idle_cluster_has_no_limit():
     status = cluster_status(Stage().farm, "leader")
-    assert (status.limit, set(status.resources)) == (None, {"compute", "memory", "link", "disk", "stores"})
+    assert (status.limit, set(status.resources)) == (None, {"compute", "memory", "link", "disk", "stores", "ledger"})
 
 
 def test_forecasts_go_by_the_packing_that_stores_have_seen():
@@ -339,3 +339,31 @@ def test_hundreds_of_tiny_scans_do_not_make_the_stores_look_slow():
             stores_work(stage, 0.1, frames=170, cpu_s=0.35)
     stage.wait(15)
     assert stage.farm.accepting.dry_run_requested("g/flood", flood) == tail_s
+
+
+def beamlines_accepted(stage):
+    """Each sends 30,000 tiny frames in three seconds."""
+    with pytest.raises(Problem) as refused:
+        for number in range(40):
+            stage.accept(f"g/{stage.farm.fleet.now_s:.0f}-{number}", settings(2, 16, 30_000, fps=10_000))
+    assert refused.value.extra["resource"] == "ledger" and refused.value.extra["waiting_may_help"]
+    for scan in (accepted := stage.farm.catalog.active()):
+        stage.farm.lifecycle.scan_cancelled(scan)
+    return len(accepted)
+
+
+@pytest.mark.parametrize(
+    ("write_s", "per_s", "is_limit"), [(0.5, 10_000, True), (0.05, 10_000, False), (2, 100, False)]
+)
+def test_admission_counts_on_no_more_records_than_a_slow_ledger_has_taken(write_s, per_s, is_limit):
+    stage = Stage(workers=8)
+    at_first = beamlines_accepted(stage)
+    for _ in range(100):
+        stage.farm.fleet.meters.records.count(frames=per_s // 10)
+        flush = stage.farm.take_writes()
+        stage.farm.clock_advanced(write_s)
+        stage.farm.writes_landed(flush)
+        stage.wait(0.1)
+    assert at_first > 15 and beamlines_accepted(stage) == (2 if is_limit else at_first)
+    stage.wait(150)
+    assert beamlines_accepted(stage) == at_first

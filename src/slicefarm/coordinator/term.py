@@ -269,6 +269,7 @@ class Term:
             self._change_due.clear()
             gap_s, self._settling = min(_GAP_S_A_POLL * (self._settling - 1), _LONGEST_POLL_GAP_S), 0
             written, self._next_write = self._next_write, asyncio.Event()
+            self.read_clock()
             flush = self.farm.take_writes()
             self._being_written, pending = flush.writes, deque(flush.writes)
             await self.fence.commit(take_batch(pending))

@@ -16,7 +16,7 @@ MAX_LISTED_SCANS = 1000
 OVERVIEW_SIZE, MAX_OVERVIEW_SIZE = 128, 256
 
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled", "failed"]
-Resource = Literal["compute", "memory", "link", "disk", "stores"]
+Resource = Literal["compute", "memory", "link", "disk", "stores", "ledger"]
 ArchiveState = Literal["asked", "done"]
 
 

@@ -199,11 +199,14 @@ class Farm:
         return scan
 
     def take_writes(self) -> Flush:
-        flush = Flush(tuple(self._catalog.writes), self._catalog.unsettled_reruns.copy(), self.tails.ending.copy())
+        flush = Flush(
+            tuple(self._catalog.writes), self._catalog.unsettled_reruns.copy(), self.tails.ending.copy(), self.unix_s
+        )
         self._catalog.writes.clear()
         return flush
 
     def writes_landed(self, flush: Flush) -> None:
+        self.fleet.meters.records.write_landed(self.unix_s - flush.taken_s)
         self.tails.endings_settled(flush.ending)
         self.accepting.reruns_settled(flush.reruns)
 

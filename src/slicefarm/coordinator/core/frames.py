@@ -39,6 +39,7 @@ class Frames:
                 record.holders
             ):  # Its copies may have moved before it was committed.
                 self._audits.add(scan.id)
+        self._fleet.meters.records.count(frames=len(new))
         scan.last_frame.heard_of(new, self._unix_s())
         if new and scan.header.phase == "stalled":
             self._catalog.change_phase(scan, "active")

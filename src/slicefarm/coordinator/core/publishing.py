@@ -74,6 +74,7 @@ class Publishing:
             if result.check:  # First, so that a complete scan never lacks its report.
                 self._catalog.record_check(scan, result.check)
             self._catalog.publish(scan, result.row, result.record)
+            self._fleet.meters.records.count(slices=1)
             scan.publishers[result.row] = result.boot
             scan.failures.deaths.slice_published()
             self._changed.add((scan.id, result.row))

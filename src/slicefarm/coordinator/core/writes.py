@@ -54,6 +54,7 @@ class Flush:
     writes: Sequence[Write]
     reruns: set[str]
     ending: set[Scan]
+    taken_s: float
 
 
 def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000_000) -> Write:

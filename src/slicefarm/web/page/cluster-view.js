@@ -10,7 +10,7 @@ const SAMPLE_MS_A_WORKER = 3;
 const MOST_WORKERS_SHOWN = 128;
 const NEARLY_FULL = 0.9;
 const LEASES_SHOWN = 2;
-const RESOURCES = { compute: "Busy cores", memory: "Workers' memory", link: "Link", disk: "Disks", stores: "Stores' cores" };
+const RESOURCES = { compute: "Busy cores", memory: "Workers' memory", link: "Link", disk: "Disks", stores: "Stores' cores", ledger: "Ledger" };
 const LEAST_TOP_BYTES_PER_S = 1e6;
 
 const usage = new Usage(); // It outlives the view, so a look at a scan leaves only a gap.

@@ -50,7 +50,7 @@ class Problem(msgspec.Struct):
     detail: str
     stopped: bool | msgspec.UnsetType = msgspec.UNSET
     center: float | msgspec.UnsetType = msgspec.UNSET
-    resource: Literal["compute", "link", "memory", "disk", "stores", "scans", "share"] | msgspec.UnsetType = (
+    resource: Literal["compute", "link", "memory", "disk", "stores", "ledger", "scans", "share"] | msgspec.UnsetType = (
         msgspec.UNSET
     )
     retry_after_s: int | msgspec.UnsetType = msgspec.UNSET

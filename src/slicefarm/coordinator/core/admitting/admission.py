@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.admitting.reservations import Reserved
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.probes import Probes
+from slicefarm.coordinator.core.measuring.records import MOST_PER_S
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry
@@ -28,7 +29,7 @@ MAX_STALLED_SCANS = 1000
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
-_IN_WORDS = {"disk": "disk speed"}
+_IN_WORDS = {"disk": "disk speed", "ledger": "ledger speed"}
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _REORDER_S = 0.3
@@ -197,6 +198,9 @@ class Admission:
             detail += " Lower fps, raise deadline_s or add machines."
         if not scan.settings.knows_slice_columns:
             detail += " A full turn without a centre may be a half acquisition, so give center or slice_width."
+        if resource == "ledger" and self._fleet.meters.records.gauge.rate < MOST_PER_S:
+            detail += " The ledger has lately been slow, and is trusted with more as time passes."
+            return _refusal(resource, detail, short, wait_s=30, measuring=True)
         if all(each.may_fit_once_probed(scan) for each in outlooks) and self._probes.doubt(resource):
             detail += " That resource will be measured again as soon as the cluster is idle."
             return _refusal(resource, detail, short, wait_s=_PROBE_WAIT_S, measuring=True)

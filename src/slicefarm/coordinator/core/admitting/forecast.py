@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from slicefarm.coordinator.core.costs import LOOKAHEAD_S
 from slicefarm.model.api import Resource
 
-Supply = Literal["compute", "fetching", "returning", "disk", "stores"]
+Supply = Literal["compute", "fetching", "returning", "disk", "stores", "ledger"]
 Costs = Mapping[Supply, float]
 """For a whole scan, in seconds of all that the cluster has of each."""
 Curve = NDArray[np.float64]
@@ -30,6 +30,7 @@ _RESOURCES: dict[Supply, Resource] = {
     "returning": "link",
     "disk": "disk",
     "stores": "stores",
+    "ledger": "ledger",
 }
 _MOST_UNEVEN: dict[Supply, float] = {"fetching": 4, "returning": 4}
 """A worker has its own cores and an equal share of the link. But seldom do all others use their shares for long."""

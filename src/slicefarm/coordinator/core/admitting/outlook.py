@@ -21,6 +21,7 @@ from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supp
 from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
+from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
@@ -44,8 +45,8 @@ and work that takes half the deadline is still accepted."""
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
-"""A store's CPU is shared by all that is in service, in no order. So beside a scan that is still sending,
-frames may wait for it only so long, unless all the stores' work takes no more than the second time."""
+"""A store's CPU and the ledger serve all frames alike, in no order of scans. So beside a scan that is still sending,
+frames may wait for them only so long, unless all their work takes no more than the second time."""
 
 
 class Outlook:
@@ -92,7 +93,8 @@ class Outlook:
 
     def may_fit_once_probed(self, scan: Scan) -> bool:
         """Whether it would meet its deadline alone, if all that probes can correct turned out to cost nothing."""
-        sure = () if self._meters.starvation.holds or self._meters.store_cores.rate < 1 else ("stores",)
+        lacks_cores = self._meters.starvation.holds or self._meters.store_cores.rate < 1
+        sure = ["ledger"] if lacks_cores else ["ledger", "stores"]
         demand = self.demand(scan)
         saving, fetching, returning = (
             {supply: cost_s for supply, cost_s in costs.items() if supply in sure}
@@ -118,14 +120,16 @@ class Outlook:
         forecast, deadline_s = forecast or self.forecasts(scans)[-1], scans[-1].settings.deadline_s
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
         waiting_s = min(1e9, sum(forecast.saving_waits_s.values()))
-        if self.bad_data and forecast.saving_waits_s.get("stores", 0) > _BESIDE_OTHERS_S and self._crowds_stores(scans):
+        unordered_s = forecast.saving_waits_s.get("stores", 0) + forecast.saving_waits_s.get("ledger", 0)
+        if self.bad_data and unordered_s > _BESIDE_OTHERS_S and self._crowds_others(scans):
             saving_s = _BESIDE_OTHERS_S
         return (forecast.tail_s, self.usable * deadline_s), (waiting_s, saving_s)
 
-    def _crowds_stores(self, scans: list[Scan]) -> bool:
+    def _crowds_others(self, scans: list[Scan]) -> bool:
         if not any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1]):
             return False
-        return sum(self.demand(scan).work_of("stores") for scan in scans) > _SURELY_SAVED_S
+        supplies: tuple[Supply, ...] = "stores", "ledger"
+        return any(sum(self.demand(scan).work_of(each) for scan in scans) > _SURELY_SAVED_S for each in supplies)
 
     def evicted_s(self, new: Scan, queue: list[Scan], passed: Collection[Scan]) -> NDArray[np.float64]:
         """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""
@@ -188,14 +192,18 @@ class Outlook:
             saved=1 - len(scan.unsaved) / settings.frames,
             computed=min(1, returned + adding * added),
             returned=returned,
-            saving=self._writing(frames_bytes, settings.frames, raw_bytes),
+            saving=self._writing(frames_bytes, settings.frames, raw_bytes) | self._recording(settings.frames),
             fetching={
                 "stores": self._serving_s(0, tasks * settings.frames, fetched_bytes),
                 "fetching": fetched_bytes / meters.fetching.rate,
             },
             computing_s=computing_s,
             workers=max(1, workers - loses_sums),
-            returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
+            returning={
+                back: slices_bytes / meters.returning.rate,
+                **self._writing(slices_bytes),
+                **self._recording(FRAMES_A_SLICE * settings.slices),
+            },
             unevenness=unevenness,
             crowding=crowding,
             early=adding * (1 - lost),
@@ -248,6 +256,9 @@ class Outlook:
             "stores": self._serving_s(frames, 0, raw_bytes + 2 * size_bytes),
             "disk": 2 * size_bytes / (self._stores * self._meters.disk.rate),
         }
+
+    def _recording(self, records: float) -> dict[Supply, float]:
+        return {"ledger": records / self._meters.records.gauge.rate}
 
     def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
         return self._meters.cpu_s(frames, bands, moved_bytes) / self._store_cores

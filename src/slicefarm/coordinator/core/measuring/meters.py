@@ -7,6 +7,7 @@ from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated
 from slicefarm.coordinator.core.measuring.packing import Packing
+from slicefarm.coordinator.core.measuring.records import RecordRate
 from slicefarm.coordinator.core.measuring.starvation import Starvation
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.probes import Rates
@@ -58,7 +59,7 @@ class Meters:
         self.link_is_shared = config.link_shared
         self.disk = gauge(disk)
         """Bytes a second on the average store of the tier, while all of them write."""
-        self.archive = ArchiveSpeed()
+        self.archive, self.records = ArchiveSpeed(), RecordRate(gauge)
         self.store_cores = gauge(1, settling_s=_STORES_WINDOW_S)
         """The share of their cores that the stores get to use."""
         self.store_speed = gauge(1)
@@ -140,6 +141,7 @@ class Meters:
         """`cores` are those of each store. `troubled` says that a silent store or the archive may slow transfers."""
         for flows in self.workers, self.stores, self._lately:
             flows.time_passed(elapsed_s)
+        self.records.time_passed(elapsed_s)
         if cores:
             self._observe_stores(elapsed_s, len(cores), sum(cores), troubled)
         self._observe_link(elapsed_s, workers, troubled)

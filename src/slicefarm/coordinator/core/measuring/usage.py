@@ -22,6 +22,7 @@ def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource,
     )
     disk_flow, disk, store = meters.stores["disk_bytes"], meters.disk, meters.store_cores
     compute = _status(meters.workers["compute_s"] * cores / max(1, len(workers)), cores, "cores")
+    records = meters.records
     lacks_workers = not workers and any(scan.header.phase == "active" for scan in scans.values())
     return {
         "compute": replace(compute, share=1) if lacks_workers else compute,
@@ -29,6 +30,7 @@ def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource,
         "link": _status(link_flow / 1e6, link.rate / 1e6, "MB/s", link.measured),
         "disk": _status(disk_flow / 1e6, stores * disk.rate / 1e6, "MB/s", disk.measured),
         "stores": _status(meters.stores["cpu_s"], store.rate * sum(fleet.store_cores()), "cores"),
+        "ledger": _status(records.flow, records.gauge.rate, "records/s", records.gauge.measured),
     }
 
 

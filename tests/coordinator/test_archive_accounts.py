@@ -26,7 +26,7 @@ async def test_health_tells_of_an_erasure_that_keeps_failing_and_not_of_one_that
 
     async def warning_after(seconds):
         stage.wait(seconds)
-        await stage.auditor._take_turn(stage.scan.id)
+        await stage.turn()
         return "".join(it.detail for it in judge(stage.farm, "c").alarms if it.code == "deletions_held_up")
 
     stage.disks.erase_from_archive = AsyncMock(side_effect=unavailable("Permission denied."))
@@ -48,11 +48,11 @@ async def test_a_blob_that_may_not_be_read_is_unreachable_and_not_lost_and_holds
         return ArchiveCheck({blob: 0}, forbidden=dict(forbidden)) if blob in forbidden else ArchiveCheck({blob: 2})
 
     stage.disks.check_archive, losses = check_archive, stage.farm.losses
-    assert not await stage.auditor._scrubber._try("g/a")
+    assert not await stage.caretaker.scrubber._try("g/a")
     assert checked == ({manifest} if is_the_manifest else {manifest, *blobs})
     assert losses.unreachable["g/a"].note == "Cannot read it." and not losses.lost
     forbidden.clear()
-    assert await stage.auditor._scrubber._try("g/a") and not losses.unreachable
+    assert await stage.caretaker.scrubber._try("g/a") and not losses.unreachable
 
 
 async def test_a_copy_of_the_manifest_that_may_not_be_read_gets_a_warning():
@@ -64,5 +64,5 @@ async def test_a_copy_of_the_manifest_that_may_not_be_read_gets_a_warning():
         return ArchiveCheck(copies, trouble="Cannot read it." if manifest in copies else "")
 
     stage.disks.check_archive = check_archive
-    assert await stage.auditor._scrubber._try("g/a")
+    assert await stage.caretaker.scrubber._try("g/a")
     assert stage.farm.upkeep.archive_troubles.get(stage.scan.id) == "Cannot read it."

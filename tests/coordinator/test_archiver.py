@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
-from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.coordinator.upkeep.archiver import Archiver
 from slicefarm.model.errors import unavailable
 from slicefarm.model.membership import Membership
 from slicefarm.model.records import ScanKeys, blob_name
@@ -45,7 +45,9 @@ async def test_only_what_is_missing_or_damaged_is_written_again():
     damaged, missing = {blobs[3], blobs[20]}, set(blobs[40:])
     archive = SlowArchive(set(blobs) - damaged - missing, damaged)
     archiver = Archiver(
-        SimpleNamespace(farm=stage.farm, manifests=AsyncMock(), running_tier=stage.farm.fleet.running_tier), archive
+        SimpleNamespace(
+            farm=stage.farm, stores=archive, manifests=AsyncMock(), running_tier=stage.farm.fleet.running_tier
+        )
     )
     for _ in range(200):
         if scan.header.archive != "done":

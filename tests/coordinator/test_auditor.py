@@ -1,16 +1,16 @@
 import asyncio
-import contextlib
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import Listing
-from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.history import History
 from slicefarm.coordinator.manifests import ManifestWriter
-from slicefarm.coordinator.reconciler import Reconciler
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.coordinator.upkeep.caretaker import Caretaker
+from slicefarm.model.errors import unavailable
 from slicefarm.model.records import ENDED_PREFIX, blob_name
 from slicefarm.store.keeping.disk import Disk
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -20,7 +20,7 @@ from tests.coordinator.stage import Stage, settings
 class SettledTerm:
     def __init__(self, farm, stores=None):
         self.farm, self.history = farm, History(farm.catalog, MemoryLedger())
-        self.manifests = ManifestWriter(self, stores)
+        self.stores, self.manifests = stores, ManifestWriter(self, stores)
 
     async def entry(self, name):
         return self.farm.catalog.entry(name)
@@ -72,18 +72,16 @@ async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
     stage.farm.lifecycle.scan_cancelled(scan)
     saved = blob_name("flats/0", scan.records["flats/0"].digest)
     stores = StoresThatCannotDrop(stage.config, {"s0": {saved}, "s1": set(), "s2": {"projections.0.bad"}})
-    auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm, stores), stores).keep_auditing())
+    auditing = asyncio.create_task(Caretaker(SettledTerm(stage.farm, stores)).run())
     await asyncio.wait_for(stores.copied.wait(), 5)
     auditing.cancel()
     assert saved in stores.blobs["s1"]
 
 
-@pytest.mark.parametrize("archive", [None, "asked"])
-async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_the_archive(monkeypatch, archive):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage = Stage()
     stage.finish(scan := stage.accept("g/a", settings()))
-    stage.farm.catalog.change_header(scan, archive=archive)
     stage.farm.upkeep.draining_requested("s0", True)
     stores, held, store = StoresThatCannotDrop(stage.config, {}), [scan.id], stage.farm.fleet.stores["s0"]
 
@@ -95,10 +93,10 @@ async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_t
         return store.scans_to_move
 
     stores.list_scans = list_scans
-    draining = asyncio.create_task(Reconciler(SettledTerm(stage.farm), stores)._keep_draining())
+    draining = asyncio.create_task(Caretaker(SettledTerm(stage.farm, stores)).drainer.run())
     assert await scans_to_move() == ["g/a"]
     held.clear()
-    assert await scans_to_move() == ([] if archive else ["g/a"])
+    assert await scans_to_move() == ["g/a"]
     stage.farm.audits.finished(stage.farm.audits.begin_next(0), Outcome(), 0)
     assert await scans_to_move() == []
     draining.cancel()
@@ -120,8 +118,8 @@ class StoresWithOneDisk(StoresThatCannotDrop):
 
 
 async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with_their_scan(monkeypatch, tmp_path):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._SCANS_A_PAGE", 1)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer.SCANS_A_PAGE", 1)
     stage, disk = Stage(), Disk(tmp_path, on_write=lambda _: None, on_bad_copy=lambda _: None)
     *torn, whole = [stage.accept(name, settings()) for name in ("g/a", "g/b", "g/c")]
     packs = [tmp_path / "blobs" / scan.id / "pack" for scan in torn]
@@ -130,8 +128,8 @@ async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with
         pack.write_bytes(left := bytes(4096) + b"the second page of an append")
     disk.write(whole.id, {"flats.0.abc": b"a copy"})
     stage.farm.upkeep.draining_requested("s0", True)
-    term, stores = SettledTerm(stage.farm), StoresWithOneDisk(stage.config, disk)
-    reconciler, audits = Reconciler(term, stores), stage.farm.audits
+    caretaker = Caretaker(SettledTerm(stage.farm, StoresWithOneDisk(stage.config, disk)))
+    drainer, audits = caretaker.drainer, stage.farm.audits
 
     async def scans_to_move():
         while scan_id := audits.begin_next(0):
@@ -139,7 +137,7 @@ async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with
         await asyncio.sleep(0.05)
         return stage.farm.fleet.stores["s0"].scans_to_move
 
-    draining = asyncio.create_task(reconciler._keep_draining())
+    draining = asyncio.create_task(drainer.run())
     assert "g/c" in await scans_to_move()
     disk.drop(whole.id, ["flats.0.abc"], disk.listing(whole.id).ticket)
     await scans_to_move()
@@ -147,35 +145,12 @@ async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with
     draining.cancel()
     assert [pack.read_bytes() for pack in packs] == [left, left]
 
-    assert set(await reconciler._held()) == {"g/a", "g/b"}  # So a store that missed the deletion is found later.
-    await Auditor(term, stores)._delete(torn[0].header)
+    headers = {scan.name: scan.header for scan in torn} | {"g/a": replace(torn[0].header, phase="deleted")}
+    caretaker._term.history.named = AsyncMock(side_effect=lambda ids: {n: h for n, h in headers.items() if h.id in ids})
+    await caretaker.surveyor.look_at_folders()
+    while scan_id := audits.begin_next(0):
+        await caretaker.take(scan_id, caretaker.on_stores)
     assert [pack.exists() for pack in packs] == [False, True]
-
-
-async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_takeover():
-    stage = Stage(archive_dir="/archive")
-    stage.farm.lifecycle.scan_deleted(scan := stage.accept("g/a", settings()))
-    term, stores, audits = SettledTerm(stage.farm), StoresThatCannotDrop(stage.config, {}), stage.farm.audits
-    answers = [unavailable("The archive is not mounted."), [scan.id], []]
-
-    async def list_archive(_):
-        if isinstance(answer := answers.pop(0), Exception):
-            raise answer
-        return answer
-
-    async def is_audited_after_a_search():
-        while scan_id := audits.begin_next(0):
-            audits.finished(scan_id, Outcome(), 0)
-        with contextlib.suppress(Problem):
-            await reconciler._search_archive()
-        return audits.is_pending(scan.id)
-
-    async def named(scan_ids):
-        return {"g/a": scan.header} if scan.id in scan_ids else {}
-
-    stores.list_archive, term.running_tier, term.history.named = list_archive, lambda: ["s0"], named
-    reconciler = Reconciler(term, stores)
-    assert [await is_audited_after_a_search() for _ in range(3)] == [False, True, False]
 
 
 @pytest.mark.parametrize(
@@ -197,7 +172,7 @@ async def test_tiny_scans_that_end_or_are_taken_over_are_audited_together_and_la
             await asyncio.Event().wait()
 
     stores = SlowStores(stage.config, {store.name: set() for store in stage.config.stores})
-    auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm, stores), stores).keep_auditing())
+    auditing = asyncio.create_task(Caretaker(SettledTerm(stage.farm, stores)).run())
     async with asyncio.timeout(20):
         while len(begun) < at_once:
             await asyncio.sleep(0.01)
@@ -206,7 +181,7 @@ async def test_tiny_scans_that_end_or_are_taken_over_are_audited_together_and_la
     assert len(begun) == at_once
 
 
-async def test_a_reconciliation_does_not_wait_for_the_ledger_once_for_each_group():
+async def test_a_survey_does_not_wait_for_the_ledger_once_for_each_group():
     stage, all_asked = Stage(), asyncio.Barrier(8)
     for number in range(all_asked.parties):
         stage.finish(stage.accept(f"g{number}/a", settings(rows=2, columns=16)))

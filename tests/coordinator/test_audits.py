@@ -16,7 +16,7 @@ def test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy():
 
 def test_a_repair_stays_pending_until_an_audit_finds_nothing_at_risk():
     audits = Audits()
-    audits.reconciliation_due = False
+    audits.survey_due = False
     audits.add("a", repair=True)
     audits.finished(audits.begin_next(0), Outcome(again_in_s=1, at_risk=None), 0)
     assert (audits.repairs_pending, audits.begin_next(0.5)) == (1, None)
@@ -24,7 +24,7 @@ def test_a_repair_stays_pending_until_an_audit_finds_nothing_at_risk():
     assert (audits.repairs_pending, audits.pending) == (0, 1)
 
 
-def test_a_known_repair_overtakes_a_reconciliation_in_every_round():
+def test_a_known_repair_overtakes_a_survey_in_every_round():
     audits, turns = Audits(), []
     for scan_id in ("new", "old", "damaged"):
         audits.add(scan_id, repair=True, routine=True)

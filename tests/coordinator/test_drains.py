@@ -4,14 +4,14 @@ import asyncio
 from itertools import chain, repeat
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.loading import Loader
-from slicefarm.coordinator.reconciler import Reconciler
-from slicefarm.model.records import DRAINING_KEY, FORGOTTEN_KEY
+from slicefarm.coordinator.upkeep.caretaker import Caretaker
+from slicefarm.model.records import DRAINING_KEY
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, Stage, settings
 from tests.coordinator.test_upkeep import Term, Upkeep, ended
@@ -65,13 +65,13 @@ async def test_audits_end_after_a_rescue_that_kept_the_seals_and_lost_the_drains
     stage.fail_over()
     stage.stores_report()
     stage.term.__init__(stage.farm, stage.disks)
-    stage.auditor, stage.farm.audits.reconciliation_due = Auditor(stage.term, stage.disks), False
+    stage.caretaker, stage.farm.audits.survey_due = Caretaker(stage.term), False
     await stage.audit()
     assert stage.holders("flats") == ["s1", "s2"]
 
 
 async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_the_ledger(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage, settled, looks = Upkeep(), [], []
     stage.farm.upkeep.draining_requested("s2", True)
 
@@ -86,7 +86,7 @@ async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_t
         return []
 
     stage.term.settle, stage.disks.list_scans = settle, list_scans
-    draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
+    draining = asyncio.create_task(stage.caretaker.drainer.run())
     async with asyncio.timeout(20):
         while stage.farm.fleet.stores["s2"].scans_to_move is None:
             await asyncio.sleep(0)
@@ -95,11 +95,11 @@ async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_t
 
 
 async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_moved_by_hand(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
     stage.farm.upkeep.draining_requested("s0", True)
-    draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
+    draining = asyncio.create_task(stage.caretaker.drainer.run())
     async with asyncio.timeout(20):
         for expected in ["blobs/f0f0 (unknown to the ledger)"], []:
             while stage.farm.fleet.stores["s0"].scans_to_move != expected:
@@ -109,12 +109,14 @@ async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_mo
 
 
 async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
-    monkeypatch.setattr("slicefarm.coordinator.reconciler.Reliance.scans", relying := AsyncMock(return_value={}))
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr(
+        "slicefarm.coordinator.upkeep.drainer.Drainer._relying_on", relying := AsyncMock(return_value={})
+    )
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"], store = "f0f0", {"flats.0.abc"}, stage.farm.fleet.stores["s0"]
     stage.farm.upkeep.draining_requested("s0", True)
-    draining = asyncio.create_task(Reconciler(stage.term, stage.disks)._keep_draining())
+    draining = asyncio.create_task(stage.caretaker.drainer.run())
     async with asyncio.timeout(20):
         while not store.scans_to_move:
             await asyncio.sleep(0)
@@ -126,28 +128,27 @@ async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypa
 
 
 async def test_a_store_outside_the_tier_is_sealed_before_it_is_empty(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage = await ended()
     store = stage.farm.fleet.stores["s0"]
     store.node = replace(store.node, zone="nodes")
     stage.farm.upkeep.draining_requested("s0", True)
-    assert await Reconciler(stage.term, stage.disks)._count("s0")
+    assert await stage.caretaker.drainer._count("s0")
     assert stage.farm.catalog.sealed == {"s0"}
 
 
 async def left_on_a_dead_store(stage, monkeypatch):
     """What the drain of s0 waits for under the next leader."""
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
-    monkeypatch.setattr("slicefarm.coordinator.reconciler.Reliance.scans", AsyncMock(return_value={}))
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage.settle()
     stage.farm = Farm(stage.config, await Loader(MemoryLedger(stage.ledger)).begin(), ENGINE, "second")
     stage.wait(1)
     stage.give_up_on("s0")
     stage.farm.upkeep.draining_requested("s0", True)
-    draining = asyncio.create_task(Reconciler(Term(stage.farm, stage.disks), stage.disks)._keep_draining())
+    draining = asyncio.create_task(Caretaker(Term(stage.farm, stage.disks)).run())
     async with asyncio.timeout(60):
-        while (left := stage.farm.fleet.stores["s0"].scans_to_move) is None:
-            await asyncio.sleep(0)
+        while (left := stage.farm.fleet.stores["s0"].scans_to_move) is None or "g/a" in left:
+            await asyncio.sleep(0.01)
     draining.cancel()
     return left
 
@@ -161,8 +162,8 @@ def with_a_forgotten_folder(*stores):
 
 @pytest.mark.parametrize("seen_by", ["its drain", "a search for leftovers"])
 async def test_a_forgotten_folder_still_counts_after_a_takeover_while_its_store_is_down(monkeypatch, seen_by):
-    reconciler = (stage := with_a_forgotten_folder("s0")).auditor._reconciler
-    await (reconciler._scans_to_move("s0") if seen_by == "its drain" else reconciler._find_leftovers())
+    caretaker = (stage := with_a_forgotten_folder("s0")).caretaker
+    await (caretaker.drainer._held_by("s0") if seen_by == "its drain" else caretaker.surveyor.look_at_folders())
     assert await left_on_a_dead_store(stage, monkeypatch) == ["blobs/f0f0 (unknown to the ledger)"]
 
 
@@ -176,30 +177,21 @@ async def test_a_store_that_has_been_down_since_the_restore_may_hold_what_the_ot
 async def test_forgotten_folders_do_not_hold_up_a_dead_store_that_was_last_seen_without_them(monkeypatch):
     stage = with_a_forgotten_folder("s0", "s1", "s2")
     for _ in range(2):
-        await stage.auditor._reconciler._find_leftovers()
+        await stage.caretaker.surveyor.look_at_folders()
         stage.disks.blobs["s0"].clear()
     assert await left_on_a_dead_store(stage, monkeypatch) == []
 
 
-def test_the_ledger_keeps_only_some_of_very_many_forgotten_folders_and_only_news_is_written():
-    stage, ids = Stage(), {f"{n:032x}" for n in range(10_000)}
-    stage.farm.forgotten.listed({"s0": ids})
-    stage.settle()
-    stage.farm.forgotten.listed({"s0": ids})
-    assert not stage.farm.catalog.writes and len(stage.farm.forgotten.on("s0")) == len(ids)
-    assert 0 < len(stage.ledger[FORGOTTEN_KEY]) < 10_000
-
-
 @pytest.mark.parametrize(("manifest", "left"), [("sound", ["g/a"]), ("lost", []), ("unreachable", [])])
 async def test_a_drain_waits_for_a_moved_scans_audit_only_if_it_has_a_manifest(monkeypatch, manifest, left):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage = await ended()
     stage.farm.upkeep.draining_requested("s0", True)
     if manifest != "sound":
         stage.farm.losses.manifest_missing("g/a", manifest == "lost", ())
-    reconciler = Reconciler(stage.term, stage.disks)
-    reconciler._count = counting = AsyncMock(side_effect=chain([{"g/a": stage.scan.header}], repeat({})))
-    draining = asyncio.create_task(reconciler._keep_draining())
+    drainer = stage.caretaker.drainer
+    drainer._count = counting = AsyncMock(side_effect=chain([{"g/a": stage.scan.header}], repeat({})))
+    draining = asyncio.create_task(drainer.run())
     while counting.await_count < 3 and not draining.done():
         await asyncio.sleep(0)
     draining.cancel()
@@ -229,3 +221,27 @@ async def test_takeovers_put_only_new_ones_of_many_forgotten_folders_down_to_a_s
     await take_over_again(stage)
     stage.farm.forgotten.listed({"s2": ids | {"e" * 32}})
     assert "e" * 32 in stage.farm.forgotten.on("s0")
+
+
+async def test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_down_to_a_silent_store():
+    stage, ids = await after_a_takeover_with_many_forgotten_folders()
+    stage.farm.forgotten.listed({"s1": ids - {min(ids)}})
+    assert stage.farm.forgotten.on("s0") == []
+
+
+async def test_only_news_of_forgotten_folders_is_written_and_the_ledger_is_rid_of_those_that_are_gone():
+    stage, ids = await after_a_takeover_with_many_forgotten_folders()
+    stage.farm.forgotten.listed({"s1": ids})
+    assert not stage.farm.catalog.writes and stage.farm.forgotten.on("s1") == sorted(ids)
+    stage.farm.forgotten.listed({"s1": set(), "s2": set()})
+    stage.settle()
+    assert not any(min(ids) in key for key in stage.ledger)
+
+
+async def test_forgotten_folders_that_release_0_8_noted_still_count():
+    stage = Stage()
+    stage.ledger["forgotten"] = msgspec.msgpack.encode({"s0": (["f0"], "digest"), "s1": (["f0", "f1"], "digest")})
+    for _ in range(2):
+        await take_over_again(stage)
+        assert [stage.farm.forgotten.on(store) for store in ("s0", "s1", "s2")] == [["f0"], ["f0", "f1"], []]
+    assert "forgotten" not in stage.ledger

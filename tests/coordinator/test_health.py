@@ -8,12 +8,12 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from slicefarm.coordinator.api import public
-from slicefarm.coordinator.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.core.health.logbook import KEPT_S
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.upkeep.audits import Outcome
+from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import StoreReport
@@ -22,12 +22,12 @@ from tests.coordinator.stage import Stage, config, settings, worker_report
 
 
 class Watched(Stage):
-    """Its roll call finds everyone, and its reconciliations find nothing."""
+    """Its roll call finds everyone, and its surveys find nothing."""
 
     def tick(self, seconds):
         self.farm.roll_call = RollCall("coordinator", ["coordinator"], ["ledger"], 1)
         super().tick(seconds)
-        self.farm.audits.reconciliation_due = False
+        self.farm.audits.survey_due = False
 
     def codes(self, after_s=3):
         self.wait(after_s)
@@ -137,7 +137,7 @@ async def test_a_store_that_cannot_read_the_archive_while_others_can_is_in_troub
 
 
 async def test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.callbacks._EVERY_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.callbacks._EVERY_S", 0)
     stage, listed = Watched(archive_dir="/archive"), []
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.archive_claimed("identity-1")
@@ -161,7 +161,7 @@ async def test_a_store_that_may_open_the_archive_but_not_its_scans_is_in_trouble
 
 @pytest.mark.parametrize("unmounted", [[], ["s2"]])
 async def test_a_folder_that_no_store_can_list_blames_no_sound_store_and_hides_no_other(monkeypatch, unmounted):
-    monkeypatch.setattr("slicefarm.coordinator.callbacks._EVERY_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.callbacks._EVERY_S", 0)
     stage, bad_folders = Watched(archive_dir="/archive"), []
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.archive_claimed("identity-1")
@@ -364,7 +364,7 @@ def test_the_drain_of_a_running_store_that_the_leader_does_not_know_yet_is_not_r
 
 
 async def test_a_store_that_reports_but_cannot_be_called_is_in_trouble_and_no_spare(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.callbacks._AGAIN_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.callbacks._AGAIN_S", 0)
     (stage := Watched()).wait(3)
     stores = Mock(summarise=AsyncMock(side_effect=unavailable("Connection refused.")))
     calling = asyncio.create_task(keep_calling_back(stage.farm, stores, "s0"))

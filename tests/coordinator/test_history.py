@@ -106,7 +106,7 @@ async def test_lists_page_through_the_ledger_and_leave_out_deleted_scans():
         assert not any(map(term.farm.catalog.entry, names))
 
 
-async def test_a_reconciliation_passes_over_archived_scans_without_reading_them():
+async def test_a_survey_passes_over_archived_scans_without_reading_them():
     stage = with_history(complete=20)
     for number in range(1, 19):
         stage.farm.upkeep.scan_archived(

@@ -6,9 +6,10 @@ from collections import defaultdict
 import pytest
 
 from slicefarm.blobs.protocol import TARGET_FAILED, Listing
-from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.upkeep.room import Purpose
 from slicefarm.coordinator.salvage import Salvage
+from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.records import Record, blob_name
@@ -58,7 +59,7 @@ class Filling(Stage):
         super().__init__(**fields)
         term = Term(self.farm, self.disks)
         term.salvage = Salvage(self.farm.fleet, self.disks, MemoryLedger(self.ledger))
-        self.auditor = Auditor(term, self.disks)
+        self.caretaker = Caretaker(term)
 
     def stores_report(self):
         for store in self.disks.members.keys() - self.disks.silent:
@@ -92,8 +93,11 @@ class Filling(Stage):
         """The stores report only between passes, so each pass plans on the same stale figures."""
         for _ in range(passes):
             for scan in self.scans:
-                await self.auditor._take_turn(scan.id)
+                await self.caretaker.auditor.audit(scan.name)
             self.wait(0.2)
+
+    def alarms(self):
+        return [alarm.code for alarm in judge(self.farm, "leader").alarms]
 
     def single_copies(self):
         records = (record for scan in self.scans for record in scan.records.values())
@@ -136,7 +140,7 @@ async def test_new_scans_are_accepted_during_a_long_outage_and_the_stores_are_le
     stage.disks.silent.clear()
     for scan in stage.scans:
         stage.wait(0.1)
-        await stage.auditor._take_turn(scan.id)
+        await stage.caretaker.auditor.audit(scan.name)
     assert max(stage.fills()) - min(stage.fills()) < 0.06
     assert sum(stage.fills()) / stores < fill + 0.06
 
@@ -144,10 +148,10 @@ async def test_new_scans_are_accepted_during_a_long_outage_and_the_stores_are_le
 async def test_copies_of_a_store_that_is_gone_for_good_are_made_past_the_high_water_mark():
     stage = await without_one_of(3, 0.62)
     await stage.audit_all()
-    assert stage.single_copies()
+    assert stage.single_copies() and "no_room_for_repairs" in stage.alarms()
     stage.farm.upkeep.draining_requested("s0", True)
     await stage.audit_all()
-    assert not stage.single_copies()
+    assert not stage.single_copies() and "no_room_for_repairs" not in stage.alarms()
 
 
 async def test_an_abandoned_scan_keeps_no_data_on_one_machine():

@@ -1,11 +1,9 @@
 """Audits and the checks that ask for them, on stores that are sets of names."""
 
 import asyncio
-import math
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, pack_manifest
@@ -14,16 +12,14 @@ from slicefarm.blobs.protocol import (
     NO_COPY,
     TARGET_FAILED,
     UNREADABLE,
-    ArchiveErasure,
     Listing,
 )
-from slicefarm.coordinator.auditor import Auditor
-from slicefarm.coordinator.copier import Copier
 from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.coordinator.core.upkeep.archiving import described
 from slicefarm.coordinator.core.upkeep.repair import Copy
-from slicefarm.coordinator.history import History
 from slicefarm.coordinator.salvage import Salvage
+from slicefarm.coordinator.upkeep.caretaker import Caretaker
+from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Record, blob_name
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -105,7 +101,7 @@ class Upkeep(Stage):
         self.disks = SetsOfNames(self.config)
         self.term = Term(self.farm, self.disks)
         self.term.salvage = Salvage(self.farm.fleet, self.disks, MemoryLedger(self.ledger))
-        self.auditor, self.farm.audits.reconciliation_due = Auditor(self.term, self.disks), False
+        self.caretaker, self.farm.audits.survey_due = Caretaker(self.term), False
         self.scan = self.accept("g/a", settings(rows=4, columns=64, angles=4))
         self.disks.scan_id = self.scan.id
 
@@ -119,7 +115,9 @@ class Upkeep(Stage):
 
     async def turn(self):
         if scan_id := self.farm.audits.begin_next(1e9):
-            self.farm.audits.finished(scan_id, await self.auditor._take_turn(scan_id), 0)
+            await self.caretaker.take(scan_id, self.caretaker.on_stores)
+        if scan_id := self.farm.audits.begin_in_archive(1e9):
+            await self.caretaker.take(scan_id, self.caretaker.in_archive)
 
     async def audit(self, asked=True):
         if asked:
@@ -131,7 +129,7 @@ class Upkeep(Stage):
     def give_up_on(self, store):
         self.farm.fleet.stores[store].heard_s -= 10
         self.tick(0.1)
-        self.farm.audits.reconciliation_due = False
+        self.farm.audits.survey_due = False
 
 
 async def ended(**fields):
@@ -156,10 +154,10 @@ async def test_a_running_scan_that_lacks_a_copy_is_repaired_with_no_event():
     stage = Upkeep()
     stage.save(stage.scan, ["flats/0"])
     stage.write()
-    await stage.auditor._watcher.look()
+    await stage.caretaker.surveyor.look_at_running_scans()
     assert not stage.farm.audits.pending
     stage.disks.blobs["s1"].clear()
-    await stage.auditor._watcher.look()
+    await stage.caretaker.surveyor.look_at_running_scans()
     assert stage.farm.upkeep.repairs_pending == 1
     await stage.audit(asked=False)
     assert len(stage.holders("flats")) == 2
@@ -171,7 +169,7 @@ async def test_a_store_that_reports_but_cannot_be_asked_is_excused_only_for_a_mo
     stage.write()
     stage.disks.silent.add("s0")
     for pending in (0, 1):
-        await stage.auditor._watcher.look()
+        await stage.caretaker.surveyor.look_at_running_scans()
         assert stage.farm.upkeep.repairs_pending == pending
         stage.wait(4)
 
@@ -185,7 +183,7 @@ async def test_a_resend_mends_a_running_scan_whose_holders_are_gone():
     assert "g/a" in stage.farm.losses.unreachable
     for store in ("s2", "s3"):
         stage.disks.blobs[store].add(blob_name("flats/0", stage.scan.records["flats/0"].digest))
-    await stage.auditor._watcher.look()
+    await stage.caretaker.surveyor.look_at_running_scans()
     await stage.audit(asked=False)
     assert "g/a" not in stage.farm.losses and stage.scan.records["flats/0"].holders == ("s2", "s3")
 
@@ -201,7 +199,7 @@ async def test_copies_that_are_marked_as_damaged_are_read_before_they_are_called
     stage = await ended()
     for store in ("s0", "s1"):
         stage.disks.marked[store] = {blob for blob in stage.disks.blobs[store] if blob.startswith("flats")}
-    await stage.auditor._audit_and_move_out(stage.scan)
+    await stage.caretaker.auditor.audit("g/a")
     assert "g/a" not in stage.farm.losses and not any(stage.disks.marked.values())
 
 
@@ -209,10 +207,10 @@ async def test_a_folder_that_cannot_be_read_is_repaired_and_then_holds_up_no_dra
     stage = await ended()
     stage.disks.unreadable.add("s0")
     stage.farm.upkeep.draining_requested("s0", True)
-    assert list(await stage.auditor._reconciler._scans_to_move("s0")) == ["g/a"]
+    assert list(await stage.caretaker.drainer._held_by("s0")) == ["g/a"]
     await stage.audit()
     assert set(stage.scan.records["flats/0"].holders) == {"s1", "s2"}
-    assert not await stage.auditor._reconciler._scans_to_move("s0") and not stage.farm.upkeep.repairs_pending
+    assert not await stage.caretaker.drainer._held_by("s0") and not stage.farm.upkeep.repairs_pending
 
 
 async def test_folders_that_cannot_be_read_make_data_unreachable_and_not_lost():
@@ -249,7 +247,7 @@ async def test_a_scan_that_was_archived_after_the_ledgers_backup_is_found_there_
     await stage.audit()
     assert list(stage.farm.losses.unreachable) == ["g/a"] and not stage.farm.losses.lost
     stage.disks.archive = archived
-    await stage.auditor._audit_and_move_out(stage.scan)
+    await stage.caretaker.auditor.audit("g/a")
     assert stage.scan.header.in_archive and not stage.farm.losses.lost
     assert {record.holders for record in stage.scan.records.values()} == {()}
 
@@ -261,69 +259,22 @@ async def test_an_earlier_manifest_is_found_in_the_archive():
     assert await stage.term.salvage.other_manifest(stage.scan.header) == values
 
 
-async def test_leftovers_are_looked_for_again_with_no_event(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LEFTOVERS_EVERY_S", 0)
-    stage = await ended()
-    stage.farm.catalog.change_phase(stage.scan, "deleted")
-
-    async def named(scan_ids):
-        return {"g/a": stage.scan.header} if stage.scan.id in scan_ids else {}
-
-    stage.term.history.named, stage.disks.silent = named, {"s0", "s1", "s2"}
-    await stage.auditor._reconciler._reconcile(thorough=True)
-    stage.disks.silent.clear()
-    await stage.auditor._reconciler._reconcile(thorough=False)
-    await stage.audit(asked=False)
-    assert not stage.holders("")
-
-
-async def test_a_deleted_scan_that_turns_up_in_the_archive_later_is_erased_whatever_its_header_says(monkeypatch):
-    for name in ("_LEFTOVERS_EVERY_S", "_REST_FACTOR"):
-        monkeypatch.setattr(f"slicefarm.coordinator.reconciler.{name}", 0)
-    stage = Upkeep(archive_dir="/archive")
-    stage.farm.catalog.change_phase(stage.scan, "deleted")
-    stage.term.history.named = AsyncMock(side_effect=lambda ids: {"g/a": stage.scan.header} if ids else {})
-    stage.disks.list_archive = AsyncMock(side_effect=[[], [stage.scan.id]])
-    stage.disks.erase_from_archive = AsyncMock()
-    with pytest.raises(StopAsyncIteration):
-        await stage.auditor._reconciler._keep_searching_archive()
-    await stage.audit(asked=False)
-    stage.disks.erase_from_archive.assert_awaited_once_with("s0", ArchiveErasure(stage.scan.id, False))
-
-
-async def test_a_scan_that_the_ledger_has_forgotten_is_kept_and_named_once(caplog):
+async def test_a_scan_that_the_ledger_has_forgotten_is_kept_and_named_once():
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
     for _ in range(2):
-        await stage.auditor._reconciler._reconcile(thorough=True)
-    assert caplog.text.count("f0f0") == 1 and not stage.farm.audits.is_pending("f0f0")
+        await stage.caretaker.surveyor.look_at_folders()
+    assert sum("f0f0" in note.text for note in stage.farm.notes) == 1 and not stage.farm.audits.is_pending("f0f0")
 
 
 async def test_full_stores_are_freed_of_an_archived_scan_before_its_manifest_needs_room_on_one():
     stage = await ended(archive_dir="/archive")
     stage.farm.upkeep.scan_archived(stage.scan)
-    stage.auditor._scrubber.vouches_for = AsyncMock(return_value=True)
+    stage.caretaker.scrubber.vouches_for = AsyncMock(return_value=True)
     stage.disks.put_copy = AsyncMock(side_effect=unavailable("It is full."))
     stage.farm.audits.add(stage.scan.id)
     await stage.turn()
-    assert not stage.holders("") and stage.farm.audits.is_pending(stage.scan.id)
-
-
-async def test_deletions_in_an_archive_that_hangs_leave_turns_for_repairs():
-    stage, hanging = Upkeep(archive_dir="/archive"), asyncio.Queue()
-
-    async def erase_from_archive(*_):
-        hanging.put_nowait(None)
-        await asyncio.Event().wait()
-
-    stage.disks.erase_from_archive = erase_from_archive
-    stage.farm.catalog.change_header(stage.scan, archive="done")
-    deletions = [asyncio.create_task(stage.auditor._delete(stage.scan.header)) for _ in range(4)]
-    for _ in range(100):
-        await asyncio.sleep(0)
-    assert hanging.qsize() == sum(deletion.done() for deletion in deletions) == 2
-    for deletion in deletions:
-        deletion.cancel()
+    assert not stage.holders("") and stage.farm.audits.waits_for_archive(stage.scan.id)
 
 
 async def test_an_error_in_one_audit_ends_no_term_and_the_repair_stays_pending(caplog):
@@ -342,7 +293,7 @@ async def test_archived_scans_are_unreachable_while_the_configuration_names_no_a
         yield "g/a", stage.scan.header
 
     stage.term.history.shuffled = shuffled
-    scrubbing = asyncio.create_task(stage.auditor._scrubber.run())
+    scrubbing = asyncio.create_task(stage.caretaker.scrubber.run())
     await asyncio.sleep(0)
     scrubbing.cancel()
     assert "archive_dir" in stage.farm.losses.unreachable["g/a"].note
@@ -361,7 +312,7 @@ async def test_a_copy_that_fails_holds_up_only_those_that_must_fail_too(code, ma
 
 
 async def test_copies_that_share_a_slow_link_get_the_time_that_they_need(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.copier._USUAL_S", 0.01)
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.copier._USUAL_S", 0.01)
     (stores := SetsOfNames(config())).copy = lambda *_: asyncio.sleep(0.05)
     copier = Copier(stores, Stage().farm)
     assert any([await copier.take_a_round("5c", [Copy("a", "s0", "s1")], streams=1) for _ in range(6)])
@@ -419,7 +370,7 @@ async def test_a_scan_that_was_running_in_the_ledgers_backup_is_taken_whole_from
 async def test_a_scan_with_no_frame_in_the_ledgers_backup_is_found_by_the_search_of_the_archive():
     stage, archived = restored_while_running(0)
     stage.disks.list_archive = AsyncMock(return_value=[stage.scan.id])
-    await stage.auditor._reconciler._search_archive()
+    await stage.caretaker.surveyor.look_at_archive()
     await stage.turn()
     assert stage.scan.state == "complete" and described(stage.scan) == described(archived)
 
@@ -440,35 +391,8 @@ async def test_archiving_never_replaces_a_description_that_names_more_than_the_l
     stage, _ = restored_while_running(0)
     stage.farm.lifecycle.scan_cancelled(stage.scan)
     stage.disks.check_archive = AsyncMock(return_value=Mock(trouble=""))
-    assert not await stage.auditor._archiver.take_a_round(stage.scan)
+    assert not await stage.caretaker.archiver.take_a_round(stage.scan)
     stage.disks.check_archive.assert_not_awaited()
-
-
-async def test_archiving_gives_way_to_a_deletion_that_was_turned_back(monkeypatch):
-    stage = await ended(archive_dir="/archive")
-    monkeypatch.setattr("slicefarm.coordinator.auditor.time", clock := Mock(monotonic=Mock(return_value=100)))
-    stage.farm.upkeep.archiving_requested(stage.scan)
-    stage.auditor._archiver.take_a_round = rounds = AsyncMock(return_value=True)
-    stage.auditor._erase = AsyncMock(return_value=True)
-    async with stage.auditor._archiving, stage.auditor._archiving:
-        outcome = await stage.auditor._delete(replace(stage.scan.header, id="6d", phase="deleted"))
-    for after_s, taken in ((outcome.again_in_s, 0), (60, 1)):
-        clock.monotonic.return_value = 100 + after_s
-        stage.farm.audits.add(stage.scan.id)
-        await stage.turn()
-        assert rounds.await_count == taken
-
-
-async def test_a_deletion_that_waits_for_one_store_takes_only_one_turn_in_the_archive():
-    stage = await ended(archive_dir="/archive")
-    stage.auditor._erase, stage.disks.erase_from_archive = AsyncMock(return_value=False), AsyncMock()
-    deleted = replace(stage.scan.header, phase="deleted", archive="done")
-    for _ in range(3):
-        assert (await stage.auditor._delete(deleted)).again_in_s
-    assert stage.disks.erase_from_archive.await_count == 1
-    stage.auditor._reconciler.left_in_archive.add(deleted.id)
-    await stage.auditor._delete(deleted)
-    assert stage.disks.erase_from_archive.await_count == 2
 
 
 def test_a_takeover_does_not_restart_the_wait_for_a_silent_store_and_its_return_does():
@@ -518,8 +442,7 @@ async def test_a_complete_scan_whose_record_went_with_a_damaged_ledger_keeps_tha
     del stage.ledger[f"data/{stage.scan.id}/records/runs/0"]
     stage.fail_over()
     stage.stores_report()
-    auditor = Auditor(Term(stage.farm, stage.disks), stage.disks)
-    await auditor._audit_and_move_out(stage.farm.catalog.in_memory(stage.scan.id))
+    await Caretaker(Term(stage.farm, stage.disks)).auditor.audit("g/a")
     assert len(stage.holders("slices.0")) == 2
 
 
@@ -527,40 +450,10 @@ async def test_a_scan_that_got_more_since_a_restore_is_not_called_archived_befor
     stage, _ = restored_while_running(0, complete=False)
     stage.finish(stage.scan)
     stage.write()
-    stage.auditor._reconciler.ended_in_archive.add(stage.scan.id)
+    stage.farm.findings.ended_in_archive.add(stage.scan.id)
     await take_turns_until_archived(stage)
     assert stage.scan.header.in_archive
     assert {blob_name(slot, record.digest) for slot, record in stage.scan.records.items()} <= stage.disks.archive
-
-
-async def test_archiving_gives_way_to_an_archived_scan_that_has_long_waited_to_leave_the_stores(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.auditor._FREEING_WAITS_S", 0)
-    monkeypatch.setattr("slicefarm.coordinator.auditor._GIVE_WAY_S", 1e6)
-    stage = await ended(archive_dir="/archive")
-    stage.farm.upkeep.scan_archived(stage.scan)
-    auditor, stage.auditor._scrubber.vouches_for = stage.auditor, AsyncMock(return_value=True)
-    auditor._move_out = AsyncMock(return_value=False)
-    async with auditor._archiving, auditor._archiving:
-        await auditor._free_stores("g/a", stage.scan.header)
-    assert stage.holders("") and auditor._archive_is_taken()
-    await auditor._free_stores("g/a", stage.scan.header)
-    assert not stage.holders("")
-
-
-async def test_a_drain_does_not_wait_for_the_archiving_of_a_scan_that_has_left_the_store(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
-    stage = await ended(archive_dir="/archive")
-    stage.farm.upkeep.draining_requested("s0", True)
-    store, draining = stage.farm.fleet.stores["s0"], asyncio.create_task(stage.auditor._reconciler._keep_draining())
-    async with asyncio.timeout(30):
-        while not store.scans_to_move:
-            await asyncio.sleep(0)
-        stage.farm.upkeep.archiving_requested(stage.scan)
-        stage.disks.blobs["s0"].clear()
-        while store.scans_to_move:
-            await asyncio.sleep(0)
-    assert stage.farm.audits.is_pending(stage.scan.id)
-    draining.cancel()
 
 
 async def test_a_manifest_of_another_history_does_not_stand_in_for_a_missing_one():
@@ -577,47 +470,17 @@ async def test_a_torn_write_of_a_running_scan_holds_up_no_drain():
     stage.farm.upkeep.draining_requested("s0", True)
     await stage.audit()
     assert stage.holders("flats") == ["s0", "s1", "s2"] and not stage.farm.losses.lost
-    assert not await stage.auditor._reconciler._scans_to_move("s0")
+    assert not await stage.caretaker.drainer._held_by("s0")
 
 
 async def test_new_trouble_at_a_store_is_a_pending_repair_until_its_copies_have_been_compared():
     stage = await ended()
-    reconciler, audits = stage.auditor._reconciler, stage.farm.audits
+    audits = stage.farm.audits
     for fields, is_due in (({}, False), ({"trouble": "EIO"}, True), ({}, False), ({"takes_writes": False}, True)):
-        stage.stores, audits.reconciliation_due = stage.stores | fields, False
+        stage.stores, audits.survey_due = stage.stores | fields, False
         stage.stores_report()
-        await reconciler._until_due(0.05)
+        stage.tick(0.1)
         assert bool(stage.farm.upkeep.repairs_pending) == is_due
-
-
-async def test_an_old_scan_is_archived_although_a_failing_store_makes_every_reconciliation_thorough():
-    stage = await ended(archive_dir="/archive", archive_after_s=1)
-    stage.settle()
-    stage.term.history = History(stage.farm.catalog, MemoryLedger(stage.ledger))
-    stage.farm.audits.reconciling, asked = True, []
-    for _ in range(4):
-        await stage.auditor._reconciler._reconcile(thorough=True)
-        asked.append(stage.scan.header.archive)
-    assert asked == [None, None, None, "asked"]
-
-
-async def test_an_archive_that_has_gone_is_noticed_between_passes_with_no_reader(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.scrubber._TRY_ARCHIVE_S", 0.001)
-    stage = await ended(archive_dir="/archive")
-    stage.farm.upkeep.scan_archived(stage.scan)
-    stage.farm.catalog.moved_out(stage.scan, Record("d", ()))
-    stage.settle()
-    stage.term.history = History(stage.farm.catalog, MemoryLedger(stage.ledger))
-    stage.disks.check_archive = AsyncMock(side_effect=unavailable("It is not mounted."))
-    trying = asyncio.create_task(stage.auditor._scrubber._keep_trying_archive())
-    await asyncio.sleep(0.05)
-    assert not stage.farm.losses.unreachable
-    stage.disks.archive = None
-    async with asyncio.timeout(10):
-        while not stage.farm.losses.unreachable:
-            await asyncio.sleep(0.01)
-    trying.cancel()
-    assert stage.farm.losses.unreachable["g/a"].note == "It is not mounted."
 
 
 async def test_a_drain_takes_along_the_leftovers_of_an_archived_scan_that_has_lost_a_frame():
@@ -627,36 +490,18 @@ async def test_a_drain_takes_along_the_leftovers_of_an_archived_scan_that_has_lo
     stage.disks.blobs["s1"].clear()
     leftovers = set(stage.disks.blobs["s0"])
     stage.farm.upkeep.draining_requested("s0", True)
-    assert list(await stage.auditor._reconciler._scans_to_move("s0")) == ["g/a"]
+    assert list(await stage.caretaker.drainer._held_by("s0")) == ["g/a"]
     for _ in range(3):
         await stage.audit()
-    assert not await stage.auditor._reconciler._scans_to_move("s0")
+    assert not await stage.caretaker.drainer._held_by("s0")
     assert all(leftovers <= blobs for blobs in stage.disks.blobs.values())
-
-
-async def test_a_reconciliation_that_has_waited_for_an_hour_does_not_rest_from_that(monkeypatch):
-    reconciler, rests_s = (await ended()).auditor._reconciler, asyncio.Queue()
-    monkeypatch.setattr("slicefarm.coordinator.reconciler.time", clock := Mock(**{"monotonic.return_value": 0}))
-
-    async def wait_for_audits(_):
-        clock.monotonic.return_value += 3600
-
-    async def until_due(at_most_s):
-        if at_most_s < math.inf:
-            rests_s.put_nowait(at_most_s)
-        await asyncio.Event().wait()
-
-    reconciler._reconcile, reconciler._until_due = wait_for_audits, until_due
-    reconciling = asyncio.create_task(reconciler._keep_reconciling())
-    assert await rests_s.get() < 20
-    reconciling.cancel()
 
 
 async def test_a_scrub_that_has_waited_for_an_hour_does_not_rest_from_that(monkeypatch):
     stage = await ended()
-    monkeypatch.setattr("slicefarm.coordinator.scrubber.time", clock := Mock(**{"monotonic.return_value": 0}))
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.scrubber.time", clock := Mock(**{"monotonic.return_value": 0}))
     monkeypatch.setattr(
-        "slicefarm.coordinator.scrubber.asyncio", Mock(sleep=(sleep := AsyncMock(side_effect=EOFError)))
+        "slicefarm.coordinator.upkeep.scrubber.asyncio", Mock(sleep=(sleep := AsyncMock(side_effect=EOFError)))
     )
 
     async def shuffled(_):
@@ -665,7 +510,7 @@ async def test_a_scrub_that_has_waited_for_an_hour_does_not_rest_from_that(monke
 
     stage.term.history.shuffled = shuffled
     with pytest.raises(EOFError):
-        await stage.auditor._scrubber._keep_scrubbing()
+        await stage.caretaker.scrubber._keep_scrubbing()
     assert sleep.await_args.args[0] < 20
 
 
@@ -684,15 +529,17 @@ async def test_a_dead_store_may_have_the_last_copy_of_what_an_archived_scan_lack
     stage.farm.upkeep.draining_requested("s0", True)
     for slots, relying in ((([], []), []), (absent, ["g/a"]), (([], []), [])):
         stage.farm.losses.found(stage.scan, *slots)
-        assert list(await stage.auditor._reconciler._relying_on("s0")) == relying
+        while (found := await stage.caretaker.drainer._relying_on("s0")) is None:
+            await stage.caretaker.surveyor.survey()
+        assert list(found) == relying
 
 
 async def test_a_new_leader_tries_the_stores_on_a_scan_that_it_finds_archived():
     stage = await ended(archive_dir="/archive")
     stage.farm.catalog.mark_archived(stage.scan)
     stage.disks.list_archive = AsyncMock(return_value={stage.scan.id, "f0f0"})
-    await stage.auditor._reconciler._search_archive()
-    assert stage.farm.audits.archived_id == stage.scan.id
+    await stage.caretaker.surveyor.look_at_archive()
+    assert stage.farm.findings.archived_id == stage.scan.id
 
 
 @pytest.mark.parametrize(
@@ -706,6 +553,6 @@ async def test_a_manifest_that_becomes_readable_during_its_audit_is_not_called_l
         stage.disks.marked[store].add(blob_name("manifest/0", stage.scan.header.manifest.digest))
     if second_read != "works":
         stage.disks.verify = AsyncMock(return_value=[], side_effect=None if is_lost else unavailable("No answer."))
-    await stage.auditor._load("g/a")
+    await stage.caretaker.auditor.audit("g/a")
     assert len(stage.holders("manifest")) == 2
     assert list(stage.farm.losses.lost) == ["g/a"] * is_lost

@@ -14,11 +14,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
         Plain("test_science.py::test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly"),
     ],
-    "A dead store's drain can wait for folders that it never had": [
-        Plain(
-            "test_coordinator.py::test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_down_to_a_silent_store"
-        ),
-    ],
     "Accepted scans can be late": [
         Plain(
             "test_coordinator.py::test_a_scan_that_borrows_memory_is_not_late_for_the_sums_that_its_lender_makes_again"

@@ -5,7 +5,6 @@ import contextlib
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import settings
-from tests.coordinator.test_drains import after_a_takeover_with_many_forgotten_folders
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -22,14 +21,6 @@ def test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a
     assert refused_for in (None, "memory")
     with the_bug():
         assert not refused_for
-
-
-@open_bug
-async def test_moving_a_forgotten_folder_away_during_a_takeover_puts_no_other_down_to_a_silent_store():
-    stage, ids = await after_a_takeover_with_many_forgotten_folders()
-    stage.farm.forgotten.listed({"s1": ids - {min(ids)}})
-    with the_bug():
-        assert stage.farm.forgotten.on("s0") == []
 
 
 @open_bug

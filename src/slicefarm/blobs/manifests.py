@@ -50,6 +50,8 @@ class ManifestReader:
             missing = bool(stores) and lacking == set(stores)
             place = f"on {' and '.join(manifest.holders)}" if manifest.holders else "in the archive"
             cause = "it is missing or damaged" if missing else problem.detail.rstrip(".")
+            if missing and (silent := [store for store in manifest.holders if store not in stores]):
+                cause = f"there is no answer from {' or '.join(silent)}"
             remedy = "Bring back one of those stores" if manifest.holders else "Check archive_dir"
             detail = f"The scan's manifest {place} cannot be read ({cause}). {remedy}."
             raise Problem(503, MANIFEST_MISSING if missing else problem.code, detail) from None

@@ -23,13 +23,13 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
+    FORGOTTEN_KEY,
     headers_in,
 )
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ARCHIVE_KEY,
     DRAINING_KEY,
-    FORGOTTEN_KEY,
     FORMAT,
     FORMAT_KEY,
     HEADERS_PREFIX,
@@ -39,6 +39,7 @@ from slicefarm.model.records import (
     SEALED_KEY,
     SILENCES_KEY,
     TOTALS_PREFIX,
+    UNKNOWN_PREFIX,
     Header,
     ScanKeys,
     check_format,
@@ -120,10 +121,11 @@ class Loader:
     async def _read(self) -> Catalog | None:
         """None if the ledger must be upgraded first."""
         ledger = self._ledger
-        active, totals, lost, others = await asyncio.gather(
+        active, totals, lost, unknown, others = await asyncio.gather(
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
             ledger.read_prefix(LOST_PREFIX),
+            ledger.read_prefix(UNKNOWN_PREFIX),
             read_keys(ledger, _SINGLE_KEYS),
         )
         if FORMAT_KEY in others:
@@ -132,7 +134,7 @@ class Loader:
             found = 2 if await ledger.read_prefix(HEADERS_PREFIX) else FORMAT
         if found < FORMAT or RESCUED_KEY in others:
             return None
-        catalog, headers = Catalog(totals | lost | others), headers_in(active)
+        catalog, headers = Catalog(totals | lost | unknown | others), headers_in(active)
         sources = {
             HEADERS_PREFIX + name for each in headers.values() for name in (each.rerun_of, each.flats_from) if name
         }

@@ -127,7 +127,8 @@ class ManifestWriter:
     async def write_spare(self, scan: Scan) -> None:
         """For backups, while its values stay in the ledger. No header names it."""
         if scan.compacted and not scan.header.manifest and scan.header.phase != "deleted":
-            await self._write(scan)
+            with self._complaints.noting("A scan has its manifest only in the ledger for now"):
+                await self._write(scan)
 
     async def _write(self, scan: Scan) -> Record:
         if scan.header.on_stores:

@@ -18,8 +18,6 @@ from slicefarm.coordinator.api import internal, openapi, public
 from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import TermHandler, wait_s
-from slicefarm.coordinator.auditor import Auditor
-from slicefarm.coordinator.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
@@ -27,6 +25,8 @@ from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.prober import Prober
 from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
+from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
+from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.joining import join, keep_stamped
@@ -123,7 +123,7 @@ class _Coordinator:
             Stores(self._session, self._config, "tier"),
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
-        auditor = Auditor(term, stores)
+        caretaker = Caretaker(term)
         farm.roll_called(self._roll_caller.latest)
         self._term = term
         try:
@@ -133,7 +133,7 @@ class _Coordinator:
                 term.keep_looking_for_frames(),
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
-                auditor.keep_auditing(),
+                caretaker.run(),
                 *(keep_calling_back(farm, stores, store) for store in farm.fleet.stores),
                 *(
                     keep_asking_for_archive(farm, stores, s)

@@ -25,6 +25,8 @@ from slicefarm.model.records import FORMAT, Header, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.summaries import is_long
 
+FORGOTTEN_KEY = "forgotten"
+
 
 class _Flags(msgspec.Struct):
     recipe_format: int | None = None
@@ -66,6 +68,15 @@ def has_stale_summary(header: Header) -> bool:
     """
     is_suspect = header.recipe_format == 1 and header.format < 4
     return header.summary is not None and (is_suspect or is_long(header.summary))
+
+
+def forgotten_in_one_key(values: Mapping[str, bytes]) -> dict[str, set[str]]:
+    """The stores that may hold each folder that the ledger lacks. Format 4 kept some ids for each store."""
+    holders, value = dict[str, set[str]](), values.get(FORGOTTEN_KEY)
+    for store, (scan_ids, _) in (msgspec.msgpack.decode(value) if value else {}).items():
+        for scan_id in scan_ids:
+            holders.setdefault(scan_id, set()).add(store)
+    return holders
 
 
 def predates_archive_owners(header: Header) -> bool:

@@ -7,7 +7,7 @@ draining                      the names of the workers and stores that are being
 sealed                        those of these stores that no new record of a frame or a slice may name
 archive                       the name of the file by which the archive is known
 silences                      for how many seconds each store that is given up on has been silent
-forgotten                     by store, the ids of some scans that it may hold and the ledger lacks, and a digest of all
+unknown/ID/                   the stores that may hold a folder of this scan, which the ledger lacks
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
@@ -52,7 +52,7 @@ FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
 ARCHIVE_KEY = "archive"
-SILENCES_KEY, FORGOTTEN_KEY = "silences", "forgotten"
+SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
 LOST_PREFIX = "lost/"
 HEADERS_PREFIX = "scans/"

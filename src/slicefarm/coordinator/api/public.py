@@ -16,12 +16,12 @@ from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
 from slicefarm.coordinator.api.upgrades import finalize, get_versions
-from slicefarm.coordinator.archive_claim import begin_archive
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
+from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.model.api import Accepted, Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement

@@ -29,6 +29,7 @@ from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
+    forgotten_in_one_key,
     has_stale_summary,
 )
 from slicefarm.model.recipe import CenterSearch
@@ -36,7 +37,6 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
-    FORGOTTEN_KEY,
     FORMAT,
     INCIDENTS_KEY,
     LOST_PREFIX,
@@ -45,6 +45,7 @@ from slicefarm.model.records import (
     ROSTER_KEY,
     SEALED_KEY,
     SILENCES_KEY,
+    UNKNOWN_PREFIX,
     Header,
     Phase,
     Record,
@@ -75,7 +76,12 @@ class Catalog(CatalogView):
         self.draining |= self.sealed  # A rescued ledger may have kept only that record.
         self.archive_identity = decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
-        self.forgotten = decoded(values.get(FORGOTTEN_KEY), dict[str, tuple[list[str], str]]) or {}
+        self.forgotten = {
+            key.split("/")[1]: msgspec.msgpack.decode(value, type=set[str])
+            for key, value in values.items()
+            if key.startswith(UNKNOWN_PREFIX)
+        }
+        self.forgotten_in_one_key = forgotten_in_one_key(values)
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
         self.open: dict[str, Scan] = {}

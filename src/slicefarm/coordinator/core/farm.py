@@ -35,8 +35,10 @@ from slicefarm.coordinator.core.statuses import Statuses
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.events import Upkeep
+from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
 from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.coordinator.core.upkeep.planner import Planner
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.silences import Silences
 from slicefarm.coordinator.core.writes import Flush
@@ -71,7 +73,8 @@ class Farm:
         self.audits = audits = Audits()
         self.losses = losses = Losses(catalog, notes)
         self._silences = Silences(catalog, fleet, config.repair_after_s)
-        self.forgotten = Forgotten(catalog, fleet.stores)
+        self.findings, self.forgotten = Findings(), Forgotten(catalog, fleet.stores)
+        self.planner = Planner(config, catalog, fleet, audits, self.findings, self.forgotten, losses, notes, clock)
         self.probes = Probes(fleet, config)
         self.admission = Admission(config, fleet, self.probes, notes)
         self.tails = Tails(catalog, fleet.meters.archive, logbook, notes, self.counters, clock)
@@ -127,6 +130,7 @@ class Farm:
             catalog,
             fleet,
             audits,
+            self.findings,
             losses,
             self.restoring,
             self.lifecycle,
@@ -143,8 +147,9 @@ class Farm:
 
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
-        self.audits.reconciliation_due |= self.fleet.time_passed(elapsed_s, held_up)
+        self.audits.survey_due |= self.fleet.time_passed(elapsed_s, held_up)
         self._silences.time_passed()
+        self.planner.time_passed()
         self.probes.time_passed()
         self.previewing.time_passed(elapsed_s)
         for scan in self.catalog.active():
@@ -214,7 +219,7 @@ class Farm:
         if report.name not in self.fleet.stores:
             self._unknown_stores.add(report.name)
             raise unavailable(f"The leader's configuration has no store named {report.name!r} yet.")
-        self.audits.reconciliation_due |= self.fleet.store_reported(report)
+        self.audits.survey_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
         for scan_id in report.to_tidy:

@@ -49,6 +49,13 @@ class Indexes:
     def count(self, phase: Phase, group: str | None = None) -> int:
         return sum(totals.phases.get(phase, 0) for totals in self._of(group))
 
+    def listed(self, name: ListName) -> int:
+        return sum(sum(totals.pages.get(name, {}).values()) for totals in self.totals.values())
+
+    @property
+    def archived(self) -> int:
+        return self.listed("list") - self.listed("stored")
+
     def pages(self, name: ListName, group: str | None) -> list[tuple[int, int]]:
         """Each page of a list with how many scans it has, the newest first."""
         counts: defaultdict[int, int] = defaultdict(int)

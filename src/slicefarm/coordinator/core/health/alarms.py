@@ -41,6 +41,10 @@ _WARNINGS = {
         "The ledger lacks {member}.",
         "Start {them} again. A member that runs says in its log why it does not serve, or whom it cannot reach.",
     ),
+    "no_room_for_repairs": (
+        "Data of {scan} is on one machine only, and no store has room for a second copy.",
+        "Delete or archive scans, or add stores. If a store is gone for good, draining it frees the last tenth.",
+    ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
     "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, port and way to the ledger."),
     "out_of_reach": (

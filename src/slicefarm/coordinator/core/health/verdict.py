@@ -40,9 +40,9 @@ def judge(farm: Farm, leader: str) -> Health:
     up_tier = {name for name in up if in_use[name].node.zone == "tier"}
     tier = [name for name in up_tier if up[name].free_bytes > 0]
     machines = fleet.members.machines(name for name in tier if up[name].takes_writes)
-    blind = farm.audits.without_archive  # If all are, the archive is at fault, and its scans are called unreachable.
-    seeing, shut_out = up_tier - blind.keys(), farm.audits.shut_out  # So it is if all that see it fail on one folder.
-    failing = (shut_out if seeing - shut_out.keys() else {}) | (blind if seeing else {}) | farm.audits.uncallable
+    blind = farm.findings.without_archive  # If all are, the archive is at fault, and its scans are called unreachable.
+    seeing, shut_out = up_tier - blind.keys(), farm.findings.shut_out  # So it is if all that see it fail on one folder.
+    failing = (shut_out if seeing - shut_out.keys() else {}) | (blind if seeing else {}) | farm.findings.uncallable
     troubled = {name: why for name in up if (why := up[name].trouble or failing.get(name))}
     cut_stores = _out_of_reach(needed, up.values())
     peers = up_tier.union(called.coordinators) - {leader}
@@ -64,10 +64,11 @@ def judge(farm: Farm, leader: str) -> Health:
         "scan_too_large": [scan.name for scan in farm.staffing.too_large(farm.catalog.active())],
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
+        "no_room_for_repairs": sorted(farm.findings.without_room),
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.upkeep.archive_troubles.values())[:1],
-        "deletions_held_up": list(islice(farm.audits.kept_in_archive.values(), 1)),
-        "unknown_scans": sorted(set[str]().union(*farm.audits.unknown_scans.values())),
+        "deletions_held_up": list(islice(farm.findings.kept_in_archive.values(), 1)),
+        "unknown_scans": sorted(set[str]().union(*farm.findings.unknown_scans.values())),
         "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.is_overload],
         "other_version": sorted(working - able),
         "shared_name": [name for name, count in boots.items() if count > 1],

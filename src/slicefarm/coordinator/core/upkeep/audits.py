@@ -1,15 +1,18 @@
 """Which scan is audited next. Scans take turns, and those that may have lost a copy go first.
 
-A reconciliation may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn
+A survey may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn
 goes to a less urgent kind, or repairs that find no room would keep out the deletion that makes some.
 
 Tiny scans can end faster than those few turns get through them. Their audits mostly wait, so they have further turns.
+
+Work in the archive has a queue of its own, since that may hang. Erasing goes first there, and then what is under way.
 """
 
 import itertools
 from collections import OrderedDict
 from dataclasses import dataclass
 
+RETRY_S = 1.0
 _KINDS = list(itertools.product((True, False), (False, True)))
 """Whether it is a repair, and whether it is routine. The most urgent comes first."""
 _TINY_BYTES = 8e6
@@ -27,8 +30,10 @@ class _Turn:
     repair: bool
     not_before_s: float = 0
     routine: bool = False
-    """Only a reconciliation asked for it."""
+    """Only a survey asked for it."""
     is_tiny: bool = False
+    was_passed: bool = False
+    """Its scan was busy when this came up. The archive now waits for it."""
 
     @property
     def kind(self) -> tuple[bool, bool]:
@@ -37,55 +42,40 @@ class _Turn:
 
 class Audits:
     def __init__(self) -> None:
-        self.reconciliation_due = True
+        self.survey_due = True
         """Stores came or went, so every scan must be compared with what they hold."""
-        self.reconciling = False
+        self.surveying = False
         """That is under way."""
         self.awaits_a_store = False
-        """Since that reconciliation began, an audit has put off a repair because a silent store has its grace.
+        """Since that survey began, an audit has put off a repair because a silent store has its grace.
 
-        Only the next reconciliation ends that, so no repair goes uncounted between the grace's end and its turn.
+        Only the next survey ends that, so no repair goes uncounted between the grace's end and its turn.
         """
-        self.kept_in_archive: dict[str, str] = {}
-        """Why a deleted scan is not erased there, by its id."""
-        self.unknown_scans: dict[str, set[str]] = {}
-        """The ids that the ledger lacks, by the place that has their folders."""
-        self.handed_over: dict[str, dict[str, str]] = {}
-        """By a scan's id, the summaries with which draining stores have nothing more of it to move."""
-        self.uncallable: dict[str, str] = {}
-        """Why the leader's calls fail, by the store."""
-        self.without_archive: dict[str, str] = {}
-        """Why a store that answers cannot read the archive at all."""
-        self.shut_out: dict[str, str] = {}
-        """Why one that can does not list the folder of `archived_id`."""
-        self.archived_id = "0"
-        """Of the scan that stores are tried on. The folder of the default never exists."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}
         self._running: dict[str, _Turn] = {}
         self._tiny: OrderedDict[str, _Turn] = OrderedDict()
         """Some of those that wait."""
+        self._for_archive = self._to_erase, self._to_go_on, self._to_begin = [dict[str, float]() for _ in range(3)]
+        """From when each may have its turn."""
+        self._in_archive: set[str] = set()
 
     @property
     def pending(self) -> int:
-        return len(self._waiting) + len(self._running) + (self.reconciliation_due or self.reconciling)
+        turns = self._waiting, self._running, self._in_archive, *self._for_archive
+        return sum(len(some) for some in turns) + (self.survey_due or self.surveying)
 
     @property
     def repairs_pending(self) -> int:
         waiting = len(self._queues[True, False]) + len(self._queues[True, True])
-        return (
-            waiting
-            + sum(turn.repair for turn in self._running.values())
-            + (self.reconciliation_due or self.reconciling)
-        )
-
-    @property
-    def routine_waiting(self) -> int:
-        return len(self._queues[True, True]) + len(self._queues[False, True])
+        return waiting + sum(turn.repair for turn in self._running.values()) + (self.survey_due or self.surveying)
 
     def is_pending(self, scan_id: str) -> bool:
         return scan_id in self._waiting or scan_id in self._running
+
+    def waits_for_archive(self, scan_id: str) -> bool:
+        return scan_id in self._in_archive or any(scan_id in queue for queue in self._for_archive)
 
     def awaits_repair(self, scan_id: str) -> bool:
         return any(turn and turn.repair for turn in (self._waiting.get(scan_id), self._running.get(scan_id)))
@@ -100,11 +90,38 @@ class Audits:
             del self._queues[before][scan_id]
         self._queues[turn.kind][scan_id] = turn
 
+    def add_in_archive(self, scan_id: str, erasing: bool = False) -> None:
+        if erasing or not self.waits_for_archive(scan_id):
+            self._queue_for_archive(scan_id, self._to_erase if erasing else self._to_begin)
+
+    def _queue_for_archive(self, scan_id: str, queue: dict[str, float], not_before_s: float = 0) -> None:
+        if scan_id not in self._to_erase:
+            for other in self._for_archive:
+                other.pop(scan_id, None)
+            queue[scan_id] = not_before_s
+
+    def begin_in_archive(self, now_s: float) -> str | None:
+        for queue in self._for_archive:
+            for scan_id, not_before_s in queue.items():
+                audit = self._waiting.get(scan_id)
+                if not_before_s <= now_s and not self._is_busy(scan_id) and not (audit and audit.was_passed):
+                    del queue[scan_id]
+                    self._in_archive.add(scan_id)
+                    return scan_id
+        return None
+
+    def _is_busy(self, scan_id: str) -> bool:
+        return scan_id in self._running or scan_id in self._in_archive
+
+    def _may_begin(self, scan_id: str, turn: _Turn, now_s: float) -> bool:
+        turn.was_passed |= turn.not_before_s <= now_s and scan_id in self._in_archive
+        return turn.not_before_s <= now_s and not self._is_busy(scan_id)
+
     def begin_next(self, now_s: float) -> str | None:
         favoured = [_KINDS[1 + (self._turns_taken // 4 + 1) % 3]] if self._turns_taken % 4 == 3 else []
         for kind in favoured + _KINDS:
             for scan_id, turn in self._queues[kind].items():
-                if turn.not_before_s <= now_s and scan_id not in self._running:
+                if self._may_begin(scan_id, turn, now_s):
                     self._turns_taken += 1
                     return self._begin(scan_id)
         return None
@@ -119,7 +136,7 @@ class Audits:
             self._add_tiny(scan_id)
 
     def begin_tiny(self, now_s: float) -> str | None:
-        due = (each for each, turn in self._tiny.items() if turn.not_before_s <= now_s and each not in self._running)
+        due = (each for each, turn in self._tiny.items() if self._may_begin(each, turn, now_s))
         return self._begin(scan_id) if (scan_id := next(due, None)) else None
 
     def _add_tiny(self, scan_id: str) -> None:
@@ -142,6 +159,11 @@ class Audits:
             turn.repair = True
 
     def finished(self, scan_id: str, outcome: Outcome, now_s: float) -> None:
+        if scan_id in self._in_archive:
+            self._in_archive.remove(scan_id)
+            if (again_in_s := outcome.again_in_s) is not None:
+                self._queue_for_archive(scan_id, self._to_begin if again_in_s else self._to_go_on, now_s + again_in_s)
+            return
         turn = self._running.pop(scan_id)
         if outcome.again_in_s is not None:
             self.add(scan_id, turn.repair if outcome.at_risk is None else outcome.at_risk, now_s + outcome.again_in_s)

@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
+from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
@@ -27,6 +28,7 @@ class Upkeep:
     _catalog: Catalog
     _fleet: Fleet
     _audits: Audits
+    _findings: Findings
     _losses: Losses
     _restoring: Restoring
     _lifecycle: Lifecycle
@@ -50,7 +52,7 @@ class Upkeep:
             raise Problem(409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Let it complete, or cancel it.")
         if not scan.header.archive:
             self._catalog.change_header(scan, archive="asked")
-            self._audits.add(scan.id)
+            self._audits.add_in_archive(scan.id)
 
     def archiving_tried(self, scan_id: str, trouble: str | None = None) -> None:
         if trouble:
@@ -62,11 +64,12 @@ class Upkeep:
         """Every blob was checked in the archive."""
         if scan.header.phase != "deleted":
             self._catalog.mark_archived(scan)
-            self._audits.archived_id = scan.id
+            self._findings.archived_id = scan.id
             self._notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
 
     def scan_found_in_archive(self, scan: Scan, ended: Scan) -> None:
         """The ledger is from a backup. `ended` is the scan as archived. If `scan` is running, that is complete."""
+        self._findings.ended_in_archive.discard(scan.id)
         self._restoring.stop(scan.id)
         scan.catch_up_with(ended)
         if not scan.header.ended:

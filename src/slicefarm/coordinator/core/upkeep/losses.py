@@ -63,10 +63,13 @@ class Losses:
             self._record(name, *((everything, None) if for_good else (before, _less(everything, before))))
 
     def manifest_missing(self, name: str, for_good: bool, readable: Collection[str]) -> None:
-        note = "Its recipe went with its manifest. What is left can be read one frame or slice at a time."
-        self.unreadable(
-            name, for_good, MANIFEST_SLOT, note if readable else "Its manifest lists all the rest.", readable
-        )
+        if not readable:
+            note = "Its manifest lists all the rest."
+        elif for_good:
+            note = "Its recipe went with its manifest. What is left can be read one frame or slice at a time."
+        else:
+            note = "Until its manifest is back, what is in reach can be read one frame or slice at a time."
+        self.unreadable(name, for_good, MANIFEST_SLOT, note, readable)
 
     def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:
         if now_lost != self.lost.get(name):

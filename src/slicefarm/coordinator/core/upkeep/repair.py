@@ -1,7 +1,7 @@
 """What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import UNREADABLE, Listing, summary_of
@@ -76,6 +76,8 @@ class Repairs:
     """Some record is down to one machine."""
     short: int = 0
     """Records that have one copy, or copies beside the workers, and nowhere to put another."""
+    lacks_room: bool = False
+    """One of those is on one machine, although another is running."""
     waiting: int = 0
     """Records whose second copy is on a store that may be back soon."""
     lost: list[str] = field(default_factory=list)
@@ -123,13 +125,14 @@ def has_layout(header: Header, answers: Mapping[str, Mapping[str, str]], stores:
     return header.layout == layout_of(readable, stores, header.ended)
 
 
-def lacks_copies(records: Mapping[str, Record], listings: Mapping[str, Listing], excused: Container[str]) -> bool:
-    """Whether a record names a holder that does not list a sound copy."""
-    return not all(
-        store in excused or (store in listings and blob_name(slot, record.digest) in listings[store].sound)
+def holders_lacking(records: Mapping[str, Record], listings: Mapping[str, Listing]) -> set[str]:
+    """Those that a record names, and that do not list a sound copy of it."""
+    return {
+        store
         for slot, record in records.items()
         for store in record.holders
-    )
+        if store not in listings or blob_name(slot, record.digest) not in listings[store].sound
+    }
 
 
 def spare_manifest(listings: Mapping[str, Listing]) -> Record | None:
@@ -167,6 +170,7 @@ def plan_repairs(
         return Offer(store, (store in draining, stores[store].zone != "tier", fill + is_new * _MUCH_FULLER))
 
     repairs, moves, stores = Repairs(), list[Copy](), targets.members
+    homes = stores.machines(targets.spaces.keys() & listings)
     found: defaultdict[str, list[str]] = defaultdict(list)
     for store, listing in listings.items():
         for blob in listing.sound:
@@ -206,6 +210,7 @@ def plan_repairs(
                 (repairs.copies if len(kept) < 2 else moves).append(copy)
             else:
                 repairs.short += 1
+                repairs.lacks_room |= len(kept) < 2 and homes > 1
 
     # With no record yet, a copy may be one whose commit is under way. So it leaves a draining store like a saved one.
     moved: set[str] = set()

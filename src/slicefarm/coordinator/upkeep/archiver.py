@@ -1,7 +1,7 @@
-"""Moves ended scans to the archive, a round at a time, in their turns to be audited.
+"""Moves ended scans to the archive, a round at a time.
 
 The order keeps it safe: write every blob, have another machine check it and make its second copy, see that all are
-still there, settle that in the ledger, and only then let the auditor free the stores. A new leader checks again what it
+still there, settle that in the ledger, and only then let the eraser free the stores. A new leader checks again what it
 finds in place.
 """
 
@@ -9,10 +9,10 @@ import asyncio
 import logging
 import random
 
-from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import Batch, described, has_more_of, plan_batches
+from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Header, blob_name
@@ -21,12 +21,25 @@ log = logging.getLogger(__name__)
 
 
 class Archiver:
-    def __init__(self, term: Term, stores: Stores) -> None:
-        self._term, self._farm, self._stores = term, term.farm, stores
+    def __init__(self, term: Term) -> None:
+        self._term, self._farm, self._stores = term, term.farm, term.stores
         self._checked: dict[str, set[str]] = {}
         """The slots that are safe in the archive, for each scan that is on its way there."""
         self._inherited: dict[str, set[str]] = {}
         """The blobs that an earlier leader left there. They go straight to the check, or each would be read twice."""
+        self._finished: dict[str, bool] = {}
+
+    async def archive(self, name: str, header: Header) -> Outcome:
+        if not self._farm.planner.belongs_in_archive(header):
+            return Outcome()
+        scan = await self._term.scan(name)
+        if not scan.header.archive:
+            self._farm.upkeep.archiving_requested(scan)
+        if not scan.compacted:
+            self._farm.audits.add(scan.id)
+            return Outcome(RETRY_S)
+        await self._term.settle()  # Or a deletion under the next leader would not know to clear the archive.
+        return Outcome(0 if await self.take_a_round(scan) else RETRY_S)
 
     async def take_a_round(self, scan: Scan) -> bool:
         """For a scan whose records are all known. Returns whether it got any further."""
@@ -44,16 +57,13 @@ class Archiver:
         self._farm.upkeep.archiving_tried(scan.id)
         return True
 
-    def has_checked(self, header: Header) -> bool:
-        """Whether this leader has just had every blob of it read back from the archive."""
-        return header.in_archive and header.id in self._checked
-
-    def forget(self, header: Header) -> None:
-        """It has left the stores. The scrubber looks after an archived scan's troubles."""
+    def forget(self, header: Header) -> bool:
+        """It is archived or deleted. Returns whether this leader has just had every blob read back from the archive."""
         self._checked.pop(header.id, None)
         self._inherited.pop(header.id, None)
-        if header.phase == "deleted":
+        if header.phase == "deleted":  # The scrubber looks after an archived scan's troubles.
             self._farm.upkeep.archiving_tried(header.id)
+        return self._finished.pop(header.id, False)
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
@@ -109,3 +119,4 @@ class Archiver:
         if scan.header.phase != "deleted":
             self._farm.upkeep.scan_archived_twice(scan)
         self._farm.upkeep.scan_archived(scan)
+        self._finished[scan.id] = True

@@ -17,7 +17,7 @@ _EXCUSED_S = 5.0
 
 async def keep_calling_back(farm: Farm, stores: Stores, store: str) -> NoReturn:
     """Also while it is down, so that it does not pass for a spare the moment it starts."""
-    uncallable, answered_at = farm.audits.uncallable, -math.inf
+    uncallable, answered_at = farm.findings.uncallable, -math.inf
     while True:
         try:
             await stores.summarise(store, [])
@@ -35,7 +35,7 @@ async def keep_asking_for_archive(farm: Farm, stores: Stores, store: str) -> NoR
     Or under an account that may not open the scans' folders. Those are long, so it lists one only now and then.
     It does so at once when another store fails to, since the folder may be at fault.
     """
-    blind, shut_out, indexes, passed = farm.audits.without_archive, farm.audits.shut_out, farm.catalog.indexes, None
+    blind, shut_out, indexes, passed = farm.findings.without_archive, farm.findings.shut_out, farm.catalog.indexes, None
 
     async def try_listing(scan_id: str, failures: dict[str, str]) -> bool:
         try:
@@ -49,9 +49,9 @@ async def keep_asking_for_archive(farm: Farm, stores: Stores, store: str) -> NoR
         return True
 
     while True:
-        report, scan_id = farm.fleet.stores[store].report, farm.audits.archived_id
+        report, scan_id = farm.fleet.stores[store].report, farm.findings.archived_id
         trial = report and report.boot, scan_id, farm.fleet.now_s // _LIST_A_SCAN_EVERY_S, shut_out.keys() - {store}
-        if not farm.catalog.archive_identity or indexes.pages("list", None) == indexes.pages("stored", None):
+        if not farm.catalog.archive_identity or not indexes.archived:
             blind.pop(store, None)
             shut_out.pop(store, None)
             passed = None

@@ -46,8 +46,8 @@ async def claim_archive(term: Term, begun_by: str = "") -> None:
 
 
 async def _some_archived(term: Term) -> list[str]:
-    scan_ids, indexes = list[str](), term.farm.catalog.indexes
-    if indexes.pages("list", None) != indexes.pages("stored", None):
+    scan_ids = list[str]()
+    if term.farm.catalog.indexes.archived:
         async for _, header in term.history.shuffled("list"):
             scan_ids += [header.id] * header.in_archive
             if len(scan_ids) == _SCANS_TO_KNOW_IT_BY:

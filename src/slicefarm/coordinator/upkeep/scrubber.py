@@ -7,14 +7,14 @@ import asyncio
 import logging
 import time
 
-from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest, archive_identity
-from slicefarm.coordinator.archive_claim import claim_archive
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import batch_size, described
+from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.archive_claim import claim_archive
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, blob_name, blob_slot
 from slicefarm.net.complaints import Complaints
@@ -25,15 +25,14 @@ log = logging.getLogger(__name__)
 _BYTES_PER_S = 50e6
 _LEAST_BLOB_BYTES = 100_000
 _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 10.0, 86400.0, 10
-_RETRY_S, _TRY_ARCHIVE_S = 1.0, 5.0
 _SLOWEST_PASS_FACTOR = 4
 
 
 class Scrubber:
-    def __init__(self, term: Term, stores: Stores) -> None:
-        self._term, self._farm, self._stores = term, term.farm, stores
+    def __init__(self, term: Term) -> None:
+        self._term, self._farm, self._stores = term, term.farm, term.stores
         self._complaints = Complaints(log)
-        stores.archive_identity = self._farm.catalog.archive_identity or archive_identity(self._farm.config.secret)
+        term.stores.archive_identity = self._farm.catalog.archive_identity or archive_identity(self._farm.config.secret)
         self._troubled: dict[str, list[str] | None] = dict.fromkeys(self._farm.losses.lost)
         """The blobs that were lost at the last check, by the scan's name. None stands for all."""
         self._paced_s = 0.0
@@ -48,7 +47,7 @@ class Scrubber:
             await self._report_archive_missing()
             await asyncio.Event().wait()
         await self._claim()
-        await run_together(self._keep_scrubbing(), self._keep_checking_troubled(), self._keep_trying_archive())
+        await run_together(self._keep_scrubbing(), self._keep_checking_troubled())
 
     async def vouches_for(self, name: str, blobs: list[str]) -> bool:
         """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
@@ -59,15 +58,14 @@ class Scrubber:
     async def _report_archive_missing(self) -> None:
         """The ledger may have archived scans, although the configuration names no archive."""
         note = "The leader's configuration has no archive_dir."
-        indexes = self._farm.catalog.indexes
-        while indexes.pages("list", None) != indexes.pages("stored", None):
+        while self._farm.catalog.indexes.archived:
             with self._complaints.noting("Cannot list the archived scans"):
                 async for name, header in self._term.history.shuffled("list"):
                     if header.in_archive and (entry := await self._term.entry(name)):
                         self._farm.losses.unreadable(entry.name, False, MANIFEST_SLOT, note)
                         self._term.act()
                 return
-            await asyncio.sleep(_RETRY_S)
+            await asyncio.sleep(RETRY_S)
 
     async def _claim(self) -> None:
         if not self._farm.catalog.archive_identity:
@@ -82,7 +80,7 @@ class Scrubber:
                 for listed in ("once", "list"):
                     async for name, header in self._term.history.shuffled(listed):
                         if header.in_archive and not await self._try(name, paced=listed == "list"):
-                            await asyncio.sleep(_RETRY_S)
+                            await asyncio.sleep(RETRY_S)
             # Time beyond that was spent waiting, for a hung archive or in a pause.
             await _rest(max(began, time.monotonic() - _SLOWEST_PASS_FACTOR * self._paced_s), _LEAST_REST_S)
 
@@ -90,28 +88,20 @@ class Scrubber:
         while True:
             began = time.monotonic()
             await self._claim()
+            with self._complaints.noting("Cannot list the archived scans"):
+                await self._suspect_one_if_the_archive_is_gone()
             for name, blobs in list(self._troubled.items()):
                 await self._try(name, blobs)
-            await _rest(began, _RETRY_S, factor=1)
+            await _rest(began, RETRY_S, factor=1)
 
-    async def _keep_trying_archive(self) -> None:
-        """A pass may be a day away. If the archive seems gone, one scan is tried, which raises the alarm."""
-        indexes = self._farm.catalog.indexes
-        while True:
-            await asyncio.sleep(_TRY_ARCHIVE_S)
-            if indexes.pages("list", None) != indexes.pages("stored", None) and not self._farm.losses.unreachable:
-                with self._complaints.noting("Cannot read the archive"):
-                    await self._try_archive(self._term.running_tier()[0])
-                self._term.act()
-
-    async def _try_archive(self, store: str) -> None:
-        with self._complaints.noting(f"Store {store} did not list the archive"):
-            await self._stores.list_archived_blobs(store, "0")
-            return
-        async for name, header in self._term.history.shuffled("list"):
-            if header.in_archive and header.manifest and (entry := await self._term.entry(name)):
-                await self._ask(entry, [blob_name(MANIFEST_SLOT, header.manifest.digest)])
-                return
+    async def _suspect_one_if_the_archive_is_gone(self) -> None:
+        """A pass may be a day away. Checking that scan raises the alarm."""
+        farm = self._farm
+        if not farm.losses.unreachable and farm.findings.without_archive.keys() >= {*self._term.running_tier()}:
+            async for name, header in self._term.history.shuffled("list"):
+                if header.in_archive:
+                    self.suspect(name)
+                    return
 
     async def _try(self, name: str, only: list[str] | None = None, paced: bool = False) -> bool:
         """Returns whether the check got to its end."""

@@ -1,11 +1,21 @@
-"""Has stores copy blobs to each other. A failure holds up only the copies that must fail in the same way."""
+"""Has stores copy blobs to each other, and drop them. A failure holds up only what must fail in the same way."""
 
 import asyncio
 import logging
 import time
+from collections.abc import Mapping
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.protocol import NO_COPY, TARGET_FAILED, BlobRequest, CopyRequest, RescueRequest
+from slicefarm.blobs.protocol import (
+    NO_COPY,
+    TARGET_FAILED,
+    BlobRequest,
+    CopyRequest,
+    DropRequest,
+    Listing,
+    RescueRequest,
+)
+from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.upkeep.repair import Copy
 from slicefarm.model.errors import Problem
@@ -22,6 +32,7 @@ _PATIENCE_FACTOR, _MOST_PATIENCE, _PATIENCE_KEPT = 4, 256, 0.9
 class Copier:
     def __init__(self, stores: Stores, farm: Farm) -> None:
         self._stores, self._farm, self._complaints = stores, farm, Complaints(log)
+        self._broadcast = Broadcast(farm.fleet)
         self._failed_at: dict[str, float] = {}
         self._patience = 1.0
         """How many times its usual time a copy gets. Those that share a slow link would all be cut off together."""
@@ -54,6 +65,16 @@ class Copier:
         self._failed_at |= dict.fromkeys(bad_targets, time.monotonic())
         self._farm.counters["repair_copies"] += copied
         return copied
+
+    async def drop(self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]) -> bool:
+        """Returns whether all were dropped."""
+
+        async def drop(store: str) -> None:
+            if blobs := drops.get(store):
+                await self._stores.drop(store, DropRequest(scan_id, blobs, listings[store].ticket))
+                self._farm.counters["dropped_copies"] += len(blobs)
+
+        return (await self._broadcast.ask("drop needless copies", drop))[1]
 
     def _fits(self, copy: Copy) -> bool:
         """Other scans' copies, or a new scan, may have taken the room since it was planned."""

@@ -1,0 +1,25 @@
+"""What upkeep has found out in this term, and cannot put right by itself. Health reports most of it."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Findings:
+    without_room: set[str] = field(default_factory=set)
+    """The names of scans with data on one machine, for whose second copy no store has room."""
+    kept_in_archive: dict[str, str] = field(default_factory=dict)
+    """Why a deleted scan is not erased there, by its id."""
+    ended_in_archive: set[str] = field(default_factory=set)
+    """The ids of scans that were seen there while they were running, by a ledger which must be from a backup."""
+    unknown_scans: dict[str, set[str]] = field(default_factory=dict)
+    """The ids that the ledger lacks, by the place that has their folders."""
+    handed_over: dict[str, dict[str, str]] = field(default_factory=dict)
+    """By a scan's id, the summaries with which draining stores have nothing more of it to move."""
+    uncallable: dict[str, str] = field(default_factory=dict)
+    """Why the leader's calls fail, by the store."""
+    without_archive: dict[str, str] = field(default_factory=dict)
+    """Why a store that answers cannot read the archive at all."""
+    shut_out: dict[str, str] = field(default_factory=dict)
+    """Why one that can does not list the folder of `archived_id`."""
+    archived_id: str = "0"
+    """Of the scan that stores are tried on. The folder of the default never exists."""

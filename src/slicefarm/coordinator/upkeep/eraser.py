@@ -1,0 +1,92 @@
+"""Erases deleted scans, and the stores' copies of archived ones. The ledger has the reason before anything goes."""
+
+import logging
+
+from slicefarm.blobs.protocol import NOT_SOLE_OWNER, ArchiveErasure
+from slicefarm.coordinator.broadcast import Broadcast
+from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
+from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.copier import Copier
+from slicefarm.coordinator.upkeep.scrubber import Scrubber
+from slicefarm.model.errors import Problem
+from slicefarm.model.old_formats import predates_archive_owners
+from slicefarm.model.records import MANIFEST_SLOT, Header, blob_slot
+from slicefarm.net.complaints import Complaints
+
+log = logging.getLogger(__name__)
+
+_ERASURE_OVERDUE_S = 30.0
+"""Health tells of one that has failed for so long. A restart or a takeover fails some in passing."""
+
+
+class Eraser:
+    def __init__(self, term: Term, scrubber: Scrubber) -> None:
+        self._term, self._farm, self._stores, self._scrubber = term, term.farm, term.stores, scrubber
+        self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
+        self._copier = Copier(term.stores, term.farm)
+        self._being_erased: set[str] = set()
+        """Deleted scans that some store still holds. Their retries must not keep archiving from its turns."""
+        self._failing_since: dict[str, float] = {}
+
+    async def erase_deleted(self, header: Header) -> Outcome:
+        self._term.manifests.take_first(header.id)
+        self._farm.findings.handed_over.pop(header.id, None)
+        if header.archive and self._farm.config.archive_dir and header.id not in self._being_erased:
+            self._farm.audits.add_in_archive(header.id, erasing=True)
+        self._being_erased.add(header.id)
+        await self._term.settle()
+        if not await self._erase(header):
+            return Outcome(RETRY_S)
+        self._being_erased.discard(header.id)
+        return Outcome()
+
+    async def erase_from_archive(self, header: Header) -> Outcome:
+        """Of a deleted scan. If it must stay, the next look at the archive brings it up again."""
+        await self._term.settle()
+        erasure, kept = ArchiveErasure(header.id, predates_archive_owners(header)), self._farm.findings.kept_in_archive
+        since_s = self._failing_since.setdefault(header.id, self._farm.fleet.now_s)
+        try:
+            await self._stores.erase_from_archive(self._term.running_tier()[0], erasure)
+            kept.pop(header.id, None)
+        except Problem as problem:
+            if problem.code != NOT_SOLE_OWNER:
+                if self._farm.fleet.now_s - since_s >= _ERASURE_OVERDUE_S:
+                    kept[header.id] = f"The stores cannot erase the folders named {header.id}. {problem.detail}"
+                raise
+            self._complaints.add("A deleted scan stays in the archive", problem)
+            kept[header.id] = problem.detail
+        del self._failing_since[header.id]
+        return Outcome()
+
+    async def free_stores(self, name: str, header: Header, just_checked: bool) -> Outcome:
+        """Of an archived scan. Copies that turn up later may be its last sound ones, so the archive is read first."""
+        if name in self._farm.losses.lost:
+            return Outcome()  # The stores may hold recomputed slices that the archive still needs.
+        await self._term.settle()
+        # Room comes first, since the manifest goes to the archive by way of a store's disk.
+        if just_checked:
+            had_copies, is_done = True, await self._erase(header)
+        else:
+            had_copies, is_done = await self._drop_vouched_for(name, header)
+        if not header.manifest:
+            await self._term.manifests.move_out(scan := await self._term.scan(name))
+            if had_copies:
+                await self._term.manifests.write_spare(scan)  # A re-run may be keeping its values in the ledger.
+            if just_checked:
+                is_done = await self._erase(header)
+            elif had_copies or scan.header.manifest:
+                return Outcome(0 if is_done else RETRY_S)  # That round drops the manifest's passing copy.
+        return Outcome(None if is_done else RETRY_S)
+
+    async def _drop_vouched_for(self, name: str, header: Header) -> tuple[bool, bool]:
+        """Returns whether frames or slices were to be dropped, and whether nothing is left."""
+        listings, silent = await self._broadcast.list_scan(self._stores, header.id)
+        held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
+        if (blobs := list(set[str]().union(*held.values()))) and not await self._scrubber.vouches_for(name, blobs):
+            return False, False
+        await self._term.settle()
+        all_dropped = await self._copier.drop(header.id, held, listings)
+        return any(blob_slot(blob) != MANIFEST_SLOT for blob in blobs), all_dropped and not silent
+
+    async def _erase(self, header: Header) -> bool:
+        return (await self._broadcast.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]

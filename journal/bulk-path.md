@@ -29,3 +29,10 @@ That is two requests, two appends on other threads, one ledger transaction, and 
 4. **Fewer batches.** A sender that is allowed 0.1 s can gather frames for 30 ms, so that small frames travel, and are synced and recorded, like large ones.
 5. **The event loop stays**, with the HTTP front, the guard and the hedging. Once 3 holds, a large body costs the loop one call for each megabyte, and a thread for each connection would only add wake-ups.
 6. **One queue and one budget** decide what a busy store does next, for frames, slices and readers alike.
+
+## One queue
+
+A store that was short of CPU had a second queue for readers, with two shares of its time, a count of the frames that kept their scan's timetable, and a door at which readers' connections were left unread.
+The share depended on a guess at whether a detector was being held up, which [a store cannot know](bug-readers-starve-on-a-crowded-machine.md). All of that is gone.
+Each step of a read now takes a turn at the gate. A strained store gives one such turn at a time, at once while it has nothing to save, and otherwise after a rest of eight times the last step.
+The price is that the requests of readers who keep hanging up and calling again are parsed, as they always were under TLS.

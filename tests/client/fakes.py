@@ -8,8 +8,11 @@ import msgspec
 import pytest
 from aiohttp import web
 
+from slicefarm.blobs import format as blob_format
 from slicefarm.model.api import ScanStatus
+from slicefarm.model.records import blob_name
 from slicefarm.model.scan import ScanSettings
+from slicefarm.store.receiving.frames import Layout
 
 SETTINGS = ScanSettings(rows=2, columns=4, angles_deg=(0, 60, 120), center=1.5, flats=1, darks=1)
 
@@ -21,6 +24,11 @@ def problem(status, code, **extra):
 
 def status(state):
     return web.Response(body=msgspec.json.encode(ScanStatus(state, 2, 4, 0, 5, 0, {})))
+
+
+def pixels_of(frame):
+    name, read_at = blob_name(frame.slot, frame.digest), blob_format.in_memory(frame.blob)
+    return b"".join(blob_format.unpack(name, read_at, blob_format.read_index(name, read_at)))
 
 
 class FakeNode:
@@ -43,8 +51,11 @@ class FakeNode:
         response = self.script.pop(0) if self.script else await self.answer(request)
         if response.status < 300:
             stem, _, last = request.path.rpartition("/")
-            size = len(body) // len(indexes := last.split(","))
-            self.bodies |= {f"{stem}/{index}": body[n * size : (n + 1) * size] for n, index in enumerate(indexes)}
+            bodies = [body]
+            if "Content-Encoding" in request.headers:
+                slots = [f"{stem.rpartition('/')[2]}/{index}" for index in last.split(",")]
+                bodies = map(pixels_of, Layout(SETTINGS, len(slots), request.headers).packed(slots, body))
+            self.bodies |= {f"{stem}/{index}": each for index, each in zip(last.split(","), bodies, strict=False)}
         return response
 
 

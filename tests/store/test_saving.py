@@ -7,6 +7,7 @@ import pytest
 
 from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.protocol import MAX_ADDING_KEYS
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.record_set import RecordSet
@@ -15,7 +16,6 @@ from slicefarm.net.loops import run_together
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.measuring.strain import Strain
-from slicefarm.store.receiving.frames import Frame
 from slicefarm.store.saving.commits import Commit, Committer
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.saver import Saver

@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 
 from benchmarks.live_detectors import hdf5_chunk
-from slicefarm.model.records import digest_of
+from slicefarm.blobs.bands import pack_frame
+from slicefarm.blobs.format import HEADER, index_bytes, pack_index
+from slicefarm.blobs.sending import AS_STORED, DIGESTS_HEADER, Frame
+from slicefarm.model.records import blob_name, digest_of
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 
@@ -60,3 +63,39 @@ def test_several_frames_share_a_request(farm, packed):
         assert problem_code(put(*arguments), 422) == "invalid"
     farm.send(scan, scan.slots)
     farm.check(scan)
+
+
+def put_as_stored(farm, scan, frames):
+    path = f"{scan_path(scan.name)}/projections/{','.join(frame.slot.partition('/')[2] for frame in frames)}"
+    headers = {
+        "Content-Encoding": AS_STORED,
+        DIGESTS_HEADER: ",".join(frame.digest for frame in frames),
+        "Slicefarm-Sizes": ",".join(str(len(frame.blob)) for frame in frames),
+    }
+    return farm.ask("PUT", path, farm.ingest, data=b"".join(frame.blob for frame in frames), headers=headers)
+
+
+@pytest.mark.parametrize("size", [{}, {"rows": 700, "columns": 251, "angles": 4, "dtype": "float32"}])
+def test_a_store_believes_nothing_of_a_frame_that_its_sender_packed(farm, size):
+    farm.open(scan := random_scan(**size))
+    pixels, other = scan.frames["projections"][:2]
+    rows, shape = len(pixels), (pixels.shape[1], pixels.itemsize)
+    sound, second = Frame.of("projections/0", pixels.data, shape), Frame.of("projections/1", other.data, shape)
+    name, blob, first = blob_name(sound.slot, sound.digest), bytes(sound.blob), index_bytes(rows)
+    ends = np.frombuffer(blob, "<u4", rows, HEADER.size) + (np.arange(rows) == 3).astype("<u4")
+    unsound = [
+        pack_frame(name, other.data, shape),  # Every checksum holds, and only the digest is untrue.
+        pack_index(name, blob[:4], pixels.nbytes, ends.tobytes()) + blob[first:],
+        pack_frame(name, pixels.data, (2 * shape[0], shape[1])),
+        Frame.of("projections/2", pixels.data, shape).blob,
+        blob[:-1] + bytes([blob[-1] ^ 1]),
+        *(blob[:-1], blob + b"\0", blob[:first], blob[:20], pixels.tobytes()),
+    ]
+    for frame in [*(sound._replace(blob=each) for each in unsound), sound._replace(digest="")]:
+        for frames in ([frame], [second, frame]):
+            assert problem_code(put_as_stored(farm, scan, frames), 422) == "invalid"
+    reply = put_as_stored(farm, scan, [second, sound])
+    assert (reply.status_code, reply.json()["digests"]) == (201, [digest_of(other.data), digest_of(pixels.data)])
+    assert farm.put(scan, "projections", 0).status_code == 200
+    assert farm.get(f"{scan_path(scan.name)}/projections/0").content == pixels.tobytes()
+    farm.ask("DELETE", scan_path(scan.name))

@@ -29,6 +29,9 @@ def is_sound(name: str, shape: _Shape, first_row: int, rows: int, band: _Bytes, 
 def unpack(
     shape: _Shape, bands: list[_Bytes], skipped_rows: int, rows: int, pixels: NDArray[Any] | bytearray, /
 ) -> None: ...
+def unpack_checked(name: str, shape: _Shape, first_row: int, ends: _Bytes, rows: _Bytes, pixels: memoryview, /) -> bool:
+    """Fills `pixels` from some of a frame's `rows`. False unless each is sound, and ends where `ends` says."""
+
 def read_bands(
     path: bytes,
     places: list[tuple[str, int, int]],

@@ -2,14 +2,15 @@
 
 import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs import _native
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.format import Bytes, Index, ReadAt, RowShape
+from slicefarm.blobs.format import Bytes, DamagedError, Index, ReadAt, RowShape
+from slicefarm.model.records import digest_of_all
 from slicefarm.model.scan import PIXEL_BYTES, ScanSettings
 
 Band = Bytes
@@ -18,6 +19,8 @@ Place = tuple[str, int, int]
 """A blob's name, and its offset and size in a file."""
 
 _ROWS_IN_AN_OLD_BLOCK = 8
+_CACHED_BYTES = 1 << 19
+"""So many pixels stay in a core's own cache between being unpacked and hashed."""
 
 
 def row_shape(settings: ScanSettings) -> RowShape:
@@ -27,10 +30,33 @@ def row_shape(settings: ScanSettings) -> RowShape:
 def pack_frame(name: str, pixels: Bytes, shape: RowShape) -> memoryview:
     rows = (size_bytes := memoryview(pixels).nbytes) // (shape[0] * shape[1])
     ends, first = bytearray(4 * rows), blob_format.index_bytes(rows)
-    blob = np.empty(first + rows * _native.room(shape), np.uint8).data
+    blob = np.empty(packed_room(rows, shape), np.uint8).data
     end = first + _native.pack(name, shape, 0, pixels, ends, blob[first:])
     blob[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, bytes(ends))
     return blob[:end]
+
+
+def packed_room(rows: int, shape: RowShape) -> int:
+    """No packed frame is larger."""
+    return blob_format.index_bytes(rows) + rows * _native.room(shape)
+
+
+def digest_of_packed(name: str, blob: memoryview, rows: int, shape: RowShape) -> str:
+    """Of its pixels. Nothing in the blob is trusted: it raises `DamagedError` unless that is just such a frame."""
+    row_bytes, first = shape[0] * shape[1], blob_format.index_bytes(rows)
+    ends = bytes(blob[blob_format.HEADER.size :][: 4 * rows])
+    index = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], rows * row_bytes, ends)
+    if bytes(blob[:first]) != index or first + int.from_bytes(ends[-4:], "little") != len(blob):
+        raise DamagedError("its index is damaged, or is that of another frame")
+
+    def pieces(step: int) -> Iterator[memoryview]:
+        room = np.empty(min(rows, step) * row_bytes, np.uint8).data
+        for top in range(0, rows, step):
+            if not _native.unpack_checked(name, shape, top, ends, blob[first:], room[: (rows - top) * row_bytes]):
+                raise DamagedError("its rows are damaged")
+            yield room[: (rows - top) * row_bytes]
+
+    return digest_of_all(pieces(_CACHED_BYTES // row_bytes))
 
 
 def read_band(name: str, read_at: ReadAt, shape: RowShape, rows: range) -> Band | None:

@@ -16,10 +16,6 @@ from numcodecs import lz4
 from slicefarm.blobs import _native
 from slicefarm.blobs.format import Bytes
 
-MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES = 64, 4 << 20
-SIZES_HEADER = "Slicefarm-Sizes"
-"""Gives the size of each chunk, if a request holds several."""
-
 _HEADER = struct.Struct(">QI")
 
 

@@ -20,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
+from slicefarm.blobs.bands import row_shape
 from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.blobs.strips import npy_image
 from slicefarm.client.access import Access, load_access
@@ -153,13 +154,14 @@ class AsyncClient:
 
     async def put_frame(self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any]) -> None:
         """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then."""
-        opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
-        await self._ingest.put(opened.ingest_urls, path, body := _frame_bytes(pixels, opened.settings), {}, len(body))
+        settings, urls = (opened := self._opened(scan)).settings, opened.ingest_urls
+        body = _frame_bytes(pixels, settings)
+        await self._ingest.put_pixels(urls, scan_path(scan), slot(kind, index), body, row_shape(settings))
 
     async def put_bslz4_frame(self, scan: str, kind: FrameKind, index: int, chunk: bytes | memoryview) -> None:
         """Like `put_frame`, for pixels that are packed as Dectris sends them, or as HDF5's bitshuffle filter does."""
         opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
-        body, headers = memoryview(chunk).cast("B"), {"Content-Encoding": "bslz4"}
+        body, headers = bytes(chunk), {"Content-Encoding": "bslz4"}
         await self._ingest.put(opened.ingest_urls, path, body, headers, opened.settings.frame_bytes)
 
     async def frame(self, scan: str, kind: FrameKind, index: int, settings: ScanSettings) -> NDArray[Any]:

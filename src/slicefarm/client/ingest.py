@@ -13,7 +13,15 @@ from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from slicefarm.blobs.chunks import MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES, SIZES_HEADER
+from slicefarm.blobs.format import RowShape
+from slicefarm.blobs.sending import (
+    AS_STORED,
+    DIGESTS_HEADER,
+    MOST_FRAMES_A_REQUEST,
+    MOST_SHARED_REQUEST_BYTES,
+    SIZES_HEADER,
+    Frame,
+)
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
 from slicefarm.net.connections import Bytes
@@ -30,11 +38,14 @@ _SLOW_S, _WARY_S = 0.5, 10.0
 _SMALL_BYTES = 1 << 17
 """Such frames share requests. A larger one always waits until it is asked for."""
 _GATHER_S = 0.005
+_QUICKLY_PACKED_BYTES = 2 << 20
+"""A thread would add a good part to the half millisecond that such a frame takes."""
 
 
 @dataclass
 class _Batch:
-    bodies: list[tuple[str, bytes]] = field(default_factory=list)
+    bodies: list[tuple[str, Bytes, Mapping[str, str]]] = field(default_factory=list)
+    """Each frame's index, body and headers."""
     waiters: int = 0
     sending: asyncio.Task[Problem | None] = field(init=False)
 
@@ -42,7 +53,7 @@ class _Batch:
 class Ingest:
     def __init__(self, pool: Pool, retrier: Retrier) -> None:
         self._pool, self._retrier = pool, retrier
-        self._gathering: dict[tuple[str, bool], _Batch] = {}
+        self._gathering: dict[tuple[str, str], _Batch] = {}
         self._rotation = Rotation()
         self._refused_at: dict[str, float] = {}
         self._greetings: dict[str, asyncio.Task[None]] = {}
@@ -50,20 +61,32 @@ class Ingest:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._last_put_at = self._wary_until = -math.inf
 
+    async def put_pixels(self, urls: Sequence[str], scan_path: str, slot: str, pixels: Bytes, shape: RowShape) -> None:
+        """They are packed here, so that fewer bytes are encrypted and sent, and the store only has to check them."""
+        if len(pixels) <= _QUICKLY_PACKED_BYTES:
+            frame = Frame.of(slot, pixels, shape)
+        else:
+            frame = await asyncio.to_thread(Frame.of, slot, pixels, shape)
+        headers = {"Content-Encoding": AS_STORED, DIGESTS_HEADER: frame.digest}
+        await self.put(urls, f"{scan_path}/{slot}", frame.blob, headers, len(pixels))
+
     async def put(
-        self, urls: Sequence[str], path: str, body: memoryview, headers: Mapping[str, str], frame_bytes: int
+        self, urls: Sequence[str], path: str, body: Bytes, headers: Mapping[str, str], frame_bytes: int
     ) -> None:
-        """Small frames of one kind that are put at about the same time share a request."""
+        """Small frames of one kind that are put at about the same time share a request.
+
+        That may outlive this call, if it is cancelled. So nothing may ever change the body.
+        """
         idle_s, self._last_put_at = time.monotonic() - self._last_put_at, time.monotonic()
         for url in urls if idle_s > KEEP_IDLE_S else ():
             if url.startswith("https:"):  # So that only this frame waits for a handshake.
                 self._greet(url)
         if frame_bytes <= _SMALL_BYTES:
             stem, _, index = path.rpartition("/")
-            if not (batch := self._gathering.get(key := (stem, bool(headers)))):
+            if not (batch := self._gathering.get(key := (stem, headers.get("Content-Encoding", "")))):
                 batch = self._gathering[key] = _Batch()
-                batch.sending = self._start(self._send_together(urls, key, batch, headers))
-            batch.bodies.append((index, bytes(body)))  # The batch may outlive this call, if that is cancelled.
+                batch.sending = self._start(self._send_together(urls, key, batch))
+            batch.bodies.append((index, body, headers))
             batch.waiters += 1
             if batch.waiters >= min(MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES // frame_bytes):
                 del self._gathering[key]
@@ -85,21 +108,20 @@ class Ingest:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _send_together(
-        self, urls: Sequence[str], key: tuple[str, bool], batch: _Batch, headers: Mapping[str, str]
-    ) -> Problem | None:
+    async def _send_together(self, urls: Sequence[str], key: tuple[str, str], batch: _Batch) -> Problem | None:
         await asyncio.sleep(_GATHER_S if self._rotation.under_way.total() else 0)
         self._close_batch(key, batch)
-        indexes, bodies = zip(*batch.bodies, strict=True)
-        if headers:
-            headers = {**headers, SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
+        indexes, bodies, each = zip(*batch.bodies, strict=True)
+        headers = {**each[0], SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
+        if DIGESTS_HEADER in headers:
+            headers[DIGESTS_HEADER] = ",".join(own[DIGESTS_HEADER] for own in each)
         try:
             await self._send(urls, f"{key[0]}/{','.join(indexes)}", b"".join(bodies), headers)
         except Problem as problem:
             return problem
         return None
 
-    def _close_batch(self, key: tuple[str, bool], batch: _Batch) -> None:
+    def _close_batch(self, key: tuple[str, str], batch: _Batch) -> None:
         if self._gathering.get(key) is batch:
             del self._gathering[key]
 

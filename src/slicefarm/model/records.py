@@ -181,6 +181,10 @@ def list_prefix(name: ListName, page: int, group: str | None) -> str:
 
 def digest_of(*parts: bytes | bytearray | memoryview) -> str:
     """Of the parts end to end."""
+    return digest_of_all(parts)
+
+
+def digest_of_all(parts: Iterable[bytes | bytearray | memoryview]) -> str:
     digest = xxhash.xxh3_128()
     for part in parts:
         digest.update(part)

@@ -271,7 +271,7 @@ def _charging(request: web.Request, handler: Handler) -> Awaitable[web.StreamRes
 
 
 def _refusing_encodings(request: web.Request, handler: Handler) -> Awaitable[web.StreamResponse]:
-    if request.headers.get("Content-Encoding", "").lower() not in ("", "identity", "bslz4"):
+    if request.headers.get("Content-Encoding", "").lower() not in ("", "identity", "bslz4", "slicefarm-rows"):
         raise invalid("A body cannot be encoded, except that a frame may have `Content-Encoding: bslz4`.")
     return handler(request)
 

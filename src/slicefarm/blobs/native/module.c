@@ -119,6 +119,29 @@ static PyObject *unpack(PyObject *module, PyObject *arguments) {
     return fine ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *unpack_checked(PyObject *module, PyObject *arguments) {
+    uint32_t seed, first;
+    Shape shape;
+    Py_buffer ends, packed, pixels;
+    if (!PyArg_ParseTuple(arguments, "O&O&Iy*y*w*", to_seed, &seed, to_shape, &shape, &first, &ends, &packed, &pixels))
+        return NULL;
+    const size_t row_bytes = shape.columns * shape.pixel_bytes, rows = pixels.len / row_bytes;
+    const uint8_t *bytes = packed.buf;
+    uint32_t start = 0, stop;
+    bool sound = (first + rows) * sizeof stop <= (size_t)ends.len;
+    PyThreadState *state = leave_python(pixels.len);
+    if (sound && first) memcpy(&start, (uint8_t *)ends.buf + (first - 1) * sizeof start, sizeof start);
+    for (size_t i = 0; sound && i < rows; i++, start = stop) {
+        memcpy(&stop, (uint8_t *)ends.buf + (first + i) * sizeof stop, sizeof stop);
+        sound = start < stop && stop <= (size_t)packed.len &&
+                rows_are_sound(shape, seed, first + i, 1, bytes + start, stop - start);
+        if (sound) unpack_row(shape, bytes + start, bytes + packed.len, (uint8_t *)pixels.buf + i * row_bytes);
+    }
+    enter_python(state);
+    PyBuffer_Release(&ends), PyBuffer_Release(&packed), PyBuffer_Release(&pixels);
+    return PyBool_FromLong(sound);
+}
+
 static PyObject *read_bands(PyObject *module, PyObject *arguments) {
     const char *path;
     PyObject *list;
@@ -241,6 +264,7 @@ static PyMethodDef methods[] = {
     {"pack", pack, METH_VARARGS},
     {"is_sound", is_sound, METH_VARARGS},
     {"unpack", unpack, METH_VARARGS},
+    {"unpack_checked", unpack_checked, METH_VARARGS},
     {"read_bands", read_bands, METH_VARARGS},
     {"to_residuals", pack_strip, METH_VARARGS},
     {"from_residuals", unpack_strip, METH_VARARGS},

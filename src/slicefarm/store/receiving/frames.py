@@ -1,21 +1,23 @@
-"""From a request's body to packed frames. It holds one or several, plain or packed by the detector."""
+"""From a request's body to packed frames. It holds one or several, plain or packed by their sender."""
 
+import itertools
 from collections.abc import Mapping
-from typing import NamedTuple
 
-from slicefarm.blobs.bands import pack_frame, row_shape
-from slicefarm.blobs.chunks import MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES, SIZES_HEADER, unpack_chunk
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.bands import digest_of_packed, packed_room, row_shape
+from slicefarm.blobs.chunks import unpack_chunk
+from slicefarm.blobs.format import Bytes, DamagedError
+from slicefarm.blobs.sending import (
+    AS_STORED,
+    DIGESTS_HEADER,
+    MOST_FRAMES_A_REQUEST,
+    MOST_SHARED_REQUEST_BYTES,
+    SIZES_HEADER,
+    Frame,
+)
 from slicefarm.model.errors import invalid
-from slicefarm.model.records import blob_name, digest_of
+from slicefarm.model.records import blob_name
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.server import parse
-
-
-class Frame(NamedTuple):
-    slot: str
-    digest: str
-    blob: Bytes
 
 
 class Layout:
@@ -27,10 +29,15 @@ class Layout:
                 f"At most {MOST_FRAMES_A_REQUEST} frames, of {MOST_SHARED_REQUEST_BYTES} bytes, share a request."
             )
         self._sizes = [self._frame_bytes] * count
-        self._is_plain = headers.get("Content-Encoding", "").lower() != "bslz4"
-        self.is_exact = self._is_plain or count > 1
-        if not self._is_plain:
-            self._sizes = [self._frame_bytes * 9 // 8 + 1024]  # Packing makes pure noise a little larger.
+        self._rows, self._encoding = settings.rows, headers.get("Content-Encoding", "").lower()
+        self._digests = headers.get(DIGESTS_HEADER, "").split(",")
+        if self._encoding == AS_STORED and len(self._digests) != count:
+            raise invalid(f"{DIGESTS_HEADER} must give {count} digests.")
+        is_packed = self._encoding in ("bslz4", AS_STORED)
+        self.is_exact = not is_packed or count > 1
+        if is_packed:
+            chunk_room = self._frame_bytes * 9 // 8 + 1024  # Packing makes pure noise a little larger.
+            self._sizes = [packed_room(self._rows, self._shape) if self._encoding == AS_STORED else chunk_room]
             if count > 1:
                 sizes = [parse(text, int, SIZES_HEADER) for text in headers.get(SIZES_HEADER, "").split(",")]
                 if len(sizes) != count or not all(0 < size <= self._sizes[0] for size in sizes):
@@ -39,12 +46,21 @@ class Layout:
             self.most_bytes = sum(self._sizes)
 
     def packed(self, slots: list[str], body: Bytes) -> list[Frame]:
-        frames, rest = [], memoryview(body)
-        for slot, size in zip(slots, self._sizes, strict=True):
-            pixels, rest = rest[:size] if self._is_plain else self._unpacked(rest[:size]), rest[size:]
-            digest = digest_of(pixels)
-            frames.append(Frame(slot, digest, pack_frame(blob_name(slot, digest), pixels, self._shape)))
-        return frames
+        ends = itertools.pairwise(itertools.accumulate(self._sizes, initial=0))
+        pieces = [memoryview(body)[start:end] for start, end in ends]
+        if self._encoding == AS_STORED:
+            return [self._checked(Frame(*each)) for each in zip(slots, self._digests, pieces, strict=True)]
+        unpacked = map(self._unpacked, pieces) if self._encoding == "bslz4" else pieces
+        return [Frame.of(slot, pixels, self._shape) for slot, pixels in zip(slots, unpacked, strict=True)]
+
+    def _checked(self, frame: Frame) -> Frame:
+        try:
+            name = blob_name(frame.slot, frame.digest)
+            if digest_of_packed(name, memoryview(frame.blob), self._rows, self._shape) != frame.digest:
+                raise DamagedError(f"its pixels do not have the digest that {DIGESTS_HEADER} gives")
+        except DamagedError as error:
+            raise invalid(f"The body is not this scan's {frame.slot} in {AS_STORED}: {error}.") from error
+        return frame
 
     def _unpacked(self, chunk: memoryview) -> Bytes:
         try:

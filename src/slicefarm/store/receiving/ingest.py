@@ -13,6 +13,7 @@ from aiohttp import web
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
+from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.old_formats import (
@@ -25,7 +26,7 @@ from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan, require_still_in_force
 from slicefarm.store.measuring.tally import Tally
-from slicefarm.store.receiving.frames import Frame, Layout
+from slicefarm.store.receiving.frames import Layout
 from slicefarm.store.receiving.gate import Gate, Turn
 from slicefarm.store.receiving.urgency import Timetable, Urgency
 from slicefarm.store.saving.saver import Saver

@@ -11,10 +11,10 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
+from slicefarm.blobs.sending import Frame
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
 from slicefarm.store.measuring.strain import Strain
-from slicefarm.store.receiving.frames import Frame
 from slicefarm.store.saving.commits import Commit, Saved
 from slicefarm.store.saving.copies import Writer
 

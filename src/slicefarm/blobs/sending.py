@@ -1,0 +1,25 @@
+"""How frames travel from a sender to a store: one or several in a request, and plain or packed."""
+
+from typing import NamedTuple
+
+from slicefarm.blobs.bands import pack_frame
+from slicefarm.blobs.format import Bytes, RowShape
+from slicefarm.model.records import blob_name, digest_of
+
+MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES = 64, 16 << 20
+SIZES_HEADER = "Slicefarm-Sizes"
+"""Gives the size of each packed frame, if a request holds several."""
+AS_STORED = "slicefarm-rows"
+"""The `Content-Encoding` of frames that are blobs already. The store checks each against the digest that is claimed."""
+DIGESTS_HEADER = "Slicefarm-Digests"
+
+
+class Frame(NamedTuple):
+    slot: str
+    digest: str
+    blob: Bytes
+
+    @classmethod
+    def of(cls, slot: str, pixels: Bytes, shape: RowShape) -> "Frame":
+        digest = digest_of(pixels)
+        return cls(slot, digest, pack_frame(blob_name(slot, digest), pixels, shape))

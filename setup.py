@@ -27,6 +27,6 @@ def native(package: str) -> Extension:
 
 
 setup(
-    ext_modules=[native("engine"), native("blobs"), native("store")],
+    ext_modules=[native("engine"), native("blobs"), native("net"), native("store")],
     options={"bdist_wheel": {"py_limited_api": "cp311"}},
 )

@@ -23,7 +23,7 @@ from slicefarm.net.calls import open_session, pool_of
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.front import Front, Request, route
 from slicefarm.net.keys import server_keys
-from slicefarm.net.tls import showing
+from slicefarm.net.openssl import answering
 
 NewLoop = Callable[[], asyncio.AbstractEventLoop]
 
@@ -74,7 +74,7 @@ async def _serve(node: Node, frame: bytes, listening: Event) -> None:
         return web.Response(body=frame[: int(request.match_info["bytes"])])
 
     front = Front([route("PUT", "/frame", put), route("GET", "/frame/{bytes}", get)], [])
-    context = showing(node, server_keys(_CREDENTIALS, node.role, node.host, [node.host])) if node.tls else None
+    context = answering(node, server_keys(_CREDENTIALS, node.role, node.host, [node.host])) if node.tls else None
     with accepting(node, lambda accepted: front.adopt(accepted, context)):
         listening.set()
         await asyncio.Future()

@@ -34,6 +34,7 @@ from slicefarm.model.records import digest_of
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.front import Front, Request, route
 from slicefarm.net.keys import server_keys
+from slicefarm.net.openssl import answering
 from slicefarm.net.tls import showing, trusting
 
 _CORES, _SECONDS, _TINY_BYTES = 4, 2.0, 1 << 18
@@ -93,7 +94,11 @@ async def _threads(listener: socket.socket, context: ssl.SSLContext | None) -> N
 def _serve(way: str, listener: socket.socket, tls: bool) -> None:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:_CORES])
     keep_freed_memory()
-    context = showing(Node(name="store", port=1, data_dir=""), _KEYS) if tls else None
+    context = (
+        (showing if way in ("aiohttp", "threads") else answering)(Node(name="store", port=1, data_dir=""), _KEYS)
+        if tls
+        else None
+    )
     uvloop.run({"aiohttp": _aiohttp, "threads": _threads}.get(way, _front)(listener, context))
 
 

@@ -13,7 +13,6 @@ from collections import Counter
 
 import aiohttp
 import numpy as np
-import psutil
 import pyfive
 import pytest
 from aiohttp import web
@@ -23,7 +22,6 @@ from slicefarm import AsyncClient, Problem
 from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.client.access import load_access
-from slicefarm.client.tunnels import Tunnels
 from slicefarm.export import export_frames_async, export_slices, export_slices_async
 from slicefarm.export.formats import volume
 from slicefarm.model.credentials import Credentials
@@ -207,27 +205,20 @@ async def test_an_export_trusts_the_clusters_own_authority(start_cluster, tmp_pa
     succeeds("simulate", "--cluster", cluster, "--scan", "g/tls", "--rows", 2, "--columns", 520, "--angles", 9)
     async with AsyncClient.from_file(cluster) as client:
         expected = np.stack([await client.slice("g/tls", row) for row in range(2)])
-        others = set(psutil.Process().children())
         await export_slices_async(client, "g/tls", tmp_path / "stack")
-        tunnels = set(psutil.Process().children()) - others
-        assert tunnels
-        for tunnel in tunnels:
-            tunnel.kill()
         assert (await client.volume("g/tls")).tobytes() == expected.tobytes()
         link = await client.frame_link("g/tls", "flats", 0)
         assert link.startswith("https://")
-    assert set(psutil.Process().children()) == others
     assert_holds(tmp_path / "stack", expected)
 
     own, stranger = load_access(cluster).authority, authority_pem(Credentials("another cluster's secret" * 2)).decode()
 
     async def status(authority, url):
-        with contextlib.closing(tunnels := Tunnels(authority)):
-            async with contextlib.aclosing(Pool(lambda _: "", dial=tunnels.open)) as pool:
-                return (await pool.exchange("GET", *server_and_path(url))).status
+        async with contextlib.aclosing(Pool(lambda _: "", authority)) as pool:
+            return (await pool.exchange("GET", *server_and_path(url))).status
 
     assert await status(own, link) == 200
     assert await status(stranger * (200_000 // len(stranger)) + own, link) == 200  # As large as a system's bundle.
     for authority, url in [(stranger, link), (None, link), (own, link.replace("127.0.0.1", "localhost"))]:
-        with pytest.raises(Problem, match="closed"):
+        with pytest.raises(Problem, match="certificate verify failed"):
             await status(authority, url)

@@ -18,9 +18,10 @@ from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import IDLE_S, TICK_S, Connection, Connections
 from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
+from slicefarm.net.openssl import answering
 from slicefarm.net.pool import Answer, Pool
 from slicefarm.net.server import CALLER_LEFT, checks
-from slicefarm.net.tls import showing, trusting
+from slicefarm.net.tls import trusting
 
 MOST_BYTES = 5 << 20
 SECRET = Credentials("s" * 32)
@@ -67,7 +68,7 @@ async def server(request, unused_tcp_port):
 
     def take(accepted):
         server.accepted += 1
-        front.adopt(accepted, showing(server.node, KEYS) if server.node.tls else None)
+        front.adopt(accepted, answering(server.node, KEYS) if server.node.tls else None)
 
     async with contextlib.aclosing(front):
         with accepting(server.node, take):
@@ -76,7 +77,7 @@ async def server(request, unused_tcp_port):
 
 @pytest.fixture
 async def put(server):
-    async with contextlib.aclosing(Pool(lambda _: "token", trusting(authority_pem(SECRET).decode()))) as pool:
+    async with contextlib.aclosing(Pool(lambda _: "token", authority_pem(SECRET).decode())) as pool:
         yield lambda word, *body, **options: pool.request(
             "PUT", server.node.url, f"/echo/{word}", *body, **{"timeout_s": 20} | options
         )

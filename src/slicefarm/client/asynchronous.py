@@ -30,7 +30,6 @@ from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.retries import Retrier
 from slicefarm.client.tasks import all_of
-from slicefarm.client.tunnels import Tunnels
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.model.api import (
     OVERVIEW_SIZE,
@@ -59,8 +58,6 @@ __all__ = ["PATIENCE_S", "AsyncClient", "Preview", "scan_path", "slice_digest"]
 T = TypeVar("T")
 
 PATIENCE_S = 60.0
-_BULK_BYTES = 1 << 20
-"""Smaller slices and frames are not worth starting processes for."""
 _OVERVIEW_STREAMS = 8
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
@@ -103,12 +100,13 @@ class AsyncClient:
             )
         except msgspec.ValidationError as error:
             raise invalid(f"Give endpoints as URLs, and a token without spaces: {error}.") from error
-        self._pool = Pool(lambda _: token, trusting(authority) if authority else None)
+        if authority:
+            trusting(authority)  # That refuses a text which is no certificate.
+        self._pool = Pool(lambda _: token, authority)
         retrier = Retrier(patience_s)
         self._endpoints = Endpoints(self._pool, endpoints, retrier)
-        self._tunnels = Tunnels(authority)
-        self._bulk_pool = Pool(lambda _: token, dial=self._tunnels.open)
-        self._bulk = Endpoints(self._bulk_pool, endpoints, retrier)
+        self._bulk = Endpoints(self._pool, endpoints, retrier)
+        """For pixels, whose slow answers must not make other requests more patient."""
         self._ingest = Ingest(self._pool, retrier)
         self._open_scans: dict[str, _OpenScan] = {}
 
@@ -127,8 +125,6 @@ class AsyncClient:
     async def close(self) -> None:
         await self._ingest.close()
         await self._pool.aclose()
-        await self._bulk_pool.aclose()
-        self._tunnels.close()
 
     async def open(self, scan: str, settings: ScanSettings) -> bool:
         """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`.
@@ -243,12 +239,12 @@ class AsyncClient:
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
-        stores = Endpoints(self._bulk_pool if slice_bytes >= _BULK_BYTES else self._pool, [""], Retrier(0))
+        stores = Endpoints(self._pool, [""], Retrier(0))
         early = EarlyParts(lambda after: self._ask(PartLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores)
         return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, early)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
-        endpoints, path = self._bulk if unpacked_bytes >= _BULK_BYTES else self._endpoints, scan_path(scan)
+        endpoints, path = self._bulk, scan_path(scan)
         return Fetcher(lambda what, **rest: endpoints.ask("GET", f"{path}/{what}", **rest), scan, kind, unpacked_bytes)
 
     async def is_saved(self, scan: str, kind: FrameKind, index: int) -> bool:

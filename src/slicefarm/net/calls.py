@@ -27,9 +27,9 @@ _SEND_BUFFER_BYTES = 1 << 19
 class _NodePool(Pool):
     """It shakes hands with every request."""
 
-    def __init__(self, name_of: Callable[[str], str] | None, *arguments: Any) -> None:
+    def __init__(self, name_of: Callable[[str], str] | None, *arguments: Any, **options: Any) -> None:
         """Without `name_of`, the peers need not be nodes, and their answers are not checked."""
-        super().__init__(*arguments)
+        super().__init__(*arguments, **options)
         self.handshake, self._name_of = Handshake(), name_of
 
     async def exchange(
@@ -107,7 +107,7 @@ def _session(
 
     context = trusting(authority, NODE_MARK) if authority else None
     connector, headers = _WithPool(limit=0, ssl=context or True), {"User-Agent": NODE_MARK}
-    connector.pool = pool = _NodePool(name_of, token_for, context, send_bytes)
+    connector.pool = pool = _NodePool(name_of, token_for, authority, send_bytes, protocol=NODE_MARK)
     return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, middlewares=[identify], headers=headers)
 
 

@@ -16,7 +16,7 @@ import httptools
 import numpy as np
 
 from slicefarm.model.errors import invalid
-from slicefarm.net.tls import TLS_PIECE_BYTES
+from slicefarm.net.secure import SCRATCH_BYTES
 
 Bytes = bytes | bytearray | memoryview
 
@@ -42,6 +42,7 @@ class Connections:
         self.watched: set[Connection] = set()
         self._ticks = 0
         self.scratch = memoryview(bytearray(_UNREAD_BYTES))
+        self.sealed_scratch = bytearray(SCRATCH_BYTES)
         self._on_tick = on_tick
         self._timer: asyncio.TimerHandle | None = None
 
@@ -105,7 +106,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.is_secure = bool(transport.get_extra_info("sslcontext"))
+        self.is_secure = bool(transport.get_extra_info("ssl_object"))
         self._socket = transport.get_extra_info("socket")
         self._among.add(self)
 
@@ -206,14 +207,13 @@ class Connection(asyncio.BufferedProtocol):
 
     async def send(self, head: bytes, body: Bytes = b"", after_piece: Callable[[], None] = lambda: None) -> None:
         """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
-        step = TLS_PIECE_BYTES if self.is_secure else _PIECE_BYTES
-        for start in range(0, len(body) or 1, step):
+        for start in range(0, len(body) or 1, _PIECE_BYTES):
             if self.transport.is_closing():
                 raise ConnectionResetError("The connection was closed")
             if len(body) < _UNREAD_BYTES:  # That saves a packet and a TLS record.
                 self.transport.write(head + body)
             else:
-                self.transport.writelines([b"" if start else head, memoryview(body)[start : start + step]])
+                self.transport.writelines([b"" if start else head, memoryview(body)[start : start + _PIECE_BYTES]])
             while self._is_writing_paused:
                 await self._wait()
             after_piece()

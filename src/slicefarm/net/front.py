@@ -9,7 +9,6 @@ import functools
 import logging
 import re
 import socket
-import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
@@ -27,6 +26,7 @@ from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import IDLE_S, PROCESSING, Bytes, Connection, Connections
 from slicefarm.net.crowd import CARRIED, Caller, Crowd
 from slicefarm.net.loops import run_together
+from slicefarm.net.secure import secure
 from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, answer_handshake, own_fault, problem_response
 
 log = logging.getLogger(__name__)
@@ -44,6 +44,8 @@ _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" fo
 _STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
 
 if TYPE_CHECKING:
+    from OpenSSL.SSL import Context
+
     _Base = web.Request
 else:
     _Base = dict
@@ -229,7 +231,7 @@ class Front:
     def has_connections(self) -> bool:
         return bool(self._tasks)
 
-    def adopt(self, accepted: socket.socket, context: ssl.SSLContext | None, unread: bytes = b"") -> None:
+    def adopt(self, accepted: socket.socket, context: "Context | None", unread: bytes = b"") -> None:
         """A connection that comes with `unread` bytes was in use elsewhere, and is plain."""
         caller = Caller(accepted)
         self._tasks.add(task := asyncio.create_task(self._serve(caller, None if unread else context, unread)))
@@ -247,12 +249,15 @@ class Front:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._connections.aclose()
 
-    async def _serve(self, caller: Caller, context: ssl.SSLContext | None, unread: bytes) -> None:
+    async def _serve(self, caller: Caller, context: "Context | None", unread: bytes) -> None:
         connection = _Served(self._connections, self._handled)
         connection.unread += unread
         with contextlib.suppress(OSError):
-            loop = asyncio.get_running_loop()
-            await connection.connect(loop.connect_accepted_socket(lambda: connection, caller.socket, ssl=context))
+            if context:
+                await secure(caller.socket, context, None, connection, self._connections.sealed_scratch)
+            else:
+                loop = asyncio.get_running_loop()
+                await connection.connect(loop.connect_accepted_socket(lambda: connection, caller.socket))
             with contextlib.closing(connection.transport):
                 while await self._answer(connection, caller):
                     pass

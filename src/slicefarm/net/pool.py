@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import functools
+import os
 import socket
-import ssl
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
@@ -18,6 +18,7 @@ from multidict import CIMultiDict
 
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
+from slicefarm.net.secure import secure
 
 KEEP_IDLE_S = 30.0
 SILENCE_S = 5.0
@@ -48,12 +49,16 @@ class Pool:
     def __init__(
         self,
         token_for: Callable[[str], str],
-        context: ssl.SSLContext | None = None,
+        authority: str | None = None,
         send_buffer_bytes: int | None = None,
         dial: Callable[[str], socket.socket | None] = lambda _: None,
+        protocol: str = "",
     ) -> None:
-        """`token_for` takes a server's URL. `context` defaults to the system's. `dial` may stand in for TCP."""
-        self._context, self._send_buffer_bytes, self._dial = context, send_buffer_bytes, dial
+        """`token_for` takes a server's URL. `authority` defaults to the system's. `dial` may stand in for TCP.
+
+        The `protocol` is offered in the TLS handshake.
+        """
+        self._trust, self._send_buffer_bytes, self._dial = (authority, protocol), send_buffer_bytes, dial
         self._token_for = functools.lru_cache(maxsize=4096)(token_for)
         self._connections = Connections(self._close_idle)
         self._idle = defaultdict[str, list[Connection]](list)
@@ -143,10 +148,17 @@ class Pool:
         if dialled := self._dial(server):
             await connection.connect(loop.create_unix_connection(lambda: connection, sock=dialled))
             return connection
-        context = (self._context or True) if url.scheme == "https" else None
-        async with asyncio.timeout(timeout_s):
-            port = url.port or (443 if context else 80)
-            await connection.connect(loop.create_connection(lambda: connection, url.hostname or "", port, ssl=context))
+        host = url.hostname or ""
+        if url.scheme == "https":
+            from slicefarm.net.openssl import calling  # Programs that use no TLS start sooner without it.
+
+            context = calling(*self._trust)
+            async with asyncio.timeout(timeout_s):
+                plain = await _connected(host, url.port or 443)
+                await secure(plain, context, host, connection, self._connections.sealed_scratch)
+        else:
+            async with asyncio.timeout(timeout_s):
+                await connection.connect(loop.create_connection(lambda: connection, host, url.port or 80))
         if self._send_buffer_bytes and not connection.transport.is_closing():
             opened = connection.transport.get_extra_info("socket")
             opened.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._send_buffer_bytes)
@@ -156,6 +168,13 @@ class Pool:
         for idle in self._idle.values():
             while idle and idle[0].silent_s > KEEP_IDLE_S:
                 idle.pop(0).transport.abort()
+
+
+async def _connected(host: str, port: int) -> socket.socket:
+    """The loop knows how to try a host's addresses, but wraps the socket in a transport."""
+    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, host, port)
+    with contextlib.closing(transport):
+        return socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
 
 
 class _Flow:

@@ -55,20 +55,27 @@ def showing(node: Node, keys: Keys) -> ssl.SSLContext:
     """With the facility's certificate if the node has one, or else with the cluster's own."""
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.num_tickets = 0  # asyncio's clients never resume a session.
-    if node.certificate:
+    with identity_files(node, keys) as files:
         try:
-            context.load_cert_chain(node.certificate, node.private_key, password="")
+            context.load_cert_chain(*files, password="")
         except OSError as error:
             raise invalid(
                 f"{node.name} cannot use its certificate {node.certificate} and private_key {node.private_key}. "
                 f"They must be PEM files that belong together, with no passphrase: {error}"
             ) from error
-        return context
-    if not keys.identity:
-        raise invalid(f"{node.name} uses TLS, but its file has no certificate. Write it again with `slicefarm roles`.")
-    with memory_file(keys.identity.encode()) as descriptor:
-        context.load_cert_chain(f"/proc/self/fd/{descriptor}")
     return context
+
+
+@contextlib.contextmanager
+def identity_files(node: Node, keys: Keys) -> Iterator[tuple[str, str]]:
+    """The paths of its certificate and of its private key."""
+    if node.certificate:
+        yield node.certificate, node.private_key or node.certificate
+    elif keys.identity:
+        with memory_file(keys.identity.encode()) as descriptor:
+            yield (path := f"/proc/self/fd/{descriptor}"), path
+    else:
+        raise invalid(f"{node.name} uses TLS, but its file has no certificate. Write it again with `slicefarm roles`.")
 
 
 @contextlib.contextmanager

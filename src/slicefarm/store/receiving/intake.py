@@ -20,9 +20,9 @@ from slicefarm.net.front import Front, PassOn
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
+from slicefarm.net.openssl import answering
 from slicefarm.net.server import checks, greeting_route
 from slicefarm.net.shared import Board
-from slicefarm.net.tls import showing
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.gate import Gate
@@ -80,7 +80,7 @@ class Intake:
         )
         self.receiver = Receiver(self.gate, self.tally, writer, bounds.copies)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())), bounds.census)
-        self.context = showing(node, keys) if node.uses_tls else None
+        self.context = answering(node, keys) if node.uses_tls else None
 
     def front(self, more_routes: Iterable[web.RouteDef], pass_on: PassOn | None = None) -> Front:
         routes = [*self._ingest.routes(), *self.receiver.routes(), greeting_route(), *more_routes]

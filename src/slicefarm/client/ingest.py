@@ -18,13 +18,13 @@ from slicefarm.blobs.sending import (
     AS_STORED,
     DIGESTS_HEADER,
     MOST_FRAMES_A_REQUEST,
-    MOST_SHARED_REQUEST_BYTES,
     SIZES_HEADER,
     Frame,
 )
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
 from slicefarm.net.connections import Bytes
+from slicefarm.net.loops import wait_until_set
 from slicefarm.net.pool import KEEP_IDLE_S, Pool
 from slicefarm.net.rotation import Rotation
 
@@ -35,9 +35,12 @@ _FIRST_SILENCE_S = 1.0
 _AVOID_S = 1.0
 _SLOW_S, _WARY_S = 0.5, 10.0
 """After so slow an attempt a refusal may come, so for a while every body waits until it is asked for."""
-_SMALL_BYTES = 1 << 17
-"""Such frames share requests. A larger one always waits until it is asked for."""
-_GATHER_S = 0.005
+_UNASKED_BYTES = 1 << 17
+"""A larger frame always waits until it is asked for."""
+_SMALL_BYTES, _BATCH_BYTES = 4 << 20, 8 << 20
+"""Such frames share requests of that size. Whatever its size, a request costs the cluster as much as 2 MB do."""
+_LULL_S, _GATHER_S = 0.008, 0.03
+"""While a request is under way, the next one gathers for so long. After a lull, the sender may be waiting for it."""
 _QUICKLY_PACKED_BYTES = 2 << 20
 """A thread would add a good part to the half millisecond that such a frame takes."""
 
@@ -47,6 +50,7 @@ class _Batch:
     bodies: list[tuple[str, Bytes, Mapping[str, str]]] = field(default_factory=list)
     """Each frame's index, body and headers."""
     waiters: int = 0
+    is_full: asyncio.Event = field(default_factory=asyncio.Event)
     sending: asyncio.Task[Problem | None] = field(init=False)
 
 
@@ -81,15 +85,17 @@ class Ingest:
         for url in urls if idle_s > KEEP_IDLE_S else ():
             if url.startswith("https:"):  # So that only this frame waits for a handshake.
                 self._greet(url)
+        is_large = frame_bytes > _UNASKED_BYTES
         if frame_bytes <= _SMALL_BYTES:
             stem, _, index = path.rpartition("/")
             if not (batch := self._gathering.get(key := (stem, headers.get("Content-Encoding", "")))):
                 batch = self._gathering[key] = _Batch()
-                batch.sending = self._start(self._send_together(urls, key, batch))
+                batch.sending = self._start(self._send_together(urls, key, batch, is_large))
             batch.bodies.append((index, body, headers))
             batch.waiters += 1
-            if batch.waiters >= min(MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES // frame_bytes):
+            if batch.waiters >= min(MOST_FRAMES_A_REQUEST, _BATCH_BYTES // frame_bytes):
                 del self._gathering[key]
+                batch.is_full.set()
             try:
                 if not (problem := await asyncio.shield(batch.sending)):
                     return
@@ -101,22 +107,30 @@ class Ingest:
             if problem.status == 503 or len(batch.bodies) == 1:
                 raise problem
             # Alone, it shows whether this frame was the one at fault.
-        await self._send(urls, path, body, headers, frame_bytes > _SMALL_BYTES)
+        await self._send(urls, path, body, headers, is_large)
 
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _send_together(self, urls: Sequence[str], key: tuple[str, str], batch: _Batch) -> Problem | None:
-        await asyncio.sleep(_GATHER_S if self._rotation.under_way.total() else 0)
+    async def _send_together(
+        self, urls: Sequence[str], key: tuple[str, str], batch: _Batch, is_large: bool
+    ) -> Problem | None:
+        until, gathered = time.monotonic() + _GATHER_S * bool(self._rotation.under_way.total()), 0
+        await asyncio.sleep(0)
+        while gathered < len(batch.bodies) and (left_s := until - time.monotonic()) > 0:
+            gathered = len(batch.bodies)
+            await wait_until_set(batch.is_full, min(_LULL_S, left_s))
         self._close_batch(key, batch)
         indexes, bodies, each = zip(*batch.bodies, strict=True)
         headers = {**each[0], SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
         if DIGESTS_HEADER in headers:
             headers[DIGESTS_HEADER] = ",".join(own[DIGESTS_HEADER] for own in each)
         try:
-            await self._send(urls, f"{key[0]}/{','.join(indexes)}", b"".join(bodies), headers)
+            await self._send(
+                urls, f"{key[0]}/{','.join(indexes)}", b"".join(bodies) if bodies[1:] else bodies[0], headers, is_large
+            )
         except Problem as problem:
             return problem
         return None

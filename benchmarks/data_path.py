@@ -145,8 +145,11 @@ class _Run:
             keys = RecordSet(scan_id := decode_header(header).id)
             for first in range(0, self._frames, chunk):
                 slots = {index: f"projections/{index}" for index in range(first, first + chunk)}
-                wanted = keys.keys_of(slots.values())
-                while len(records := keys.records_in((await ledger.transact(read=wanted)).values)) < chunk:
+                wanted = keys.keys_of_frames(slots.values())
+                while True:
+                    records = keys.records_in((await ledger.transact(read=wanted)).values)
+                    if records.keys() >= set(slots.values()):
+                        break
                     await asyncio.sleep(0.1)
                 for fetcher in fetchers:
                     fetcher.send((scan_id, {index: records[slot] for index, slot in slots.items()}))

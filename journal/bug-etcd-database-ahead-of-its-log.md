@@ -18,6 +18,7 @@ and is never below the last commit, so no write is applied twice. A place before
 **Versions.** This came in a patch release, as did the broken socket of 3.4.28, and shows only after a crash. So a node now refuses any etcd newer than 3.5.30, the last that was tried.
 Neither Debian nor conda-forge had 3.6, so it has never been run. The flags and the rule that 0.8.0 had for it were written from etcd's source alone, and are deleted. Whoever tries it should know them:
 `--experimental-peer-skip-client-san-verification` loses its prefix, a salvage needs `--max-learners=5`, and 3.6 cannot share a cluster with 3.5 before 3.5.24.
+0.8.0 set that first flag too. It skips only the check of the address that a peer dials from, and a peer still needs a certificate from the ledger's own authority.
 
 **A second bad disk of our own making.** The soak's seed 1 with `--trials` ended with two blank disks, of which it had harmed one. The other member had been killed as it rejoined. A member cleared its files
 and only then noted that the others hold everything, so a kill in between left it blank. It now makes the note first.

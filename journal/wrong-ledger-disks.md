@@ -107,7 +107,9 @@ They were weighed on paper.
 
 - A node's first call to a generation takes one more round trip, one sync, and up to a few ledger writes.
 - If all stores go back to backups from before the ledger's last start, or once ran on empty folders, they are refused until their marks are deleted. That is the twin of a trial.
-- A store on an old disk waits while too few other stores run. If the only nodes of the last generation are down, the others wait for one of them.
+- A store on an old disk waits while too few other stores run.
+- If all the nodes that the last generation admitted are down, the others wait for one of them. If those are gone for good, the operator must delete the others' marks. That takes a whole run of the ledger
+  during which every other node was down, and it is the twin of a trial with a coordinator alone. No order of stops, starts and power cuts needs an operator while the nodes keep their disks, as the simulation shows.
 - The mark is now overwritten in place, at a fixed size. A full disk could not take a new file, and two restarts would then have looked like a trial.
 
 ## Tests

@@ -163,3 +163,15 @@ async def test_a_trial_of_an_earlier_release_is_known_without_notes():
     cluster.marks, cluster.disk.last_calls = real, {name: cluster.disk.last_calls[name] for name in real}
     cluster.restart_ledger()
     assert not await cluster.run(real)
+
+
+async def test_if_the_only_node_of_a_generation_is_gone_for_good_the_others_are_served_once_their_marks_are_deleted():
+    cluster = await lived(0)
+    await cluster.settle()
+    alone, *others = cluster.marks
+    cluster.restart_ledger()
+    assert await cluster.run([alone])
+    cluster.restart_ledger()
+    assert not await cluster.run(others)  # This is the twin of a trial with a coordinator alone.
+    cluster.marks |= {name: Mark() for name in others}
+    assert await cluster.run(others) == {*others}

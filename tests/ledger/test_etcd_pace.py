@@ -10,7 +10,7 @@ import pytest
 
 from slicefarm.ledger.checksums import seal
 from slicefarm.ledger.etcd.disk import Disk
-from slicefarm.ledger.etcd.gateway import Gateway, Health, Range, Record
+from slicefarm.ledger.etcd.gateway import Gateway, Health, Metrics, Range, Record
 from slicefarm.ledger.etcd.incarnation import Incarnation
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.etcd.layout import Founding
@@ -66,7 +66,7 @@ class Member:
         gateway = create_autospec(Gateway, instance=True)
         gateway.read_own_copy = lambda span, limit, revision: read(span, limit)
         gateway.seats.return_value, gateway.health.return_value = SEATS, Health()
-        gateway.log_syncs.return_value, gateway.connected_seats.return_value = (0, 0), {1, 2}
+        gateway.metrics.return_value = Metrics(connected=frozenset({1, 2}))
         self.disk = Mock(keep_room=AsyncMock(), note_voting=AsyncMock(), note_serving=AsyncMock(), hangs=False)
         self.disk.renew_receipt, self.disk.received_bytes = AsyncMock(), lambda: 0
         self.disk.has_snapshot.return_value, self.disk.written_off.return_value = False, None
@@ -74,6 +74,7 @@ class Member:
         peers = SimpleNamespace(
             own_name="c",
             heard={"a": 1, "b": 2},
+            heard_at={},
             listing=listing,
             change=AsyncMock(),
             statuses=AsyncMock(return_value={}),

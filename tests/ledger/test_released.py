@@ -9,6 +9,7 @@ import pytest
 
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import read_file, write_file
+from slicefarm.ledger.formats import stamp_folder
 from slicefarm.ledger.lineage import Rank
 from tests.ledger.rig import everything, running_rig, write_records
 from tests.ledger.test_rollback import assert_refused, restart
@@ -33,6 +34,7 @@ def stopped_rig(folder, members, release):
 @pytest.mark.parametrize("release", RELEASES)
 async def test_it_opens_whole_after_an_interrupted_upgrade_and_again_after_a_restart(tmp_path, release, members):
     with stopped_rig(tmp_path, members, release) as rig:
+        stamp_folder(rig.data_dir(0))  # As once it has had company. Until then it leaves an old folder alone.
         rig.start(0)
         await rig.until(0, lambda status: status.serving or status.disk)
         rig.kill(0)
@@ -61,6 +63,7 @@ async def test_a_disk_of_another_released_cluster_is_outvoted_at_the_upgrade(tmp
 @pytest.mark.parametrize("lead", [99, -1], ids=["ahead", "behind"])
 async def test_a_salvaged_copy_that_names_no_cluster_neither_wins_nor_is_cleared(tmp_path, lead):
     with stopped_rig(tmp_path, 3, "0.7.0") as rig:
+        stamp_folder(rig.data_dir(0))  # As once it has had company. Until then it leaves an old folder alone.
         rig.start(0)
         await rig.until(0, lambda status: status.disk)
         rig.kill(0)

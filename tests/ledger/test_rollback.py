@@ -192,6 +192,17 @@ async def test_a_ledger_that_has_lost_a_write_does_not_serve_the_node_that_calls
         await assert_refused(reader)
 
 
+async def test_a_caller_that_only_read_a_lost_write_raises_the_alarm(rig):
+    async with rig.caller("reader") as reader, rig.caller("writer") as writer:
+        await eventually(reader.transact)
+        rig.copy_disks(*rig.members)
+        assert await write_records(writer, "lost", 1) == await everything(reader)
+    await restart(rig, rig.put_copies_back)
+    await write_as(rig, 20, "bystander")
+    async with rig.caller("reader") as reader:
+        await assert_refused(reader)
+
+
 async def assert_waits_for_b(rig):
     """Well beyond the time after which a ledger on its own disks does without a node."""
     async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, asyncio.timeout(TIMEOUT_S):

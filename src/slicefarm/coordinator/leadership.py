@@ -38,6 +38,8 @@ READ_LEASE_S = 0.9 * _AFTER_STALL_S
 _BEATS_OF_PROOF = 3
 """After a stall, the first may be from before it, and the second a write whose answer the leader never hears."""
 _POLL_S, _BEAT_S = 0.1, 0.3
+_NEXT_BEAT_S = 0.15
+"""While the leader beats, a standby's read waits this long to go with the next beat. That costs the ledger nothing."""
 _HEAD_START_S = 0.6
 """How long before a takeover is due the next term is prepared. A healthy leader never lets it come to that."""
 
@@ -142,14 +144,15 @@ class Standby:
         mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
         claim, seen, beats_owed = msgspec.msgpack.encode(mine), None, 0
         answered_at = due = time.monotonic()
-        earliest = answered_at + hold_back_s
+        earliest, may_wait_s = answered_at + hold_back_s, 0.0
         while True:
             with self._complaints.noting("Cannot watch the leader in the ledger"):
                 asked_at = time.monotonic()
-                value = await self._read_beat()
+                value = await self._read_beat(may_wait_s)
                 previous_at, answered_at = answered_at, time.monotonic()
                 self.heard_at = answered_at
-                stalled = answered_at - previous_at > _AFTER_STALL_S
+                stalled = answered_at - previous_at > _AFTER_STALL_S + may_wait_s
+                may_wait_s = _NEXT_BEAT_S if seen is not None and value != seen and not stalled else 0
                 if stalled and not beats_owed and seen is not None:  # Only the first stall excuses the leader.
                     beats_owed, due = _BEATS_OF_PROOF, max(due, answered_at + _AFTER_STALL_S)
                 if value != seen:
@@ -170,9 +173,9 @@ class Standby:
                         return Fence(self._ledger, mine, claimed_at)
             await asyncio.sleep(_POLL_S)
 
-    async def _read_beat(self) -> bytes | None:
+    async def _read_beat(self, may_wait_s: float) -> bytes | None:
         try:
-            found = await self._ledger.transact(read=[LEADER_KEY])
+            found = await self._ledger.transact(read=[LEADER_KEY], may_wait_s=may_wait_s)
         except Problem as problem:
             self.trouble = problem
             raise

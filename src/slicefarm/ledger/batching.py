@@ -1,13 +1,17 @@
 """Group commit: whatever arrives during one slow step shares the next."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, NoReturn, TypeVar
 
 from slicefarm.model.errors import Problem
+from slicefarm.net.loops import Bell
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+_TIMER_STEP_S = 0.001
 
 
 class Batcher(Generic[Item, Result]):
@@ -22,24 +26,32 @@ class Batcher(Generic[Item, Result]):
         While several items are under way, batches are `gather_s` apart.
         """
         self._step, self._overtake_after_s, self._gather_s = step, overtake_after_s, gather_s
-        self._waiting: asyncio.Queue[tuple[Item, asyncio.Future[Result | Problem]]] = asyncio.Queue()
+        self._waiting: list[tuple[float, Item, asyncio.Future[Result | Problem]]] = []
+        self._due, self._sooner = math.inf, Bell()
 
-    async def submit(self, item: Item) -> Result:
-        future: asyncio.Future[Result | Problem] = asyncio.get_running_loop().create_future()
-        self._waiting.put_nowait((item, future))
+    async def submit(self, item: Item, may_wait_s: float = 0) -> Result:
+        """A step begins when the first item's wait is over. It takes them all, with those that could wait last."""
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[Result | Problem] = loop.create_future()
+        self._waiting.append((due := loop.time() + may_wait_s, item, future))
+        if due < self._due:
+            self._due = due
+            self._sooner.ring()
         result = await future
         if isinstance(result, Problem):
             raise result
         return result
 
     async def run(self) -> NoReturn:
+        now = asyncio.get_running_loop().time
         async with asyncio.TaskGroup() as steps:
             while True:
-                batch = [await self._waiting.get()]
-                batch += [self._waiting.get_nowait() for _ in range(self._waiting.qsize())]
-                if wanted := [(item, future) for item, future in batch if not future.cancelled()]:
+                while (left_s := self._due - now()) > _TIMER_STEP_S:
+                    await self._sooner.wait(left_s if self._waiting else None)
+                batch, self._waiting, self._due = sorted(self._waiting, key=lambda each: each[0]), [], math.inf
+                if wanted := [(item, future) for _, item, future in batch if not future.cancelled()]:
                     await asyncio.wait([steps.create_task(self._answer(wanted))], timeout=self._overtake_after_s)
-                if self._gather_s and len(wanted) + self._waiting.qsize() > 1:
+                if self._gather_s and len(wanted) + len(self._waiting) > 1:
                     await asyncio.sleep(self._gather_s)
 
     async def _answer(self, batch: list[tuple[Item, asyncio.Future[Result | Problem]]]) -> None:

@@ -46,9 +46,9 @@ _ELECTION_OVER_S = 1.5
 _LONG_ATTEMPT_S = 1.5
 _CHOOSING_S = 0.35
 _PAUSE_S = 0.02
-_CHECK_MARK_EVERY_S = 2.0
 _FOLLOW_EVERY_S = 10.0
 """This caller may be unable to reach the member that the others use."""
+_CHECK_MARK_EVERY_S, _CHECK_MAY_WAIT_S = 1.6, 0.4
 _MOST_IN_FLIGHT = 128
 """A burst waits here, where waiting is not mistaken for a dead member and answered with retries."""
 _MOST_FOR_A_GROUP, _MOST_FOR_CLIENTS = 4, 16
@@ -102,14 +102,16 @@ class Ledger:
         put: Mapping[str, bytes] = {},
         delete_prefixes: Sequence[str] = (),
         read: Sequence[str] = (),
+        may_wait_s: float = 0,
     ) -> Outcome:
         """Writes all or nothing: all if every key in `expect` has exactly that value, None meaning absent.
 
         A retry may find the first attempt's own writes and report failure, so tell by the values read.
         No attempt lands after the call has returned an outcome.
+        With `may_wait_s`, the ledger holds the call for up to that long, to let it share the cost of another's commit.
         """
         txn = Txn(expect=dict(expect), put=dict(put), delete_prefixes=list(delete_prefixes), read=list(read))
-        applied = await self._apply(txn)
+        applied = await self._apply(txn, may_wait_s)
         return Outcome(applied.succeeded, applied.values)
 
     async def add(self, entries: dict[str, Entries], expect: Mapping[str, bytes | None]) -> dict[str, Entries] | None:
@@ -149,7 +151,7 @@ class Ledger:
         while True:
             rest_s = _CHECK_MARK_EVERY_S
             try:
-                await self.transact()
+                await self.transact(may_wait_s=_CHECK_MAY_WAIT_S)
             except Problem as problem:
                 tell_trouble(problem.detail if has_failed else "")
                 has_failed = True
@@ -175,17 +177,17 @@ class Ledger:
         for connection in self._connections.values():
             await connection.aclose()
 
-    async def _apply(self, txn: Txn) -> Applied:
+    async def _apply(self, txn: Txn, may_wait_s: float = 0) -> Applied:
         began = time.monotonic()
         if (group := ON_BEHALF_OF.get()) is None:
-            return await self._persist(txn, began)
+            return await self._persist(txn, began, may_wait_s)
         async with (
             self._slots_of_groups.setdefault(group, asyncio.Semaphore(_MOST_FOR_A_GROUP)),
             self._slots_of_clients,
         ):
-            return await self._persist(txn, began)
+            return await self._persist(txn, began, may_wait_s)
 
-    async def _persist(self, txn: Txn, began: float) -> Applied:
+    async def _persist(self, txn: Txn, began: float, may_wait_s: float) -> Applied:
         work_s = txn.checked_size() / _BYTES_PER_S + txn.key_count() / _KEYS_PER_S
         failure, was_hasty = "Too many calls are waiting for it.", False
         while True:
@@ -202,6 +204,8 @@ class Ledger:
                     floor=mark.stamp,
                     token=mark.token,
                     admitted=mark.admitted,
+                    seen=mark.seen,
+                    may_wait_s=max(0.0, may_wait_s - waited_s),
                     process=self._process,
                     round=self._round,
                     replicated=len(self._urls) > 1,
@@ -210,7 +214,7 @@ class Ledger:
                     txn=txn,
                 )
                 try:
-                    reply = await self._attempt(member, request, timeout_s + work_s)
+                    reply = await self._attempt(member, request, timeout_s + work_s + request.may_wait_s)
                 except Problem as problem:
                     self._raise_if_final(problem)
                     await self._give_up(member, request)
@@ -220,6 +224,7 @@ class Ledger:
             if isinstance(reply, Applied):
                 if reply.stamp > mark.stamp:
                     mark.stamp, mark.token = reply.stamp, reply.token
+                mark.seen = max(mark.seen, reply.seen)
                 self._note_standing(is_stranger=False)
                 return reply
             if isinstance(reply, Admitted):
@@ -263,7 +268,8 @@ class Ledger:
         began = time.monotonic()
         connection = self._connections[member]
         reply: Reply = await connection.call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
-        self._latency_s += (time.monotonic() - began - self._latency_s) / 4
+        if not request.may_wait_s:
+            self._latency_s += (time.monotonic() - began - self._latency_s) / 4
         return reply
 
     def _raise_if_final(self, problem: Problem) -> None:

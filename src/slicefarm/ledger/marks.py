@@ -28,6 +28,8 @@ class Mark(msgspec.Struct, array_like=True):
     """Of the generation that gave out the stamp."""
     admitted: str = ""
     """The token of the last generation that has agreed to serve this node. Releases up to 0.8.0 kept none."""
+    seen: int = 0
+    """The stamp of the last call, by anyone, whose writes this caller may have read."""
 
 
 class MarkFile:

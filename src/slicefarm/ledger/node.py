@@ -59,8 +59,9 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def txn(request: web.Request) -> web.Response:
         return message_response(await apply(request[ROLE], await read_message(request, Request)))
 
-    async def status(_: web.Request) -> web.Response:
-        return message_response(msgspec.structs.replace(await back_end.status(), expired=expiry.has_passed()))
+    async def status(request: web.Request) -> web.Response:
+        found = await back_end.status(is_fresh="fresh" in request.query)
+        return message_response(msgspec.structs.replace(found, expired=expiry.has_passed()))
 
     routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.

@@ -78,6 +78,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """The highest stamp that this caller was given. A ledger that has no such write of the caller's went backwards."""
     token: str = LEGACY
     """Of the generation that gave out `floor`."""
+    seen: int = 0
+    """The highest `Applied.seen` that this caller was given. A ledger that ends before it went backwards too."""
     admitted: str = ""
     """The token of the last generation that has admitted this node. It is on the node's disk."""
     process: int = 0
@@ -90,6 +92,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """As the caller's configuration has it. The ledger's may be from before the caller was added."""
     is_node: bool = False
     """A store or a coordinator, by the same."""
+    may_wait_s: float = 0
+    """For another call, to share its commit."""
     txn: Txn
 
 
@@ -102,6 +106,8 @@ class Applied(msgspec.Struct, frozen=True, tag=True):
     """Where an addition found an entry already."""
     rival: int | None = None
     """The place of a member that is adding to the same blocks. All would be quicker if the caller went there too."""
+    seen: int = 0
+    """A read may get no new stamp. This is then that of the last call, by anyone, whose writes it could see."""
 
 
 class Superseded(msgspec.Struct, frozen=True, tag=True):

@@ -91,13 +91,13 @@ class SqliteLedger:
     def routes(self) -> list[web.RouteDef]:
         return []
 
-    async def status(self) -> Status:
+    async def status(self, is_fresh: bool = False) -> Status:
         return Status(serving=self._commits is not None, commits=self._commits is not None)
 
     async def apply(self, request: Request) -> Reply:
         if self._commits is None:
             raise unavailable("The ledger is starting.")
-        return await self._commits.submit(request)
+        return await self._commits.submit(request, request.may_wait_s)
 
     def lineage(self) -> Lineage:
         return self._opened().lineage

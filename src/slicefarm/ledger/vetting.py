@@ -76,7 +76,7 @@ class Vetter:
         lineage = self._back_end.lineage()
         if request.token != lineage.token:
             ancestor = lineage.ancestor(request.token)
-            if request.floor > (ancestor.last_stamp if ancestor else 0):
+            if max(request.floor, request.seen) > (ancestor.last_stamp if ancestor else 0):
                 await self._refuse_if_lone_stranger(request, ancestor)
                 return await self._apply_in(lineage, msgspec.structs.replace(request, floor=BEYOND_ALL_STAMPS))
         self._strangers.pop(request.caller, None)

@@ -54,6 +54,10 @@ class Bundle:
         self._keys, self._bytes = keys, size
         return True
 
+    @property
+    def positions(self) -> list[int]:
+        return [position for requests in self.by_caller.values() for position in requests]
+
     def steps(self, founding: Founding) -> list[etcd.Json]:
         return [_called(list(requests.values()), founding) for requests in self.by_caller.values()]
 
@@ -113,9 +117,7 @@ def _transaction(txn: Txn) -> etcd.Json:
     writes = [etcd.delete(key_range(prefix)) for prefix in prefixes]
     writes += [sealed_put(DELETED, msgspec.msgpack.encode(prefixes))] if prefixes else []
     writes += [sealed_put(_data(key), value) for key, value in txn.put.items()]
-    reads = [etcd.get(etcd.only(_data(key))) for key in txn.read]
-    if txn.page:
-        reads.append(etcd.get((_data(txn.page.start), key_range(_data(txn.page.prefix))[1]), txn.page.limit))
+    reads = reads_of(txn)
     # A condition that failed on a damaged value proves nothing, so those values are fetched to be checked.
     checks = [etcd.get(etcd.only(_data(key))) for key in txn.expect]
     return etcd.nest(conditions, then=[*writes, *reads], otherwise=[etcd.nest([], checks), *reads])
@@ -124,8 +126,18 @@ def _transaction(txn: Txn) -> etcd.Json:
 def _applied(answer: etcd.Committed, stamp: int, token: str) -> Applied:
     for checks in answer.nested:
         unsealed(checks.records)
-    values = {key.removeprefix(DATA).decode(): value for key, value in unsealed(answer.records).items()}
-    return Applied(stamp, token, answer.succeeded, values)
+    return Applied(stamp, token, answer.succeeded, values_in(answer.records))
+
+
+def reads_of(txn: Txn) -> list[etcd.Json]:
+    reads = [etcd.get(etcd.only(_data(key))) for key in txn.read]
+    if txn.page:
+        reads.append(etcd.get((_data(txn.page.start), key_range(_data(txn.page.prefix))[1]), txn.page.limit))
+    return reads
+
+
+def values_in(records: list[etcd.Record]) -> dict[str, bytes]:
+    return {key.removeprefix(DATA).decode(): value for key, value in unsealed(records).items()}
 
 
 def _data(key: str) -> bytes:

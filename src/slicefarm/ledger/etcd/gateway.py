@@ -62,6 +62,11 @@ class Committed(msgspec.Struct):
         return [record for each in self.responses if each.response_range for record in each.response_range.kvs]
 
     @property
+    def ranges(self) -> list[list[Record]]:
+        """The same, for each of those operations."""
+        return [each.response_range.kvs for each in self.responses if each.response_range]
+
+    @property
     def nested(self) -> "list[Committed]":
         return [each.response_txn for each in self.responses if each.response_txn]
 
@@ -86,6 +91,14 @@ class Health(msgspec.Struct):
         return any("NOSPACE" in error for error in self.errors)
 
 
+class Metrics(msgspec.Struct, frozen=True):
+    sync_s: float = 0
+    """The seconds that this member has spent syncing its log."""
+    syncs: float = 0
+    connected: frozenset[int] = frozenset()
+    """The seats whose etcd this one has a working connection with."""
+
+
 def only(key: bytes) -> Span:
     return key, b""
 
@@ -96,6 +109,10 @@ def put(key: bytes, value: bytes) -> Json:
 
 def get(span: Span, limit: int = 0) -> Json:
     return {"request_range": _bounds(span) | {"limit": limit}}
+
+
+def get_newest(span: Span) -> Json:
+    return {"request_range": _bounds(span) | {"limit": 1, "sort_target": "MOD", "sort_order": "DESCEND"}}
 
 
 def delete(span: Span) -> Json:
@@ -133,6 +150,7 @@ class Gateway:
         await self._pool.aclose()
 
     async def commit(self, steps: Sequence[Json]) -> Committed:
+        """If all steps are plain reads, etcd writes nothing, and asks a majority whether its copy is current."""
         return await self._post("kv/txn", nest([], steps)["request_txn"], Committed)
 
     async def read_own_copy(self, span: Span, limit: int = 0, revision: int = 0, keys_only: bool = False) -> Range:
@@ -160,17 +178,13 @@ class Gateway:
         """Refused unless this member leads."""
         await self._post("maintenance/transfer-leadership", {"targetID": seat_id}, Json)
 
-    async def log_syncs(self) -> tuple[float, float]:
-        """The seconds that this member has spent syncing its log, and how many times it has."""
-        metrics = await self._request("GET", "metrics")
-        totals = dict(re.findall(rb"\netcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)", metrics))
-        return float(totals[b"sum"]), float(totals[b"count"])
-
-    async def connected_seats(self) -> set[int]:
-        """Those whose etcd this one has a working connection with."""
-        metrics = await self._request("GET", "metrics")
-        found = re.findall(rb'\netcd_network_active_peers\{[^}]*Remote="(\w+)"\} (\S+)', metrics)
-        return {int(seat, 16) for seat, active in found if float(active) > 0}
+    async def metrics(self) -> Metrics:
+        """It costs etcd as much as a write."""
+        text = await self._request("GET", "metrics")
+        totals = dict(re.findall(rb"\netcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)", text))
+        peers = re.findall(rb'\netcd_network_active_peers\{[^}]*Remote="(\w+)"\} (\S+)', text)
+        connected = frozenset(int(seat, 16) for seat, active in peers if float(active) > 0)
+        return Metrics(float(totals[b"sum"]), float(totals[b"count"]), connected)
 
     async def _membership(self, verb: str, request: Json) -> list[Seat]:
         answer = await self._post(f"cluster/member/{verb}", request, _Members)

@@ -8,9 +8,9 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NoReturn
 
-from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
+from slicefarm.ledger.etcd.answering import Answerer
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.fitness import Fitness
 from slicefarm.ledger.etcd.keyspace import Keyspace
@@ -19,7 +19,7 @@ from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.etcd.paging import Listing, Probe
 from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.etcd.process import Child
-from slicefarm.ledger.protocol import Invitation, Reply, Request, Seat
+from slicefarm.ledger.protocol import Invitation, Reply, Request, Seat, Status
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
@@ -29,8 +29,9 @@ log = logging.getLogger(__name__)
 _RETRY_S = 0.03
 _BRIEF_WAIT_S = 10.0
 _WATCH_S = 0.25
-_OVERTAKE_AFTER_S = 0.05
-"""A commit that went to a dead leader is never answered."""
+_CALM_S = 1.5
+"""While all is well, the others are asked only this often. One that has restarted speaks up by itself."""
+_KEEP_ROOM_EVERY_S = 1.0
 _STUCK_AFTER_S = 120.0
 _SLOWEST_OPENING_BYTES_PER_S = 2e6
 """etcd shows no progress while it indexes a copy."""
@@ -70,35 +71,34 @@ class Incarnation:
         self.membership = Membership(child.gateway, owners)
         self.invitation: Invitation | None = None
         self._dead_after_s = dead_after_s
-        self._seats = seats
+        self._seats, self._listed = seats, list[Seat]()
         self.votes = False
         self.founding: Founding | None = None
         """Set once this member serves."""
         self.sync_s: float | None = None
         self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
         self.keyspace = Keyspace(child.gateway)
-        self.fitness = Fitness(child.gateway, peers, owners, lambda: self._seats)
-        self._damage: DamagedError | None = None
+        self.fitness = Fitness(child.gateway, self.keyspace, peers, owners, lambda: self._seats)
+        self._answerer: Answerer | None = None
+        self._statuses: dict[str, Status] = {}
+        self._roused_at = _now()
         self._checked_file: int | None = None
         self._progress_at = _now()
         self._listing_s: dict[str, float] = {}
         """How long each member last took to answer about a page, or to fail."""
         self._waited_s = 0.0
         self._complaints = Complaints(log)
-        self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
     async def apply(self, request: Request) -> Reply:
-        return await self._commits.submit(request)
-
-    async def _apply_together(self, requests: list[Request]) -> list[Reply | Problem]:
-        if self.founding and not self._damage:
+        if self._answerer and not self._answerer.damage:
             try:
-                replies = await self.keyspace.apply(requests, self.founding)
+                reply = await self._answerer.apply(request)
                 if self._is_checked():
-                    return replies
-            except DamagedError as error:
-                self._damage = error
-        return [unavailable(_CATCHING_UP)] * len(requests)
+                    return reply
+            except Problem:
+                if self._is_checked():  # An alarm may come from a damaged file too.
+                    raise
+        raise unavailable(_CATCHING_UP)
 
     def _is_checked(self) -> bool:
         """A voter that has fallen far behind is sent a whole copy, which takes the place of etcd's database file."""
@@ -114,13 +114,15 @@ class Incarnation:
             raise unavailable(_CATCHING_UP)
         return self.founding
 
-    async def current_seats(self) -> list[Seat]:
-        """Empty unless etcd votes and answers."""
-        if self.votes:
-            with contextlib.suppress(Problem, TimeoutError):
+    async def listed_seats(self, is_fresh: bool = True) -> list[Seat]:
+        """Empty unless etcd votes, and answered when it was last asked."""
+        if self.votes and (is_fresh or not self._listed):
+            try:
                 async with asyncio.timeout(_SEATS_TIMEOUT_S):
-                    return await self.gateway.seats()
-        return []
+                    self._listed = await self.gateway.seats()
+            except (Problem, TimeoutError):
+                self._listed = []
+        return self._listed
 
     async def load(self, contents: Contents) -> Seat:
         """Fills a new cluster, of which this member is the only one."""
@@ -146,7 +148,7 @@ class Incarnation:
             return True
 
         self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
-        await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened, waiting_for)))
+        await run_together(self._watch(), self._serve_after(lambda: _until(opened, waiting_for)))
 
     async def run_as_joiner(self, seat: Seat, may_restart: bool) -> None:
         sponsors = itertools.cycle([self._owners[each.peer_url] for each in self._seats if each.votes])
@@ -177,7 +179,6 @@ class Incarnation:
 
         await run_together(
             self._watch(),
-            self._commits.run(),
             self._serve_after(lambda: run_together(catch_up(), self._notice_if_stuck())),
         )
 
@@ -207,10 +208,11 @@ class Incarnation:
 
         await prepare()
         await _until(is_open, "the new cluster to open")
-        self.invitation = None
+        self.invitation, self._answerer = None, Answerer(self.keyspace, self.served_founding())
         await self._disk.note_serving()
         log.info("Serving the ledger.", extra={"event": "ledger_serving"})
         await run_together(
+            self._answerer.run(),
             self.fitness.keep_showing(),
             self._audit(),
             self._tend_the_folder(),
@@ -222,20 +224,20 @@ class Incarnation:
     async def _keep_room(self) -> NoReturn:
         while True:
             await self._disk.keep_room(serving=True)
-            await asyncio.sleep(_WATCH_S)
+            await asyncio.sleep(_KEEP_ROOM_EVERY_S)
 
     async def _call_the_roll(self) -> None:
         """Takes their seats from members that stay away. Ends if only a new cluster can help."""
         away_s, last, leader = dict[int, float](), time.monotonic(), 0
         while True:
-            await asyncio.sleep(_ROLL_CALL_S)
+            await self._rest(_ROLL_CALL_S)
             try:
                 if (health := await self.gateway.health()).is_over_quota:
                     log.error("etcd is over a quota. It starts anew, with only the live records.")
                     return
                 if health.leader != leader and (leader := health.leader):
                     log.info("etcd follows the seat %x.", leader)
-                peers = await self.peers.statuses()
+                peers = self._statuses
                 if not health.leader and any(peer.gave_up_joining for peer in peers.values()):
                     log.warning("There is no quorum, and the operator has written a member off.")
                     return
@@ -259,7 +261,7 @@ class Incarnation:
         while True:
             await asyncio.sleep(_TIME_SYNCS_EVERY_S)
             with contextlib.suppress(Problem):
-                total_s, count = await self.gateway.log_syncs()
+                total_s, count = self.fitness.metrics.sync_s, self.fitness.metrics.syncs
                 if count == last_count:
                     continue
                 self.sync_s, last_s, last_count = (total_s - last_s) / (count - last_count), total_s, count
@@ -344,16 +346,31 @@ class Incarnation:
         """Raises when this run can do no more good. Stopping is always safe."""
         unanswered = 0
         while True:
-            await asyncio.sleep(_WATCH_S)
-            self._child.raise_if_exited()
-            if self._damage:
-                raise self._damage
-            if seats := await self.current_seats():
+            await self._rest(_WATCH_S)
+            if seats := await self.listed_seats():
                 self._seats, unanswered = seats, 0
             elif self.votes and (unanswered := unanswered + 1) > _MOST_UNANSWERED:
                 raise unavailable("etcd has stopped answering.")
-            if rules.quorum_is_gone(self._seats, self._owners, await self.peers.statuses()):
+            self._statuses = await self.peers.statuses(is_fresh=False)
+            if rules.quorum_is_gone(self._seats, self._owners, self._statuses):
                 raise unavailable("Too many members have restarted for a quorum to form.")
+            heard = {status.seat_id for status in self._statuses.values() if status.serving}
+            if unanswered or sum(seat.id not in heard for seat in self._seats) > 1:
+                self.rouse()
+
+    def rouse(self) -> None:
+        """Something may be wrong, so this member looks more often for a while."""
+        self._roused_at = _now()
+
+    async def _rest(self, least_s: float) -> None:
+        """For longer while all is well. Raises if etcd has exited, or its copy is damaged."""
+        for _ in range(round(_CALM_S / least_s)):
+            await asyncio.sleep(least_s)
+            self._child.raise_if_exited()
+            if self._answerer and self._answerer.damage:
+                raise self._answerer.damage
+            if _now() - self._roused_at < 2 * _CALM_S or not self.fitness.commits:
+                return
 
 
 def _now() -> float:

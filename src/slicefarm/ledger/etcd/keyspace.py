@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import os
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
@@ -11,6 +13,7 @@ import msgspec
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import gateway as etcd
+from slicefarm.ledger.etcd import reads
 from slicefarm.ledger.etcd.bundles import Bundle, pack
 from slicefarm.ledger.etcd.gateway import Committed, Gateway, Json, only
 from slicefarm.ledger.etcd.layout import (
@@ -26,6 +29,7 @@ from slicefarm.ledger.etcd.layout import (
     Contents,
     Founding,
     calls_of,
+    confirming_tick,
     roster_in,
     sealed_put,
     unsealed,
@@ -45,6 +49,9 @@ _LOOKS, _LOOK_AGAIN_S = 20, 0.05
 class Keyspace:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
+        self.durable = 0
+        """No salvage would drop the revisions up to this one. See `commit_durably`."""
+        self.committed_at = -math.inf
 
     async def apply(self, requests: list[Request], founding: Founding) -> list[Reply | Problem]:
         """Applies concurrent requests in some order."""
@@ -54,10 +61,15 @@ class Keyspace:
             try:
                 replies.update(bundle.replies(await self.commit_durably(bundle.steps(founding)), founding))
             except Problem as problem:
-                replies.update({position: problem for each in bundle.by_caller.values() for position in each})
+                replies.update(dict.fromkeys(bundle.positions, problem))
 
         await asyncio.gather(*map(commit, pack(requests)))
         return [replies[position] for position in range(len(requests))]
+
+    async def read(self, bundle: Bundle, founding: Founding) -> reads.Reading:
+        reading = reads.reading_of(bundle, await self._gateway.commit(reads.steps_of(bundle)), founding)
+        self.durable = max(self.durable, reading.durable)
+        return reading
 
     async def load(self, contents: Contents) -> None:
         """Fills a new cluster, in transactions of a size that it takes."""
@@ -216,7 +228,9 @@ class Keyspace:
         await _in_lanes(lane, lanes)
 
     async def commit(self, steps: Sequence[Json], tick: bytes = b"") -> Committed:
-        return await self._gateway.commit([sealed_put(TICK, tick or os.urandom(TICK_BYTES)), *steps])
+        committed = await self._gateway.commit([sealed_put(TICK, tick or os.urandom(TICK_BYTES)), *steps])
+        self.committed_at = time.monotonic()
+        return committed
 
     async def commit_durably(self, steps: Sequence[Json]) -> Committed:
         """Returns once two disks hold not only the transaction, but the fact that it is committed.
@@ -225,9 +239,10 @@ class Keyspace:
         later entry. The entry must come from the same leader, as a new one may not have the knowledge yet.
         """
         committed = await self.commit(steps, tick := os.urandom(TICK_BYTES))
-        term, name = committed.header.raft_term, tick + committed.header.revision.to_bytes(8)
-        while (later_term := (await self.commit([], os.urandom(TICK_BYTES) + name)).header.raft_term) != term:
+        term, revision = committed.header.raft_term, committed.header.revision
+        while (later_term := (await self.commit([], confirming_tick(term, tick, revision))).header.raft_term) != term:
             term = later_term
+        self.durable = max(self.durable, revision)
         return committed
 
 

@@ -73,8 +73,10 @@ class Launcher:
             lambda: running().membership, lambda: running().keyspace, lambda: running().served_founding(), self._disk
         )
 
-    async def status(self) -> Status:
-        incarnation = self._incarnation
+    async def status(self, is_fresh: bool = False) -> Status:
+        """A member that founds or joins a cluster asks for a fresh one. Only then is etcd asked for its seats."""
+        if (incarnation := self._incarnation) and is_fresh:
+            incarnation.rouse()
         return Status(
             serving=bool(incarnation and incarnation.founding),
             catching_up=bool(incarnation and incarnation.is_catching_up()),
@@ -84,7 +86,7 @@ class Launcher:
             members={name: url for url, name in self._owners.items()},
             cluster=self._cluster,
             seat_id=self._seat.id if self._seat else None,
-            seats=await incarnation.current_seats() if incarnation else [],
+            seats=await incarnation.listed_seats(is_fresh) if incarnation else [],
             hears=incarnation.peers.heard if incarnation else {},
             invitation=incarnation.invitation if incarnation else None,
             failed_foundings=self._failed_foundings,

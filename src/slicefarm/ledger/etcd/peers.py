@@ -69,15 +69,18 @@ class Peers:
         self._timeout_s = _LEAST_TIMEOUT_S
         self._complaints = Complaints(log)
         self.heard: dict[str, int | None] = {}
+        self.heard_at: dict[int | None, float] = {}
         self._outdated: dict[str, str] = {}
 
-    async def statuses(self) -> dict[str, Status]:
+    async def statuses(self, is_fresh: bool = True) -> dict[str, Status]:
         """Of those that answer, unless their disks hang."""
         answers, self._outdated = {}, {}
 
         async def ask(name: str, url: str) -> None:
             try:
-                answers[name] = await call(self._session, f"{url}/status", None, Status, _STATUS_TIMEOUT_S)
+                answers[name] = await call(
+                    self._session, url + "/status" + "?fresh" * is_fresh, None, Status, _STATUS_TIMEOUT_S
+                )
             except IncompatibleError as refusal:
                 self._outdated[name] = refusal.detail
             except Problem as problem:
@@ -87,6 +90,7 @@ class Peers:
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
         answers = {name: status for name, status in answers.items() if not status.disk_hangs}
         self.heard = {name: status.seat_id for name, status in answers.items()}
+        self.heard_at |= dict.fromkeys(self.heard.values(), time.monotonic())
         return answers
 
     def why_outdated(self) -> str | None:

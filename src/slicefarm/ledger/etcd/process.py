@@ -60,8 +60,12 @@ _SALVAGE_FLAGS = (
     "--heartbeat-interval=10",
     "--election-timeout=50",
 )
-# The shell covers a launcher that died before the kernel was asked to pass its death on.
-_DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL", "sh", "-c", '[ "$PPID" = "$0" ] && exec etcd "$@"')
+# The shell covers a launcher that died before the kernel was asked to pass its death on. It also lets etcd's timers
+# run up to 2 ms late. Go's monitor thread would otherwise wake every 20 µs after each message.
+_SCRIPT = '{ echo 2000000 > /proc/self/timerslack_ns; } 2> /dev/null; [ "$PPID" = "$0" ] && exec etcd "$@"'
+_DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL", "sh", "-c", _SCRIPT)
+_MOST_THREADS = 4
+"""A member's work is mostly serial, and Go spins on any further cores."""
 
 
 def peer_url(node: LedgerNode) -> str:
@@ -110,6 +114,7 @@ class Spawner:
         self._node, self._keys, self._etcd_dir = node, keys, etcd_dir
         self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
         self._environment["GOGC"] = "40"  # By default the heap grows to twice what is in use.
+        self._environment["GOMAXPROCS"] = str(min(_MOST_THREADS, len(os.sched_getaffinity(0))))
         banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
         self.version = version_in(banner)
 

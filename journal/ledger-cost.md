@@ -1,0 +1,61 @@
+# What the ledger costs
+
+## The problem
+
+In 0.8.0 an idle cluster used about a core, four fifths of it in three ledger members. The ledger took a tenth of a scan's CPU, and every read cost two writes to Raft's log.
+
+All figures are from four cores of a busy virtual machine, with etcd 3.4.23, and are sums over three members. Runs differ by a fifth.
+
+## Where it goes
+
+| One | ms of etcd's CPU |
+|---|---|
+| Second with no request, and so only heartbeats | 125 |
+| Write, even an empty one | 9 |
+| Linearizable read | 3.4 |
+| Local request, such as the list of members | 1.3 to 1.9 |
+| Reading of `/metrics` | 7.4 |
+
+Go's profile of a writing member had 26% in system calls, 18% in its scheduler and 16% in `futex`. The JSON gateway was 12%. So the cost is in waking threads, and only fewer messages help.
+The floor of an idle ledger is etcd's heartbeats and the leader's five fenced writes a second, each with its confirmation. That was 0.21 cores, and is 0.16 with the timer slack below.
+
+## What each change gained
+
+`python -m tests.ledger.cost` makes the calls of a cluster. Its data was in RAM.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Members poll each other every 1.5 s while all is well, share one answer and one reading of the metrics, and ask etcd for its seats only for a joiner | No calls, cores | 0.42 | 0.22 |
+| Standbys' reads and stores' idle calls wait to share the leader's next write | What an idle cluster's calls add, cores | 0.28 | 0.06 |
+| | Raft writes a second | 43 | 12 |
+| Reads stay out of the log | A read's latency, ms | 12 | 3 to 6 |
+| | Its CPU in etcd, from the first table, ms | 18 | 3.4 |
+| etcd's timers get slack, here of 1 ms | No request, ms a second | 123 | 97 |
+| | A write, ms | 9.1 | 6.7 |
+
+The slack is 2 ms. After each wake-up, Go's monitor thread sleeps in steps of 20 µs, and the slack merges those. It is small beside a heartbeat of 50 ms.
+
+Polling less does not slow a restart, since a member without a seat asks for a *fresh* status, which puts the others back to four looks a second. So does a member that is not heard, or 3 s without a commit.
+
+## Why a read outside the log is as safe
+
+A call through the log gave three things. A read keeps each.
+
+1. **It is current.** etcd confirms with a majority that the member's copy is up to date.
+2. **It shows nothing that a crash could still undo.** A salvage keeps a write only if a later entry of the same term was synced. So the read also fetches the revision of the last call by anyone, and the last tick.
+   A confirming tick now names its term, so any member can tell that this call is durable. If it is not, the read waits for the confirmation that is under way, or makes one.
+3. **A rollback past it is noticed.** The caller's mark notes that last call as `seen`, and a ledger that ends before it raises the alarm. The read also checks the caller's own last call and the alarm, and goes through the log if either is amiss.
+
+A caller's first call in a generation still goes through the log, and so does a store's call of every 2 s.
+
+## What lost
+
+| Option | Result |
+|---|---|
+| `GOMAXPROCS=1` | With the slack, 72 ms a second at rest and 5.8 ms a write. But one page fault or large page would then hold up the heartbeats. 2 gave 89 and 6.0. It is capped at 4, since a rejoin reads in eight lanes. The cap's gain on more cores was not measured |
+| A heartbeat of 100 ms | It saves 20 ms a second, but leaves less margin before an election, or slows one |
+| `GOGC=200`; writing the database once a second | **Wrong guesses.** Neither moved any figure beyond the noise |
+| etcd 3.5.30 | The same as 3.4.23 |
+| gRPC in place of JSON | Not built. It could save at most the gateway's 12% on one member, for a large dependency |
+| Letting each batch confirm the one before | Not built. With 5 ms a write and a budget of 100 writes a second, a call takes 20 ms on average either way. With a smaller budget, a prompt confirmation is quicker |
+| No confirmation, with a salvage that keeps unconfirmed entries | Not built. It would halve the writes, but two copies of one generation could then differ, and [the proof](wrong-ledger-disks.md#etcds-own-vote) rests on their being one sequence |

@@ -75,4 +75,5 @@ the same as a retake, the options do say what is in that place, and one such exp
 
 - No real IOC has been tried.
 - The FPGA's golden, Timbir and van der Corput angles could be computed from its variables. They are refused, since nothing would show if tomoscan changed its formulas.
-- An edit of `RotationStep` alone, during the leading flats, passes for tomoscan's rounding. `PSOEncoderCountsPerStep` could tell them apart at most beamlines.
+- Any `RotationStep` within a factor of two used to pass for tomoscan's rounding. The bridge now works the rounding out from `PSOCountsPerRotation`, and classes with neither an encoder nor an MCS do not round.
+  The MCS class rounds by the motor's resolution, which is none of tomoscan's variables. So among those variables an edit there has a twin with a coarser motor, and it stays a limit. Following `RotationPVName` to the motor's record could end it.

@@ -55,6 +55,7 @@ class Day:
             self.first_id, self.number = None, 2**16 - draw.randrange(1, 200)
         self.steps, self.has_dummies = draw.choice([(False, False), (False, False), (True, False), (False, True)])
         self.initial = self._settings() | {"StartScan": "Done", "AbortScan": "No"}
+        self.initial["PSOCountsPerRotation"] = 1440 / 1.001  # Each step is then rounded up by a thousandth.
         self.initial |= {"InterlacedScan": "No"} if self.steps else {}
         self.values = dict(self.initial)
         self.stale = Shot(-100, self.number, self.label, None, 0)
@@ -118,7 +119,8 @@ class Day:
         self._wait(draw.uniform(0, 0.05))
         self.live_step_s, self.is_mislabelled = None, self._happens("unknown labels", 0.3)
         self._wait(0.1)
-        self._set(RotationStep=values["RotationStep"] * draw.choice([1, 1.001]))
+        asked, counts = values["RotationStep"], values["PSOCountsPerRotation"] / 360
+        self._set(RotationStep=draw.choice([asked, round(asked * counts) / counts]))
         count, start, step = (values[name] for name in ("NumAngles", "RotationStart", "RotationStep"))
         self.angles.append(tuple(start + index * step for index in range(count)))
         taken = [(kind, values[f"{name}FieldMode"], values[f"Num{name}Fields"]) for kind, name in _REFERENCES]

@@ -31,7 +31,15 @@ def test_a_camera_that_is_found_through_a_name_server_is_back_before_the_library
 def test_a_late_write_back_refuses_no_scan_whose_first_projection_shows_the_clock(farm, bridges, start_camera):
     modes = {"FlatFieldMode": "None", "DarkFieldMode": "None", "FlatFieldValue": 41000.0}
     camera, _, bridge = follow_tomoscan(
-        farm, bridges, start_camera, "--scans", 1, **modes, NumAngles=60, RotationStep=3.001
+        farm,
+        bridges,
+        start_camera,
+        "--scans",
+        1,
+        **modes,
+        NumAngles=60,
+        RotationStep=3.001,
+        PSOCountsPerRotation=36000.0,
     )
     scan = new_scan(angles=60, darks=0, flats=0, flat_value=41000.0)
     time.sleep(2.5)

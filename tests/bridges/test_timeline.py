@@ -21,6 +21,7 @@ def timeline():
     timeline = Timeline({}, {"NumAngles": "tomo:NumAngles"})
     for name, value in {"NumAngles": 60, "RotationStep": 3.0, "RotationStart": 0.0, "StartScan": "Done"}.items():
         timeline.hear(name, value, at(0))
+    timeline.hear("PSOCountsPerRotation", 36_000 / 3.001, at(0))  # It makes tomoscan round the step to 3.001.
     timeline.hear("StartScan", "Acquire", at(10), stamp_s=710)
     return timeline
 
@@ -95,6 +96,29 @@ def test_angles_that_are_edited_between_the_start_and_the_first_projection_begin
     timeline.hear("StartScan", "Done", at(20))
     timeline.hear("StartScan", "Acquire", at(25))
     assert not plan(timeline, 28).refusal
+
+
+@pytest.mark.parametrize(
+    ("stage", "written", "is_used"),
+    [
+        ({"PSOCountsPerRotation": 1000}, 2.88, True),
+        ({"PSOCountsPerRotation": -1000}, 2.88, True),
+        ({"PSOCountsPerRotation": 1000}, 3.24, False),
+        ({"PSOCountsPerRotation": 11_840_158}, 2.99, False),
+        ({"MCSPVPrefix": "mcs:"}, 2.99, True),
+        ({}, 2.0, False),
+    ],
+    ids=str,
+)
+def test_a_new_step_during_the_flats_counts_only_if_tomoscan_would_round_to_it(stage, written, is_used):
+    timeline = Timeline({}, {})
+    for name, value in {"NumAngles": 60, "RotationStep": 3.0, "StartScan": "Done", **stage}.items():
+        timeline.hear(name, value, at(0))
+    timeline.hear("StartScan", "Acquire", at(10))
+    plan(timeline, 9)
+    timeline.hear("RotationStep", written, at(11))
+    first = plan(timeline, 15)
+    assert (first.step_deg, first.refusal) == (written, None) if is_used else "RotationStep" in first.refusal
 
 
 def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):

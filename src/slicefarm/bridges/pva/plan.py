@@ -42,6 +42,7 @@ class _Optional(msgspec.Struct, rename="pascal"):
     interlaced_num_angles: int | None = None
     interlaced_number_of_rotation: Annotated[float, msgspec.Meta(ge=0, le=MAX_ANGLES)] = 0
     program_pso: str | None = msgspec.field(default=None, name="ProgramPSO")
+    encoder_counts: float | None = msgspec.field(default=None, name="PSOCountsPerRotation")
     mcs_prefix: str | None = msgspec.field(default=None, name="MCSPVPrefix")
     micro_ct: str | None = msgspec.field(default=None, name="CollectMicroCTdata")
 
@@ -146,3 +147,16 @@ def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | Non
         takes_extra_frames=optional.mcs_prefix is not None or optional.micro_ct == "Yes",
         notes=("The flats have an exposure of their own (DifferentFlatExposure), and are not scaled.",) * is_unscaled,
     )
+
+
+def is_rounded_step(value: object, variables: Mapping[str, object]) -> bool:
+    """Whether tomoscan itself would write this over `RotationStep`, as it starts a scan with these variables.
+
+    It rounds to whole counts of an encoder, or with an MCS to whole steps of a motor, whose size it does not publish.
+    """
+    step, counts = variables.get("RotationStep"), variables.get("PSOCountsPerRotation")
+    if not (isinstance(value, int | float) and isinstance(step, int | float) and step):
+        return False
+    if isinstance(counts, int | float) and counts and math.isfinite(step * counts):
+        return math.isclose(value, round(step * (counts / 360)) / (counts / 360), rel_tol=1e-6)
+    return "MCSPVPrefix" in variables and 0.5 <= value / step <= 2

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from slicefarm.bridges.pixels import UnusableError
-from slicefarm.bridges.pva.plan import ANGLE_VARIABLES, Plan, plan_from
+from slicefarm.bridges.pva.plan import ANGLE_VARIABLES, Plan, is_rounded_step, plan_from
 
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
@@ -225,10 +225,7 @@ class Timeline:
         return doubt
 
     def _may_be_rounded(self, name: str, value: object) -> bool:
-        step = self._settled.get(name)
-        if name == "RotationStep" and isinstance(value, int | float) and isinstance(step, int | float):
-            return step != 0 and 0.5 <= value / step <= 2
-        return False
+        return name == "RotationStep" and is_rounded_step(value, self._settled)
 
     def _settled_plan(self) -> Plan:
         try:

@@ -431,7 +431,7 @@ def _plain(value: object) -> object:
 
 
 def _frame_bytes(pixels: NDArray[Any], settings: ScanSettings) -> memoryview:
-    if pixels.shape != (settings.rows, settings.columns) or pixels.dtype.name != settings.dtype:
+    if pixels.shape != (settings.rows, settings.columns) or pixels.dtype.newbyteorder("=") != settings.dtype:
         raise invalid(
             f"The frame is {pixels.dtype.name} {pixels.shape}, "
             f"but the scan has {settings.dtype} {(settings.rows, settings.columns)}."

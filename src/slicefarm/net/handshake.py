@@ -66,6 +66,8 @@ class Handshake:
 
     def check(self, header: str | None, peer: Callable[[], str]) -> None:
         """Raises unless this node can work with the one that sent the header. `peer` gives that one's name."""
+        if header == self.header:
+            return
         ours, theirs = self.offer, offer_in(header)
         in_force = max(ours.in_force, theirs.in_force)
         if max(in_force, ours.span.oldest, theirs.span.oldest) <= min(ours.span.newest, theirs.span.newest):

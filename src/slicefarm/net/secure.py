@@ -68,7 +68,7 @@ class _Transport(asyncio.Transport):
         self._loop, self._scratch = asyncio.get_running_loop(), scratch
         self._unsent, self._unsealed = memoryview(b""), deque[memoryview]()
         """What waits for room in the socket: first encrypted bytes, and then plain ones."""
-        self._is_reading = self._is_waiting = self._is_closing = self._is_lost = False
+        self._is_reading = self._is_watched = self._is_waiting = self._is_closing = self._is_lost = False
 
     def is_closing(self) -> bool:
         return self._is_closing
@@ -77,14 +77,14 @@ class _Transport(asyncio.Transport):
         return False
 
     def pause_reading(self) -> None:
-        if self._is_reading:
-            self._is_reading = False
-            self._loop.remove_reader(self._number)
+        """It usually resumes before the loop looks at the socket again, so that is left to `_read`."""
+        self._is_reading = False
 
     def resume_reading(self) -> None:
         if not (self._is_reading or self._is_closing):
-            self._is_reading = True
-            self._loop.add_reader(self._number, self._read)
+            if not self._is_watched:
+                self._loop.add_reader(self._number, self._read)
+            self._is_reading = self._is_watched = True
             self._loop.call_soon(self._read)  # The session may hold bytes that the socket no longer shows.
 
     def write(self, data: Bytes) -> None:
@@ -107,13 +107,21 @@ class _Transport(asyncio.Transport):
         if not self._is_lost:
             self._is_closing = self._is_lost = True
             self.pause_reading()
+            self._stop_watching()
             self._loop.remove_writer(self._number)
             self._unsealed.clear()
             _hang_up(self._socket, self._session)
             self._loop.call_soon(self._protocol.connection_lost, None)
             del self._protocol  # That ends a cycle which holds OpenSSL's buffers.
 
+    def _stop_watching(self) -> None:
+        if self._is_watched:
+            self._is_watched = False
+            self._loop.remove_reader(self._number)
+
     def _read(self) -> None:
+        if not self._is_reading:
+            return self._stop_watching()
         outcome = _native.FULL
         while self._is_reading and outcome == _native.FULL:
             room = cast(memoryview, self._protocol.get_buffer(-1))

@@ -304,15 +304,15 @@ class Owner(Writer):
 
 
 async def _loads(strain: Strain) -> AsyncIterator[float]:
-    """Several times a second, how full this process is."""
+    """Several times a second, how full this process's loop is. Its other threads have cores of their own."""
     load = 0.0
     while True:
         pause_s = _pause_s(load) * random.uniform(0.5, 1.5)  # Or it could fall in step with the period of a quota.
-        began_s, had_s = time.monotonic(), time.process_time()
+        began_s, had_s = time.monotonic(), time.thread_time()
         await asyncio.sleep(pause_s)
         took_s = time.monotonic() - began_s
         strain.note(took_s - pause_s)
-        yield (load := (load + load_of((time.process_time() - had_s) / took_s, took_s - pause_s)) / 2)
+        yield (load := (load + load_of((time.thread_time() - had_s) / took_s, took_s - pause_s)) / 2)
 
 
 def _pause_s(load: float) -> float:

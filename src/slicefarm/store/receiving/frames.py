@@ -19,6 +19,9 @@ from slicefarm.model.records import blob_name
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.server import parse
 
+_QUICKLY_PACKED_BYTES, _QUICKLY_CHECKED_BYTES = 1 << 18, 16 << 20
+"""A thread would be woken for longer than the first takes. The second is checked in 3 ms, while it is in the cache."""
+
 
 class Layout:
     def __init__(self, settings: ScanSettings, count: int, headers: Mapping[str, str]) -> None:
@@ -33,6 +36,8 @@ class Layout:
         self._digests = headers.get(DIGESTS_HEADER, "").split(",")
         if self._encoding == AS_STORED and len(self._digests) != count:
             raise invalid(f"{DIGESTS_HEADER} must give {count} digests.")
+        quick_bytes = _QUICKLY_CHECKED_BYTES if self._encoding == AS_STORED else _QUICKLY_PACKED_BYTES
+        self.is_quick = self.pixel_bytes <= quick_bytes
         is_packed = self._encoding in ("bslz4", AS_STORED)
         self.is_exact = not is_packed or count > 1
         if is_packed:

@@ -35,8 +35,6 @@ from slicefarm.store.threads import Threads
 _REMEMBERED_SCANS = 256
 _TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0
 """For how long a frame may wait for its turn. Refusing one whose body is here would only make it cross again."""
-_TINY_BYTES = 1 << 18
-"""Such a frame is packed sooner than it is handed to a thread."""
 
 
 class _Scan(NamedTuple):
@@ -124,7 +122,7 @@ class Ingest:
         await require_still_in_force(request)
         self._tally.frames += len(slots)
         self._tally.frame_bytes += layout.pixel_bytes
-        if layout.pixel_bytes <= _TINY_BYTES:
+        if layout.is_quick:
             return layout.packed(slots, body)
         return await self._packers.run(lambda: layout.packed(slots, body))
 

@@ -48,8 +48,8 @@ from slicefarm.store.serving.readers import READER_THREADS, Previews, ReaderServ
 from slicefarm.store.threads import Threads
 
 _WRITER_THREADS = 16
-_TIER_GREETS_EVERY_S = 2.0
-"""Its stores are few, and frames depend on the ways between them."""
+_TIER_GREETS_EVERY_S, _MOST_GREETINGS_PER_S = 2.0, 4
+"""Frames depend on the ways between its stores. Where those are many, each matters less and is tried less often."""
 
 
 def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
@@ -153,7 +153,8 @@ async def _join(node: StoreNode, ledger: Ledger, stores: Stores) -> None:
 
 async def _keep_greeting(node: StoreNode, stores: Stores) -> None:
     peers = {*stores.members.in_zone("tier"), *stores.members.in_zone(node.zone)} - {node.name}
-    await stores.greeter.keep_greeting(peers, _TIER_GREETS_EVERY_S if node.zone == "tier" else GREET_EVERY_S)
+    every_s = min(max(_TIER_GREETS_EVERY_S, len(peers) / _MOST_GREETINGS_PER_S), GREET_EVERY_S)
+    await stores.greeter.keep_greeting(peers, every_s if node.zone == "tier" else GREET_EVERY_S)
 
 
 async def _help(

@@ -18,7 +18,7 @@ SHAPE = Shape(2, 4, "uint16")
 MODES = ["Start", "Start", "End", "Both", "None"]
 FAULTS = ("early ends", "lost frames", "late frames", "wraps", "stalls", "restarts", "no room", "unknown labels")
 ATTRIBUTES = ("ImageMode", "NumImagesCounter", "NumImages")
-"""A camera attaches the first, the first two, or all."""
+"""A camera attaches none, the first, the first two, or all."""
 LOOK_S, EPOCH_S = 0.05, 1e6
 
 

@@ -62,7 +62,7 @@ async def test_a_kept_first_scan_gets_the_flats_that_deliver_names(farm, bridges
     await asyncio.to_thread(check, farm, scan, right)
 
 
-@pytest.mark.parametrize("missed", ["nothing", "a scan on the cluster", "a scan that is nowhere"])
+@pytest.mark.parametrize("missed", ["nothing", "a scan on the cluster", "one on a full disk", "a scan that is nowhere"])
 @pytest.mark.parametrize("lacking", [["flats"], ["darks"], ["flats", "darks"]], ids="+".join)
 async def test_no_flats_or_darks_are_lent_across_a_restart(farm, bridges, caplog, missed, lacking):
     def without():
@@ -72,7 +72,7 @@ async def test_no_flats_or_darks_are_lent_across_a_restart(farm, bridges, caplog
     assert await run(farm, bridges, [old], **PREVIOUS) == 0
     if missed != "nothing":
         with pytest.MonkeyPatch.context() as patch:
-            fail_to_write_state(patch, errno.EROFS)
+            fail_to_write_state(patch, errno.ENOSPC if "full" in missed else errno.EROFS)
             refuse(patch, lambda _: missed == "a scan that is nowhere")
             await run(farm, bridges, [new_scan()], **PREVIOUS)
     scans = [*(held := [without(), without()]), new := new_scan(), last := without()]

@@ -31,4 +31,6 @@ def test_the_script_passes_once_its_archive_is_begun(script, flags, shared, tmp_
         pytest.skip("They need root and etcd")
     command = [sys.executable, "-B", Path(__file__).with_name("with_archive_begun.py"), shared / f"bugs/{script}.py"]
     environment = os.environ | {"PYTHONPATH": str(shared), "PYTHONDONTWRITEBYTECODE": "1"}
-    assert subprocess.run([*command, *flags], cwd=tmp_path, env=environment).returncode == 0
+    result = subprocess.run([*command, *flags], cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True)
+    assert result.returncode == 0, result.stdout
+    assert "The archive was begun." in result.stdout  # Some scripts never look whether their scans reach it.

@@ -29,6 +29,7 @@ def main():
                 folder.mkdir(exist_ok=True)
             with Client([url.partition("/v1/")[0]], options["headers"]["Authorization"].split()[1]) as operator:
                 operator.begin_archive()
+            print("The archive was begun.", flush=True)
         return request(session, method, url, **options)
 
     requests.Session.request, sys.path[0] = begin_and_request, str(script.parent)

@@ -94,9 +94,10 @@ def assert_holds(new, old):
         assert new == old
 
 
-def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_rerun_and_archived(folder):
+def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_rerun_and_archived(folder, request):
     answers = json.loads((folder / "answers.json").read_text())
-    assert len(scans_with_values_in_the_ledger(folder)) > len(["g/stalled", "g/acquiring"])
+    has_manifests = request.node.callspec.params["folder"] > 2  # Most ended scans have then left the ledger.
+    assert len(scans_with_values_in_the_ledger(folder)) >= (3 if has_manifests else len(answers))
     with reopened(folder) as farm:
         assert_same_answers(farm, answers)
         sent = {name: told for name, told in answers.items() if not told["status"].get("rerun_of")}

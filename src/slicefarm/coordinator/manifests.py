@@ -22,10 +22,11 @@ from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import ArchiveRequest
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.scan_values import compacted_values
+from slicefarm.coordinator.core.scan_values import compacted_values, description
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.placement import Offer, place
-from slicefarm.model.records import FORMAT, Record
+from slicefarm.model.record_set import encode_manifest
+from slicefarm.model.records import FORMAT, Record, ScanKeys
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 
@@ -33,6 +34,8 @@ log = logging.getLogger(__name__)
 
 _FIRST_WITHIN_S = 1.0
 """A status waits for it."""
+_FEW_RECORDS = 3000
+"""More are packed in a thread, one scan at a time, since many may end together."""
 _KEPT_IN_LEDGER = "The ledger keeps a copy of a scan's manifest, which could not be written in time"
 
 
@@ -49,13 +52,19 @@ class _Term(Protocol):
 @dataclass(frozen=True)
 class Written:
     record: Record
-    salt: bytes
+    records: dict[str, Record]
+    description: dict[str, bytes]
+    """These two are what it holds."""
+
+    def is_current(self, scan: Scan) -> bool:
+        return scan.header.on_stores and (self.records, self.description) == (scan.records, description(scan))
 
 
 class ManifestWriter:
     def __init__(self, term: _Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._hedger, self._complaints = Hedger(machine_of=term.farm.fleet.members.machine_of), Complaints(log)
+        self._packing = asyncio.Lock()
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
 
@@ -85,6 +94,13 @@ class ManifestWriter:
             written if (found.digest, {*found.holders}) == (written.record.digest, {*written.record.holders}) else None
         )
 
+    def name_if_current(self, scan: Scan, first: Written) -> None:
+        """The scan's values then leave the ledger without being compacted in it first, which is a large write."""
+        catalog, header = self._farm.catalog, scan.header
+        must_stay = scan.compacted or header.archive or catalog.users_of(scan)
+        if not must_stay and catalog.draining.isdisjoint(first.record.holders) and first.is_current(scan):
+            self._farm.upkeep.manifest_written(scan, first.record)
+
     async def _write_first(self, scan: Scan) -> Written | Problem | None:
         """A failure is returned, since nobody may be left to hear of it."""
         try:
@@ -96,8 +112,7 @@ class ManifestWriter:
         if scan.header.manifest or not scan.header.on_stores or scan.header.format < FORMAT:
             return None  # It ended long ago.
         with self._complaints.noting(_KEPT_IN_LEDGER, Exception):
-            async with asyncio.timeout(_FIRST_WITHIN_S):
-                return await self._write_to_stores(scan)
+            return await self._write_to_stores(scan, _FIRST_WITHIN_S)
         with self._complaints.noting("Cannot keep a copy of a scan's manifest", Exception):
             self._farm.upkeep.manifest_spared(scan, compacted_values(scan))
         return None
@@ -115,8 +130,7 @@ class ManifestWriter:
         catalog, header = self._farm.catalog, scan.header
         if not catalog.may_move_out(scan):
             return
-        is_current = first and header.on_stores and _salted(scan, first.salt)[0] == first.record.digest
-        manifest = first.record if first and is_current else await self._write(scan)
+        manifest = first.record if first and first.is_current(scan) else await self._write(scan)
         if not catalog.may_move_out(scan):
             return
         if scan.header is not header or not catalog.draining.isdisjoint(manifest.holders):
@@ -135,16 +149,27 @@ class ManifestWriter:
             return (await self._write_to_stores(scan)).record
         return await self._write_to_archive(scan, compacted_values(scan))
 
-    async def _write_to_stores(self, scan: Scan) -> Written:
+    async def _write_to_stores(self, scan: Scan, within_s: float | None = None) -> Written:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
-        digest, batch = _salted(scan, salt := secrets.token_bytes(8))
+        records, described, salt = scan.records.copy(), description(scan), secrets.token_bytes(8)
+
+        def pack() -> tuple[str, BlobBatch]:
+            return pack_manifest(described | {ScanKeys(scan.id).manifest: encode_manifest(records), "salt": salt})
+
+        if len(records) <= _FEW_RECORDS:
+            digest, batch = pack()
+        else:
+            async with self._packing:
+                digest, batch = await asyncio.to_thread(pack)
 
         async def write(store: str) -> None:
             await self._stores.put_copy(store, scan.id, batch)
 
         staying = [store for store in self._term.running_tier() if store not in self._farm.catalog.draining]
         candidates = self._hedger.best_first(staying)
-        return Written(Record(digest, tuple(await self._hedger.ask(candidates, write, len(batch.body), need=2))), salt)
+        async with asyncio.timeout(within_s):
+            holders = await self._hedger.ask(candidates, write, len(batch.body), need=2)
+        return Written(Record(digest, tuple(holders)), records, described)
 
     async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:
         """It goes by way of any store whose disk takes it, and is erased there afterwards."""
@@ -159,7 +184,3 @@ class ManifestWriter:
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
             raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")
         return Record(digest, ())
-
-
-def _salted(scan: Scan, salt: bytes) -> tuple[str, BlobBatch]:
-    return pack_manifest(compacted_values(scan) | {"salt": salt})

@@ -226,7 +226,7 @@ class Catalog(CatalogView):
 
     def moved_out(self, scan: Scan, manifest: Record) -> None:
         """That blob is safe, and holds the scan's present `compacted_values`."""
-        scan.header = replace(scan.header, manifest=manifest)
+        scan.header, scan.compacted = replace(scan.header, manifest=manifest), True
         self._save_header(scan, {}, [ScanKeys(scan.id).everything])
 
     def mark_archived(self, scan: Scan) -> None:

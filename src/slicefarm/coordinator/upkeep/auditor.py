@@ -243,9 +243,11 @@ class Auditor:
         self._farm.upkeep.copies_moved(
             scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting and awaited - silent)
         )
-        self._farm.upkeep.holders_found(scan, repairs.holders, knows_all=began.ended)
         if began.ended:
             found.first_manifest = self._manifests.take_first(scan.id, records.get(MANIFEST_SLOT))
+        if found.first_manifest and repairs.whole and not silent:
+            self._manifests.name_if_current(scan, found.first_manifest)
+        self._farm.upkeep.holders_found(scan, repairs.holders, knows_all=began.ended)
         if repairs.whole:
             found.kept = {s: listed.sound.difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
         self._note_layout(scan, began, repairs, found.kept)

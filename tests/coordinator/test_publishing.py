@@ -1,12 +1,15 @@
 import pytest
 
+from slicefarm.coordinator.api.internal import hear_results
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages.work import Result
 from slicefarm.model.old_formats import (
     headers_in,
 )
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
 from tests.coordinator.stage import Stage, record_frames, settings, under, worker_report
+from tests.coordinator.terms import next_term
 
 
 @pytest.fixture
@@ -124,3 +127,21 @@ def test_the_worker_of_the_published_slice_is_not_trusted_either_if_another_can_
     stage.wait(1)
     assert stage.rows("w0") == stage.rows("w1") == [] != stage.rows("w2")
     assert "slice 5 of 'g/a'" in next(note.text for note in stage.farm.notes if note.event == "wrong_result")
+
+
+async def test_each_result_of_one_call_is_judged_by_its_own_frames_and_holders():
+    stage = Stage()
+    stage.accept("g/a", settings(rows=8))
+    stage.settle()
+    async with next_term(stage) as term:
+        stage.save(scan := await term.scan("g/a"))
+
+        def result(row, boot="w0", digest="d", holders=("s0", "s1"), inputs=scan.inputs):
+            return Result(boot, scan.id, row, inputs, scan.header.engine, Record(digest, holders))
+
+        elsewhere = [result(row, holders=("s0", "unknown")) for row in (2, 3)]
+        differing = [result(0, "w2", "other"), result(6, "w2")]
+        results = [result(0), result(1), result(1), *elsewhere, result(4, "w1", inputs="x"), result(5), *differing]
+        assert await hear_results(term, results) == [3, 4]
+    assert [publication.row for publication in scan.publications] == [0, 1, 5]
+    assert [stage.farm.logbook.is_set_aside(boot) for boot in ("w0", "w1", "w2")] == [False, True, True]

@@ -1,5 +1,6 @@
 """What the leading coordinator answers to stores and workers."""
 
+import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -31,16 +32,17 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
 
     Each other row is then published, by this result or an earlier one, or no longer wanted.
     """
-    farm, put_off = term.farm, []
-    for place, result in enumerate(results):
-        if scan := farm.catalog.in_memory(result.scan_id):
+    farm, put_off, places = term.farm, list[int](), range(0)
+    for batch in (list(batch) for _, batch in itertools.groupby(results, Result.batch)):
+        places = range(places.stop, places.stop + len(batch))
+        if scan := farm.catalog.in_memory(batch[0].scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
-            if farm.publishing.must_put_off(scan, result):
-                put_off.append(place)
+            if farm.publishing.must_put_off(scan, *batch):
+                put_off += places
                 continue
             with farm.containing(scan):
-                farm.publishing.result_stored(scan, result)
+                farm.publishing.result_stored(scan, *batch)
     await term.settle()
     return put_off
 

@@ -34,54 +34,62 @@ class Publishing:
     _changed: set[Topic]
     _unknown_stores: set[str]
 
-    def must_put_off(self, scan: Scan, result: Result) -> bool:
-        """Whether it is on two stores that this leader does not know as two machines. That is no worker's fault."""
-        holders = result.record.holders
-        if scan.header.ended or scan.published(result.row) or len(set(holders)) < 2 or self._is_safe(result.record):
+    def must_put_off(self, scan: Scan, *results: Result) -> bool:
+        """Whether they are on two stores that this leader does not know as two machines. That is no worker's fault."""
+        holders = results[0].record.holders
+        if scan.header.ended or len(set(holders)) < 2 or self._is_safe(results[0].record):
+            return False
+        if not (rows := [result.row for result in results if not scan.published(result.row)]):
             return False
         if not scan.put_off:
-            self._notes.add(
-                "results_put_off", f"In {scan.name!r}: {why_put_off(holders)}", logging.ERROR, scan=scan.name
-            )
-        scan.put_off[result.row] = holders
+            text = f"In {scan.name!r}: {why_put_off(holders)}"
+            self._notes.add("results_put_off", text, logging.ERROR, scan=scan.name)
+        scan.put_off |= dict.fromkeys(rows, holders)
         self._unknown_stores.update(store for store in holders if store not in self._fleet.stores)
         return True
 
-    def result_stored(self, scan: Scan, result: Result) -> None:
-        """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
-        if self._logbook.is_set_aside(result.boot):
+    def result_stored(self, scan: Scan, *results: Result) -> None:
+        """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames.
+
+        All these have the same `batch`, so that is judged only once.
+        """
+        shared, holders, before = results[0], results[0].record.holders, len(scan.publications)
+        if self._logbook.is_set_aside(shared.boot):
             return
-        if worker := self._fleet.workers.get(result.boot):
-            self._leasing.lateness.slice_returned(worker, scan, result.row)
+        if worker := self._fleet.workers.get(shared.boot):
+            self._leasing.lateness.slices_returned(worker, scan, {result.row for result in results})
+        is_sound = (shared.inputs, shared.engine) == (scan.inputs, scan.header.engine) and self._is_safe(shared.record)
+        # A sealed store may be gone already. The worker finds the rows still wanted, and returns them again.
+        is_sealed = not self._catalog.sealed.isdisjoint(holders)
+        for result in results:
+            if not is_sound or result.row not in scan.unpublished or scan.header.ended:
+                self._turn_down(scan, result)
+                if self._logbook.is_set_aside(shared.boot):
+                    break
+            elif not is_sealed:
+                if result.check:  # First, so that a complete scan never lacks its report.
+                    self._catalog.record_check(scan, result.check)
+                self._catalog.publish(scan, result.row, result.record)
+                scan.publishers[result.row] = result.boot
+                self._changed.add((scan.id, result.row))
+        if published := len(scan.publications) - before:
+            self._fleet.meters.records.count(slices=published)
+            scan.failures.deaths.slice_published()
+            if not all(map(self._keeps_copies, holders)):
+                self._audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of these.
+            if scan.header.ended:
+                self._lifecycle.release(scan)
+
+    def _turn_down(self, scan: Scan, result: Result) -> None:
         if self._restoring.took(scan, result):
             return
-        is_asked_for = (result.inputs, result.engine) == (
-            scan.inputs,
-            scan.header.engine,
-        ) and result.row in scan.unpublished
         if first := scan.published(result.row):
             self._counters["duplicate_results"] += 1
             if first.digest != result.record.digest:
                 self._slices_differed(scan, result)
-        elif scan.header.ended:
-            return
-        elif not (is_asked_for and self._is_safe(result.record)):
+        elif not scan.header.ended:
             self._counters["mismatched_results"] += 1
             self.set_aside(result.boot, f"the wrong {result}")
-        elif not self._catalog.sealed.isdisjoint(result.record.holders):
-            return  # That store may be gone already. The worker finds the row still wanted, and returns it again.
-        else:
-            if result.check:  # First, so that a complete scan never lacks its report.
-                self._catalog.record_check(scan, result.check)
-            self._catalog.publish(scan, result.row, result.record)
-            self._fleet.meters.records.count(slices=1)
-            scan.publishers[result.row] = result.boot
-            scan.failures.deaths.slice_published()
-            self._changed.add((scan.id, result.row))
-            if not all(self._keeps_copies(store) for store in result.record.holders):
-                self._audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of this slice.
-            if scan.header.ended:
-                self._lifecycle.release(scan)
 
     def row_checked(self, scan_id: str, check: RowCheck) -> None:
         if scan := self._catalog.open.get(scan_id):

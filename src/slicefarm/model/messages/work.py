@@ -58,6 +58,10 @@ class Result(msgspec.Struct, frozen=True):
     check: RowCheck | None = None
     """If the row is one of those that are checked."""
 
+    def batch(self) -> tuple[object, ...]:
+        """What the slices that were stored together have in common."""
+        return self.scan_id, self.boot, self.inputs, self.engine, self.record.holders
+
 
 class Preview(msgspec.Struct, frozen=True):
     """A slice so far is in one store's memory."""

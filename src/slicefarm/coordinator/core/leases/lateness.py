@@ -8,7 +8,6 @@ back up those that it has. Only a few are late at a time, so that a wrong judgem
 A lease whose transfers keep failing is stuck, whatever its peers do: they may all be cut off from the stores with it.
 """
 
-import math
 import statistics
 from collections.abc import Callable
 from typing import NamedTuple
@@ -64,10 +63,11 @@ class Lateness:
             costs = self._costs(worker, lease, scan, returning=False)
             worker.behind_s = max(0, worker.behind_s - _MARGIN * costs.summing_s(len(lease.rows), now - before))
 
-    def slice_returned(self, worker: Worker, scan: Scan, row: int) -> None:
+    def slices_returned(self, worker: Worker, scan: Scan, rows: set[int]) -> None:
         if worker.behind_s:
-            own = (len(e.rows) for task, e in worker.leases.items() if task.scan_id == scan.id and row in e.rows)
-            cost_s = self._costs(worker, None, scan, True).returning_s + _TASK_S / next(own, math.inf)
+            own = (task.rows for task in worker.leases if task.scan_id == scan.id)
+            tasks = sum(sum(row in each for row in rows) / len(each) for each in own)
+            cost_s = len(rows) * self._costs(worker, None, scan, True).returning_s + tasks * _TASK_S
             worker.behind_s = max(0, worker.behind_s - _MARGIN * cost_s)
 
     def time_passed(self, elapsed_s: float) -> None:

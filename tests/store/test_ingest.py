@@ -31,7 +31,7 @@ async def test_a_manifest_is_called_missing_only_if_the_header_still_names_it(me
     stores = types.SimpleNamespace(members=types.SimpleNamespace(in_zone=lambda _: ["s0"]), read_manifest=read_manifest)
     ingest = Ingest(types.SimpleNamespace(transact=transact), None, None, None, None, None, stores, None)
     with pytest.raises(Problem) as refusal:
-        await ingest._read("g/a", "projections/0")
+        await ingest._read("g/a", ["projections/0"])
     assert refusal.value.code == code
 
 

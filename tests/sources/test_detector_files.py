@@ -84,7 +84,9 @@ def test_a_file_that_is_still_open_is_to_be_waited_for_unless_its_writer_died(h5
             Read(h5)
         writer.kill()
     if swmr:
-        assert Read(h5, stopped_early=True).is_the_scan()
+        read = Read(h5, stopped_early=True)  # The last frame of each stack may be half written.
+        assert np.array_equal(read.projections, PROJECTIONS[:-1]) and np.array_equal(read.flats, FLATS[:-1])
+        assert read.settings.lost_frames == 1
     else:
         with pytest.raises(Problem, match="Only if that program has died, run `h5clear -s` on a copy"):
             Read(h5, stopped_early=True)

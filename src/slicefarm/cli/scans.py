@@ -16,13 +16,15 @@ from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.paths import is_file
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import MAX_ANGLES, FrameKind, ScanSettings
 
 if TYPE_CHECKING:
-    from slicefarm.client import AsyncClient
+    from slicefarm.client import AsyncClient, Reuse
+    from slicefarm.sources.files.growing import GrowingScan
 
 _SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
 _SWEEP, _REUSE = "Choosing by eye", "From an earlier scan on the cluster"
+_GROWING = "While FILE is being written"
 _LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, OTHER.h5::/dataset, or frames as 0:4,184:188"
 
 _File = Annotated[
@@ -148,6 +150,11 @@ def submit(
     center_from: Annotated[str | None, option(_REUSE, "Use that scan's centre.", metavar="GROUP/NAME")] = None,
     flats_from: Annotated[str | None, option(_REUSE, "Use that scan's flats.", metavar="GROUP/NAME")] = None,
     darks_from: Annotated[str | None, option(_REUSE, "Use that scan's darks.", metavar="GROUP/NAME")] = None,
+    following: Annotated[bool, option(_GROWING, "Send each frame as soon as it is written.", "--follow")] = False,
+    planned: Annotated[int | None, option(_GROWING, "How many projections are to come.", min=2, max=MAX_ANGLES)] = None,
+    planned_flats: Annotated[int | None, option(_GROWING, "How many flats in all.", min=0, max=MAX_ANGLES)] = None,
+    planned_darks: Annotated[int | None, option(_GROWING, "How many darks in all.", min=0, max=MAX_ANGLES)] = None,
+    quiet_s: Annotated[float, option(_GROWING, "A writer that is silent for this long has ended.", min=1)] = 60,
 ) -> None:
     """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again.
 
@@ -157,10 +164,28 @@ def submit(
     from slicefarm.client import Reuse
     from slicefarm.detector.submission import declared_settings, reuse_for, send_file, vet_frames
     from slicefarm.sources.files import Choices, open_scan
+    from slicefarm.sources.files.growing import GrowingScan
 
     if "center" in recipe and center_from:
         raise invalid("Give only one of --center and --center-from.")
     asked = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
+    choices = Choices(**recipe, **flags, metadata=metadata, reused=frozenset(asked.lenders))
+    numbers: dict[FrameKind, int | None] = {"projections": planned, "flats": planned_flats, "darks": planned_darks}
+    plan = {kind: number for kind, number in numbers.items() if number is not None}
+    if following and (dry_run or choices.stopped_early):
+        raise invalid("--dry-run and --stopped-early are for finished files. Leave out --follow.")
+    if following:
+        _follow_file(
+            cluster=cluster,
+            patience_s=patience_s,
+            scan=scan,
+            growing=GrowingScan(file, choices, plan),
+            reuse=asked,
+            quiet_s=quiet_s,
+        )
+        return
+    if plan:
+        raise invalid("A plan is for a file that is still being written. Add --follow.")
 
     @connected
     async def send(client: "AsyncClient") -> None:
@@ -181,8 +206,24 @@ def submit(
         tell(await client.recipe(scan), source.settings.notes)
         typer.echo(f"All {source.settings.slices} slices of {scan} are final.")
 
-    with open_scan(file, Choices(**recipe, **flags, metadata=metadata, reused=frozenset(asked.lenders))) as source:
+    with open_scan(file, choices) as source:
         send(cluster=cluster, patience_s=patience_s)
+
+
+@connected
+async def _follow_file(
+    client: "AsyncClient", scan: str, growing: "GrowingScan", reuse: "Reuse", quiet_s: float
+) -> None:
+    from slicefarm.cli.progress import counter, follow, progress_bars
+    from slicefarm.detector.following import Follower
+    from slicefarm.detector.submission import reuse_for
+
+    reuse = await reuse_for(client, scan, reuse)
+    with progress_bars() as bars:
+        settings = await Follower(client, scan, growing, reuse, quiet_s, counter(bars, "Frames saved")).run()
+        await follow(client, scan, bars)
+    tell(await client.recipe(scan), ())
+    typer.echo(f"All {settings.slices} slices of {scan} are final.")
 
 
 @takes(metadata=metadata_flag, recipe=recipe_flags(without=["center", *OF_ONE_SCAN]))

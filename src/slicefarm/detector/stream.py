@@ -46,7 +46,11 @@ async def stream(
             deliveries.append(Delivery(due_s, time.monotonic() - start))
             on_acknowledged()
 
-    count = min(max(_HELD_BYTES // settings.frame_bytes, _STREAMS[0]), _STREAMS[-1])
     with ThreadPoolExecutor(readers) as reader:  # Only compressed frames gain from more than one.
-        await all_of(one_stream(reader) for _ in range(count))
+        await all_of(one_stream(reader) for _ in range(frames_held(settings)))
     return deliveries
+
+
+def frames_held(settings: ScanSettings) -> int:
+    """How many a sender has on their way at once."""
+    return min(max(_HELD_BYTES // settings.frame_bytes, _STREAMS[0]), _STREAMS[-1])

@@ -95,6 +95,20 @@ async def send_file(
             raise
         settings = await declared_settings(client, scan, source, reuse)
         is_new = await when_there_is_room(lambda: client.open(scan, settings))
+    await send_rounds(client, scan, source, settings, is_new, on_acknowledged, readers, reuse)
+
+
+async def send_rounds(
+    client: AsyncClient,
+    scan: str,
+    source: Source,
+    settings: ScanSettings,
+    is_new: bool,
+    on_acknowledged: Callable[[], object],
+    readers: int,
+    reuse: Reuse,
+) -> None:
+    """To a scan that is open with these settings."""
     saved: list[Frame] = []
     if not is_new:
         await until_quiet(client, scan)

@@ -63,6 +63,9 @@ class FileScan:
         self.readers = READERS if self.packed else 1
         """How many threads it pays to read with."""
 
+    def frame(self, kind: FrameKind, index: int) -> Frame:
+        return self._frames[kind][index]
+
     def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
         some, dtype = [self._frames[kind][index] for index in frames], self.settings.dtype
         if (together := read_together(some, rows)) is not None and together.dtype == dtype:

@@ -166,6 +166,14 @@ class Contents:
             return bool(np.ptp(np.degrees(known) if angles.units.lower().startswith("rad") else known) > 1)
         return self.rotation() is not None
 
+    def planned(self, kind: FrameKind) -> int | None:
+        """How many flats or darks were to be taken."""
+        return None
+
+    def may_lack_projections(self) -> bool:
+        """Whether those that it seems to have may be flats or darks, beside which nothing has been written yet."""
+        return False
+
     def frame_ids(self) -> FrameIds | None:
         return None
 

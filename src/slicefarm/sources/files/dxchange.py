@@ -88,6 +88,13 @@ class Dxchange(Contents):
             return None
         return Rotation(start, step, int(count) if count and 0 < count <= 10 * MAX_ANGLES else None)
 
+    def planned(self, kind: FrameKind) -> int | None:
+        group, word = f"/process/acquisition/{kind[:-1]}_fields", kind[:-1]
+        mode = "".join(hdf5.text(hdf5.get(self._file, f"{group}/{name}")) for name in ("mode", f"{word}_field_mode"))
+        times = {"none": 0, "start": 1, "end": 1, "both": 2}.get(mode.lower())
+        number = self._number(f"{group}/number", f"{group}/num_{word}_fields")
+        return None if times is None or number is None or not 0 <= number <= MAX_ANGLES else times * int(number)
+
     def frame_ids(self) -> FrameIds | None:
         if (ids := self._ids) is None:
             return None

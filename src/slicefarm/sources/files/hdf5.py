@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
-from typing import TypeGuard
+from typing import Literal, TypeGuard
 
 import h5py
 import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
@@ -30,11 +30,12 @@ _UNITS_PER_KEV = {"ev": 1000, "kev": 1}
 
 
 class Hdf5Files(contextlib.ExitStack):
-    """Opens each file once, and closes them all. If they `may_be_open`, an SWMR writer need not have closed them."""
+    """Opens each file once, and closes them all. Unless their `writer` is done, it may have them open in SWMR mode."""
 
-    def __init__(self, selection: Selection | None = None, may_be_open: bool = False) -> None:
+    def __init__(self, selection: Selection | None = None, writer: Literal["done", "dead", "alive"] = "done") -> None:
         super().__init__()
-        self._may_be_open = may_be_open
+        self.writer = writer
+        self._locking = False if writer == "alive" else None  # A lock could keep it from opening its own file.
         self.selection = selection or Selection()
         self.opened: dict[Path, h5py.File] = {}
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
@@ -61,32 +62,33 @@ class Hdf5Files(contextlib.ExitStack):
                 raise invalid(f"There is no file {path}.")
             with reading(path):
                 try:
-                    file = _open(path, swmr=False)
+                    file = _open(path, swmr=False, locking=self._locking)
                 except Problem:
-                    if not self._may_be_open:
+                    if self.writer == "done":
                         raise
-                    file = _open(path, swmr=True)
+                    file = _open(path, swmr=True, locking=self._locking)
                 self.opened[path] = self.enter_context(file)
         return self.opened[path]
 
 
-def _open(path: Path, swmr: bool) -> h5py.File:
+def _open(path: Path, swmr: bool, locking: bool | None) -> h5py.File:
     try:
         # With a larger cache, HDF5 would load a whole uncompressed frame to give a few of its rows.
-        return h5py.File(path, "r", swmr=swmr, rdcc_nbytes=1 << 16)
+        return h5py.File(path, "r", swmr=swmr, locking=locking, rdcc_nbytes=1 << 16)
     except OSError as error:
         if not re.search("already open for|unable to lock file.*temporarily", str(error)):
             raise
         advice = "run `h5clear -s` on a copy of it, and give that" if swmr else "give --stopped-early"
         raise invalid(
             f"{path} has not been closed by the program that writes it. If the scan is still running, wait for its "
-            f"end. Only if that program has died, {advice}."
+            f"end, or use `submit --follow`. Only if that program has died, {advice}."
         ) from error
 
 
 def open_like(dataset: h5py.Dataset, path: Path) -> h5py.File:
     """A source of a virtual dataset, in the mode in which HDF5 itself opens it."""
-    return _open(path, dataset.file.swmr_mode)
+    takes_locks = dataset.file.id.get_access_plist().get_file_locking()[0]
+    return _open(path, dataset.file.swmr_mode, None if takes_locks else False)
 
 
 def find(group: h5py.Group, name: str) -> h5py.Dataset | None:

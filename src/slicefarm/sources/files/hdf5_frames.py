@@ -41,7 +41,7 @@ class DatasetStack:
         filters = [layout.get_filter(index)[0] for index in range(layout.get_nfilters())]
         self._chunk = self._in_order(dataset.chunks) if dataset.chunks else (1, rows, columns)
         self.packed = bool(filters) or self._chunk[2] < columns or dataset.is_virtual
-        self._is_filtered = bool(filters)
+        self._is_filtered, self.is_virtual = bool(filters), dataset.is_virtual
         self._gzip = GzipChunks.of(dataset, filters)
 
     def read(self, index: int, rows: range) -> Pixels:
@@ -91,8 +91,9 @@ class DatasetStack:
             if any(not 0 <= at - chunk.chunk_offset[axis] < dataset.chunks[axis] for axis, at in self.axes.fixed):
                 return
             slab = self._in_order(chunk.chunk_offset, 0)[0] // depth
-            chunks[slab] += 1
-            sizes[slab] += chunk.size * is_alone
+            if slab < slabs:  # A writer may have gone on since the shape was read.
+                chunks[slab] += 1
+                sizes[slab] += chunk.size * is_alone
 
         dataset.id.chunk_iter(count)
         return [
@@ -140,6 +141,8 @@ def frames_of(
     wanted = range(stack.count) if wanted is None else wanted
     if not dataset.is_virtual:
         frames = stack.frames()
+        if files.writer == "dead" and dataset.file.swmr_mode:
+            frames = _without_the_last(frames)
         return stack.without_fills([frames[index] if index < stack.count else None for index in wanted])
     if nesting > MAX_NESTING:
         raise invalid(f"{dataset.name} is a virtual dataset whose sources lead round in a circle.")
@@ -148,6 +151,12 @@ def frames_of(
         return frames_of(taken.source, files, taken.numbers, taken.axes, nesting + 1)
 
     return resolve(dataset, stack.axes, wanted, files.open, look_up, lambda place: Frame(stack, place))
+
+
+def _without_the_last(frames: Frames) -> Frames:
+    """The writer may have died in the middle of the last frame that it began. An only frame stays."""
+    last = next((frame.number for frame in reversed(frames) if frame and not frame.is_blank()), 0)
+    return [*frames[:last], *[None] * (len(frames) - last)] if last else frames
 
 
 def without_spare_places(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> Frames:

@@ -117,6 +117,11 @@ class NamedFrames(Contents):
     def projection_names(self) -> list[PurePath]:
         return self.names["projections"]
 
+    def may_lack_projections(self) -> bool:
+        """The word that says so would be in every name, and so be ignored."""
+        is_alone = not self.names["flats"] and not self.names["darks"] and not self._was_chosen
+        return is_alone and len(names.by_kind([self.names["projections"][0], PurePath("0")])["projections"]) < 2
+
     def frame_ids(self) -> FrameIds | None:
         files = self.names["projections"]
         if len(self._parts) > 1:
@@ -225,7 +230,12 @@ def in_turn(patterns: str, matching: Callable[[str], Sequence[PurePath]]) -> lis
 
 
 def _counters(series: Sequence[PurePath]) -> list[list[int]]:
-    return names.counters([PurePath(name.name) for name in series])
+    return names.counters(list(map(_without_folder, series)))
+
+
+@names.once_a_name
+def _without_folder(name: PurePath) -> PurePath:
+    return PurePath(name.name)
 
 
 def _rises(numbers: Sequence[int]) -> bool:

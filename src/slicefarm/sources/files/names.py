@@ -1,13 +1,15 @@
 """What the names of TIFF files, or of datasets with a frame each, say: the kind of frame, the series and the order."""
 
 import fnmatch
+import functools
 import glob
 import itertools
 import re
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import PurePath
+from typing import TypeVar
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
@@ -33,6 +35,14 @@ _PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits i
 _EARLY = re.compile(r"pre(?:flat|white|bright|ref|dark|ff|ob).*|pre|first|.*(?:before|start|begin|initial|opening)")
 _LATE = re.compile(r"post(?:flat|white|bright|ref|dark|ff|ob).*|post|last|.*(?:after|end|final|closing)")
 _SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
+
+_T = TypeVar("_T")
+
+
+def once_a_name(parse: Callable[[PurePath], _T]) -> Callable[[PurePath], _T]:
+    """Each of thousands of names is looked at many times, and again whenever a growing folder is."""
+    remembered = functools.lru_cache(1 << 15)(lambda text: parse(PurePath(text)))
+    return lambda name: remembered(str(name))
 
 
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
@@ -64,7 +74,8 @@ def lateness(name: PurePath) -> int:
     return sum(bool(_LATE.fullmatch(word)) - bool(_EARLY.fullmatch(word)) for word in words(name))
 
 
-def words(name: PurePath) -> list[str]:
+@once_a_name
+def words(name: PurePath) -> Sequence[str]:
     return [word.lower() for word in _WORD.findall(re.sub(r"(?i)open[-_ ]?beam", "_openbeam_", _stem(name)))]
 
 
@@ -76,11 +87,16 @@ def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]
     each = [frozenset(words(name)) for name in names]
     known, common = frozenset().union(*each), frozenset.intersection(*each or [frozenset()])
     kinds: dict[FrameKind | None, list[PurePath]] = {"projections": [], "flats": [], "darks": [], None: []}
-    for name, own in zip(names, each, strict=True):
+
+    @functools.cache
+    def kind_of(own: frozenset[str]) -> FrameKind | None:
         cuts = [(word[:k], word[k:]) for word in own - common for k in range(len(word))]
         telling = [b for a, b in cuts if not a or a in known] + [a for a, b in cuts if b in known]
         matching = (kind for kind, pattern in _KINDS.items() if any(re.fullmatch(pattern, word) for word in telling))
-        kinds[next(matching, "projections")].append(name)
+        return next(matching, "projections")
+
+    for name, own in zip(names, each, strict=True):
+        kinds[kind_of(own)].append(name)
     return kinds
 
 
@@ -133,7 +149,7 @@ def by_series(names: Sequence[PurePath]) -> dict[str, list[PurePath]]:
     """Names that differ only in their numbers, under a pattern such as `raw_*.tiff`."""
     series = defaultdict(list)
     for name in names:
-        series["*".join(_NUMBER.split(_stem(name))[::2]).lower()].append(name)
+        series[_series_of(name)].append(name)
     return {_NUMBER.sub("*", str(some[0])): some for some in series.values()}
 
 
@@ -207,12 +223,23 @@ def fields(names: Sequence[PurePath]) -> list[NameField]:
 
 def _numbers(series: Sequence[PurePath]) -> list[list[float]]:
     """Points and minus signs are part of a number, as in angles, unless the names just count, as `scan_2.17` does."""
-    plain = [_DIGITS.split(_stem(name)) for name in series]
+    plain = list(map(_at_digits, series))
     changing = sum(len(set(field)) > 1 for field in zip(*plain, strict=False))
     counts = changing == 1 and len({tuple(parts[::2]) for parts in plain}) == 1
     return [list(map(float, parts[1::2])) for parts in (plain if counts else map(_NUMBER.split, map(_stem, series)))]
 
 
+@once_a_name
+def _at_digits(name: PurePath) -> tuple[str, ...]:
+    return tuple(_DIGITS.split(_stem(name)))
+
+
+@once_a_name
+def _series_of(name: PurePath) -> str:
+    return "*".join(_NUMBER.split(_stem(name))[::2]).lower()
+
+
+@once_a_name
 def _stem(name: PurePath) -> str:
     """With `12p5` and `12,5` as 12.5."""
     return re.sub(r"(?<=[0-9])[p,](?=[0-9])", ".", re.sub(r"(?i)\.tiff?$", "", str(name)))

@@ -129,11 +129,13 @@ def _beside_a_clock(series: Sequence[PurePath]) -> frozenset[_Mark]:
     return _common([PurePath(_CLOCK.sub(lambda clock: re.sub(r"\d", "9", clock[0]), str(name))) for name in series])
 
 
+@names.once_a_name
 def _marks(name: PurePath) -> frozenset[_Mark]:
     return frozenset(_marks_in_order(name))
 
 
-def _marks_in_order(name: PurePath) -> list[_Mark]:
+@names.once_a_name
+def _marks_in_order(name: PurePath) -> Sequence[_Mark]:
     marks, word, place = list[_Mark](), "", 0
     for part in _PARTS.findall(re.sub(r"(?i)\.[a-z]+$", "", str(name))):
         word, place = (word, place + 1) if part.isdecimal() else (part.lower(), 0)

@@ -8,7 +8,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePath
 
 import h5py
@@ -39,20 +39,23 @@ _ABSENT = {"flats": "the sample", "darks": "the beam"}
 
 @contextlib.contextmanager
 def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
-    with hdf5.Hdf5Files(Selection(choices.select), choices.stopped_early) as files:
+    with hdf5.Hdf5Files(Selection(choices.select), "dead" if choices.stopped_early else "done") as files:
         with reading(path, *hdf5.FAILURES):
-            scan = _Opening(path, files).scan(choices)
+            opening = Opening(path, files)
+            scan = opening.scan(opening.contents(choices), choices)
         yield scan
 
 
-class _Opening:
-    def __init__(self, path: Path, files: hdf5.Hdf5Files) -> None:
+class Opening:
+    """`read_tiff` gives the frames of a file in the scan's own folder."""
+
+    def __init__(self, path: Path, files: hdf5.Hdf5Files, read_tiff: Callable[[Path], Frames] | None = None) -> None:
+        self._read_own_tiff = read_tiff
         self._path, self._files, self._selection = path, files, files.selection
         self._folder = path if is_dir(path) else None
         self._lists: list[Path] = []
 
-    def scan(self, choices: Choices) -> FileScan:
-        locators: dict[FrameKind, str | None] = {"flats": choices.flats, "darks": choices.darks}
+    def contents(self, choices: Choices) -> Contents:
         _at_most_one(flats=choices.flats, flat_value=choices.flat_value, flats_from="flats" in choices.reused or None)
         _at_most_one(darks=choices.darks, darks_from="darks" in choices.reused or None)
         for kind in choices.reused:
@@ -60,10 +63,20 @@ class _Opening:
         _at_most_one(darks_of_flats=choices.darks_of_flats, flat_value=choices.flat_value)
         _at_most_one(angles=choices.angles, angle_range=choices.angle_range)
         _at_most_one(angle_units=choices.angle_units, angle_range=choices.angle_range)
-        elsewhere = {
-            kind: text for kind, text in locators.items() if text is not None and not FRAME_RANGES.fullmatch(text)
-        }
-        contents = self._contents(self._path, choices, [*elsewhere.values(), *filter(None, [choices.darks_of_flats])])
+        taken = [*_elsewhere(choices).values(), *filter(None, [choices.darks_of_flats])]
+        return self._contents(self._path, choices, taken)
+
+    def borrowed(self, kind: FrameKind, contents: Contents, choices: Choices) -> Frames | None:
+        """The flats or darks that replace the scan's own, if the user names any."""
+        locator = _elsewhere(choices).get(kind)
+        return (
+            None if locator is None else self._references(kind, locator, _own_flips(contents, choices), contents.notes)
+        )
+
+    def angles(self, choices: Choices) -> AngleList | None:
+        return None if choices.angles is None else self._angles(choices.angles)
+
+    def scan(self, contents: Contents, choices: Choices) -> FileScan:
         stored = contents.frames("projections")
         if choices.sinograms:
             if (ids := contents.frame_ids()) and (ids.doubt or len(set(np.diff(ids.projections))) > 1):
@@ -76,9 +89,9 @@ class _Opening:
             )
         if isinstance(contents, tiff.TiffFile):
             contents.refuse_a_first_part()
-        flips = None if choices.as_stored else _known_flips(contents)
-        borrowed = {kind: self._references(kind, text, flips, contents.notes) for kind, text in elsewhere.items()}
-        angles = None if choices.angles is None else self._angles(choices.angles)
+        flips = _own_flips(contents, choices)
+        borrowed = {kind: self.borrowed(kind, contents, choices) or [] for kind in _elsewhere(choices)}
+        angles = self.angles(choices)
         of_flats = self._references("darks", choices.darks_of_flats, flips, []) if choices.darks_of_flats else []
         scan = assemble(contents, stored, choices, angles, borrowed, list(filter(None, of_flats)))
         self._selection.require_used()
@@ -95,13 +108,17 @@ class _Opening:
             raise invalid(f"--entry and --image-key are for HDF5 files, and {path} is not one.")
         if is_dir(path):
             return tiff.TiffFolder(
-                path, choices, self._selection, [one for locator in taken for one in self._tiffs(locator)]
+                path, choices, self._read_tiff, [one for locator in taken for one in self._tiffs(locator)]
             )
         if not tiff.is_tiff(path):
             raise invalid(f"{path} is not an HDF5 file, a TIFF file or a folder of TIFF files.")
         if choices.projections:
             raise invalid(f"--projections chooses among the files of a folder, and {path} is one file.")
         return tiff.TiffFile(path, self._selection)
+
+    def _read_tiff(self, path: Path) -> Frames:
+        is_own = self._path.parts in (path.parts[:-1], path.parts[:-2])
+        return self._read_own_tiff(path) if self._read_own_tiff and is_own else frames_in(path, self._selection)
 
     def _hdf5_contents(self, file: h5py.File, choices: Choices, taken: Sequence[str]) -> Contents:
         if choices.entry is not None:
@@ -191,7 +208,7 @@ class _Opening:
             return _flipped_like(flips, next(owners, Dxchange(file, self._files)), self._frames(file, names))
         notes.append(f"The {kind} are from {path.name}.")
         if not exists(path) and (paths := self._tiffs(locator)):
-            return [frame for one in paths for frame in frames_in(one, self._selection)]
+            return [frame for one in paths for frame in self._read_tiff(one)]
         other = self._contents(path, Choices(entry=inside))
         if any(frames := other.frames(kind)) and not (len(frames) == 1 and frames[0] and frames[0].is_blank()):
             skipped = getattr(other.recorded(), f"skip_{kind}", ())
@@ -274,6 +291,16 @@ def _reached(file: h5py.File, stopped_early: bool, where: str) -> list[PurePath]
     if gone and not stopped_early:
         hdf5.refuse_broken_link(file, str(gone[-1]), " If the scan stopped before it, give --stopped-early.")
     return names[: len(names) - len(gone)]
+
+
+def _elsewhere(choices: Choices) -> dict[FrameKind, str]:
+    """The locators of flats and darks that are not among the projections."""
+    locators: dict[FrameKind, str | None] = {"flats": choices.flats, "darks": choices.darks}
+    return {kind: text for kind, text in locators.items() if text is not None and not FRAME_RANGES.fullmatch(text)}
+
+
+def _own_flips(contents: Contents, choices: Choices) -> Flips | None:
+    return None if choices.as_stored else _known_flips(contents)
 
 
 def _known_flips(contents: Contents) -> Flips | None:

@@ -3,7 +3,7 @@
 import glob
 import itertools
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path, PurePath
 
 from slicefarm.model.errors import invalid
@@ -12,7 +12,7 @@ from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import splits
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Frame, listed, reading
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, listed, reading
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
 from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of
@@ -65,11 +65,13 @@ class TiffFile(Contents):
 class TiffFolder(NamedFrames):
     """The files in a folder and in the folders directly inside it. `taken` are the user's flats and darks."""
 
-    def __init__(self, folder: Path, choices: Choices, selection: Selection, taken: Sequence[Path] = ()) -> None:
+    def __init__(
+        self, folder: Path, choices: Choices, read: Callable[[Path], Frames], taken: Sequence[Path] = ()
+    ) -> None:
         self._folder, pattern = folder, choices.projections
         with reading(folder):
-            paths = itertools.chain(folder.glob("[!.]*"), folder.glob("[!.]*/[!.]*"))
-            self._all = sorted(path.relative_to(folder) for path in paths)
+            found = itertools.chain(*(glob.glob(depth, root_dir=folder) for depth in ("*", "*/*")))  # noqa: PTH207 (Quicker.)
+            self._all = list(map(PurePath, sorted(found)))
         if not (tiffs := list(filter(_is_named_tiff, self._all))):
             inside = [name for name in self._all if name.suffix.lower() in (".h5", ".hdf5", ".nx", ".nxs")]
             raise invalid(f"{folder} has no TIFF files." + (f" Name one scan: {listed(inside)}." if inside else ""))
@@ -83,7 +85,7 @@ class TiffFolder(NamedFrames):
         super().__init__(
             str(folder),
             tiffs,
-            lambda name: frames_in(folder / name, selection),
+            lambda name: read(folder / name),
             chosen,
             self._inside(taken),
             choices.sinograms,

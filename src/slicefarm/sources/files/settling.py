@@ -1,0 +1,140 @@
+"""Which files are wholly written. It works by polling, as it must on a network's disk."""
+
+import contextlib
+import fcntl
+import os
+import re
+import stat
+import time
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path, PurePath
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files.contents import Frames
+from slicefarm.sources.files.further_axes import Selection
+from slicefarm.sources.files.tiff_pages import frames_in
+
+Stamp = tuple[int, int]
+"""A file's size, and when it was last changed."""
+
+_REST_S = 0.02
+_ZEROS_S = 2
+"""A writer may give a file its full size first. So one that ends in zeros must stay as it is for this long."""
+
+
+def is_locked(path: Path) -> bool:
+    """As HDF5 does to a file that it writes, except in SWMR mode. Older files have no other sign of that."""
+    try:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+def stamp_of(path: Path) -> Stamp | None:
+    with contextlib.suppress(OSError):
+        return (found := path.stat()).st_size, found.st_mtime_ns
+    return None
+
+
+def stamps_in(folder: Path, depth: int = 1) -> dict[str, Stamp]:
+    """Of the files in a folder, and in the folders so deep inside it."""
+    stamps = dict[str, Stamp]()
+    with contextlib.suppress(OSError), os.scandir(folder) as entries:
+        for entry in entries:
+            with contextlib.suppress(OSError):  # It may just have been renamed.
+                if not stat.S_ISDIR((found := entry.stat()).st_mode):
+                    stamps[entry.path.removeprefix("./")] = found.st_size, found.st_mtime_ns
+                elif depth:
+                    stamps |= stamps_in(Path(entry.path), depth - 1)
+    return stamps
+
+
+class Succession:
+    """HDF5 may show a frame that is only partly written. It is whole once its writer has begun another."""
+
+    def __init__(self) -> None:
+        self.begun = self._earlier = self._left = Counter[FrameKind]()
+
+    def whole(self, begun: Mapping[FrameKind, int]) -> dict[FrameKind, int]:
+        """From how many of each kind one look finds begun.
+
+        A look reads the kinds one by one, so a frame that is new in it surely came after only those of two looks ago.
+        """
+        if Counter(begun) - self.begun:
+            self._left = self._earlier
+        self._earlier, self.begun = self.begun, Counter(begun)
+        return {kind: min(count, max(count - 1, self._left[kind])) for kind, count in begun.items()}
+
+
+@dataclass
+class Counting:
+    """Files whose names count up by one, in a folder with these `others`."""
+
+    before: str
+    first: str
+    after: str
+    others: set[str]
+
+    @classmethod
+    def of(cls, files: Sequence[PurePath], folder: Collection[str]) -> "Counting | None":
+        paths = list(map(str, files))
+        others = set(folder).difference(paths)
+        ways = (
+            cls(paths[0][: at.start()], at[0], paths[0][at.end() :], others) for at in re.finditer("[0-9]+", paths[0])
+        )
+        return next((way for way in ways if len(paths) > 1 and way.count_in(folder) == len(paths)), None)
+
+    def path_of(self, number: int) -> str:
+        return f"{self.before}{int(self.first) + number:0{len(self.first)}}{self.after}"
+
+    def count_in(self, folder: Collection[str]) -> int | None:
+        """None if there is a gap, or any other file has come or gone."""
+        count = len(folder) - len(self.others)
+        return count if self.others.union(map(self.path_of, range(count))) == set(folder) else None
+
+
+@dataclass
+class _File:
+    stamp: Stamp
+    since_s: float
+    frames: Frames | None = None
+
+
+class SettledTiffs:
+    def __init__(self, selection: Selection) -> None:
+        self._selection, self._files, self._now_s = selection, dict[str, _File](), 0.0
+
+    def refresh(self, folder: Path) -> dict[str, Stamp]:
+        """It lists the folder twice, a moment apart, so that files which are new and at rest count at once."""
+        self._list(folder)
+        time.sleep(_REST_S)
+        return self._list(folder)
+
+    def _list(self, folder: Path) -> dict[str, Stamp]:
+        self._now_s, known, stamps = time.monotonic(), self._files, stamps_in(folder)
+        self._files = {
+            path: known[path] if path in known and known[path].stamp == stamp else _File(stamp, self._now_s)
+            for path, stamp in stamps.items()
+        }
+        return stamps
+
+    @property
+    def paths(self) -> Collection[str]:
+        return self._files.keys()
+
+    def stamp(self, path: Path | None) -> Stamp | None:
+        return file.stamp if (file := self._files.get(str(path))) else None
+
+    def frames(self, path: Path) -> Frames:
+        """One unwritten frame, unless the file has all its pixels and has not changed since the listing before."""
+        if (file := self._files.get(str(path))) and not file.frames and file.since_s < self._now_s:
+            with contextlib.suppress(Problem):
+                last = (frames := frames_in(path, self._selection))[-1]
+                if self._now_s > file.since_s + _ZEROS_S or last.read(range(last.stack.frame_shape[0])[-1:]).any():
+                    file.frames = frames
+        return (file and file.frames) or [None]

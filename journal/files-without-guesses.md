@@ -41,7 +41,7 @@ The other asks whether the angles next to it lead to it, and was built. A believ
 
 The first version gave half a step of slack to any two neighbours. An interlaced list that wraps at 180 then pointed near 0 by chance, and an angle was 135 degrees off. Uneven steps must now hit within a twentieth.
 
-The cost is `--trust-angles` for a scan that jumps back to exactly 0 for a last view, or has its 0 amid shuffled angles. A first angle that was never written is believed if it is within a few steps of the second.
+The cost is `--trust-angles` for a scan that jumps back to exactly 0 for a last view, or rests there at its end. It also refused bit-reversed angles from -90 to 90. So the sorted angles do count after all, but only for a lone fill value that they lead to from both sides. A first angle that was never written is believed if it is within a few steps of the second.
 
 ## Unlabelled flats
 
@@ -78,5 +78,7 @@ After these fixes, a model wrote some 65 more cases, with `nxtomo`, `ndstorage`,
 - Flats that are named by a count and then by the projection that they follow were interleaved, which gave `--closing-flats` the wrong ones.
 - In a table that begins each line with a file's name, a first line with a bad angle passed for a title.
 - The pattern `dark_*.tif` in a refusal also matched `dark_old_0.tif`, so following the advice averaged both sets.
+
+Another model then found that `r.tif` was read alone beside equally long parts `r_1.tif` and `r_2.tif`, with slices 105% off. With `--angle-range` that is now refused.
 
 Two are left as they are. One numbered part of a split stack is read alone if the user names it. And two stacks that were appended to one TIFF file are read in a row, since a writer that appends in blocks leaves the same file.

@@ -170,3 +170,11 @@ def test_flats_that_are_numbered_by_the_projection_that_they_follow_are_read_as_
     flats = np.concatenate([FLATS, FLATS + 1])
     tiffs(tmp_path, "rock{}.tif", PROJECTIONS), tiffs(tmp_path, "ref{}.tif", flats, ["0_00", "1_00", "0_12", "1_12"])
     assert np.array_equal(Read(tmp_path, closing_flats=2, **RANGE).flats, flats)
+
+
+def test_a_range_is_not_spread_over_the_first_of_equally_long_parts(tmp_path):
+    first = split(tmp_path, ["r", "r_1", "r_2"], 3) / "r.tif"
+    assert Read(tmp_path, projections=advice(first, "--projections", **RANGE), **RANGE).is_the_scan()
+    assert Read(tmp_path, projections="r.tif", flat_value=1, darks="dark_*", **RANGE).settings.angles == 4
+    np.savetxt(angles := tmp_path / "own.txt", [0, 45, 90, 135])
+    assert Read(first, angles=str(angles), flat_value=1).settings.angles == 4

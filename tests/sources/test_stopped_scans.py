@@ -127,8 +127,18 @@ def test_an_angle_that_was_never_written_is_not_used(h5, angles, fill):
         np.tile(ANGLES[:6] * 2, 2),
         (ANGLES + 195) % 360,
         np.r_[ANGLES[:9], 180, 90, 0],
+        np.r_[ANGLES[5::-1], ANGLES[:6]] * 2,
+        ANGLES[[0, 6, 3, 9, 1, 7, 4, 10, 2, 8, 5, 11]] - 90,
     ],
-    ids=["a stage at rest", "repeated exposures", "two passes", "an encoder that wraps", "the way back"],
+    ids=[
+        "a stage at rest",
+        "repeated exposures",
+        "two passes",
+        "an encoder that wraps",
+        "the way back",
+        "there and back",
+        "shuffled",
+    ],
 )
 def test_zeros_that_the_other_angles_lead_to_are_believed(h5, angles):
     assert Read(dxchange(h5, theta=(angles, "degrees"))).settings.angles_deg == tuple(angles)

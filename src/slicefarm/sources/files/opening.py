@@ -88,7 +88,7 @@ class Opening:
                 "a sinogram, with a row for each angle, give --sinograms."
             )
         if isinstance(contents, tiff.TiffFile):
-            contents.refuse_a_first_part()
+            contents.refuse_a_first_part(choices.angle_range is not None)
         flips = _own_flips(contents, choices)
         borrowed = {kind: self.borrowed(kind, contents, choices) or [] for kind in _elsewhere(choices)}
         angles = self.angles(choices)

@@ -31,8 +31,11 @@ def is_named_as_a_part(name: PurePath) -> bool:
 
 def are_parts(last: PurePath, pages: Sequence[int]) -> bool:
     """They are cut at one size, and a rest is left. Repeats of a scan would all be equally long."""
-    is_cut = pages[-1] < pages[0] and all(abs(count - pages[0]) <= _SLACK * pages[0] for count in pages[:-1])
-    return is_cut or (is_named_as_a_part(last) and min(pages[:-1]) >= (1 - _SLACK) * max(pages) > 1)
+    return may_be_parts(pages) and (pages[-1] < pages[0] or is_named_as_a_part(last))
+
+
+def may_be_parts(pages: Sequence[int]) -> bool:
+    return min(pages[:-1]) >= (1 - _SLACK) * max(pages) > 1
 
 
 def _tail(first: PurePath, name: PurePath) -> re.Match[str] | None:

@@ -49,13 +49,17 @@ class TiffFile(Contents):
     def projection_names(self) -> list[PurePath]:
         return [self._path]
 
-    def refuse_a_first_part(self) -> None:
-        """It has the name of the whole stack, so it is easily taken for that."""
+    def refuse_a_first_part(self, has_range: bool) -> None:
+        """It has the name of the whole stack, so it is easily taken for that.
+
+        Equally long stacks beside it may also be repeats. A list of angles shows which, but a range fits either.
+        """
         folder, own = self._path.parent, PurePath(self._path.name)
         beside = [PurePath(path.name) for path in matching(f"{glob.escape(own.name.partition('.')[0])}*", folder)]
         for rest in by_series([name for name in beside if splits.may_lead(own, [name])]).values():
             pages = [len(frames_in(folder / name, self._selection)) for name in (own, *rest)]
-            if splits.follows_at_once(own, rest) and splits.are_parts(rest[-1], pages):
+            may_go_on = splits.are_parts(rest[-1], pages) or (has_range and splits.may_be_parts(pages))
+            if may_go_on and splits.follows_at_once(own, rest):
                 raise invalid(
                     f"{self._path} seems to go on in {rest[0]}. Give the folder {folder} in its place, with "
                     f"--projections '{pattern_of([own])},{pattern_of(rest)}'. If it is a whole scan, name just it."

@@ -16,10 +16,11 @@ happened in that node's cluster.
 A *generation* is one run of the SQLite node, or one etcd cluster, and has a random token. A *node* is a store or a coordinator, and its *mark* is what it remembers of the ledger.
 
 1. A generation *admits* a node before it applies any of its calls. The node syncs the token to its mark, and only then is served.
-2. Before a generation serves its first node, it notes that it has *served*. Before it serves a node with a mark, it notes each generation
-   from that mark on as *remembered*. A note is a call under a name that no node can have, so both back ends store it with no new format.
-3. A node is admitted only if every ended generation after its mark that has served is remembered.
-4. If the running generation has served, a late node is admitted only when another node has been served since it began to ask.
+2. The ledger keeps *notes*. A note is a call under a name that no node can have, so both back ends store it with no new format, and its stamp shows which generation made it.
+   A generation notes that it has *changed* a scan before it first writes a header, and that it has served a store. Before it serves a node with a mark, it notes as *remembered* the generation of that mark, and the changed ones since.
+3. A generation is *borne out* if it is the running one, or was noted as remembered by one that is borne out. A node is admitted only if every changed generation after its mark is borne out,
+   and, if there is any, another node has been served since it began to ask.
+4. Where such a generation has served a store, a store needs all that from *stores*: their notes, and their presence.
 5. If the ledger has served the node's own name in a generation that its mark lacks, one of their two disks is wrong. That node is admitted only when stores
    on two other machines have been served since it began to ask. One is enough if there are only two machines.
 6. A store makes a ledger call before it drops or erases anything on a leader's word.
@@ -31,18 +32,21 @@ Let the ledger's disk be the only wrong one, and let S be a store. By rule 6, S 
 - **Empty, or another cluster's.** It does not know the token of S's mark, and refuses S.
 - **Old, or a fork from before S's last call.** It lacks that call, and refuses S or raises the alarm.
 - **Old, but from after S's last saved call.** It holds only true history, so each deletion in it is a true one. A scan that it lacks is kept, since only a recorded deletion erases one.
-- **A fork from after S's last saved call.** Only nodes change scans. Let T be the last generation that served a node of the trial. It has noted that it served.
-  Only a later generation that serves can note T as remembered, and only for a node whose mark or admission reaches back to T.
-  Now take the first real node that this disk would admit. No real node has been served, so if T has ended it is not remembered, and rule 3 refuses the node.
-  If T still runs, the trial's nodes have stopped, so nobody is served while the node asks, and rule 4 or 5 refuses it. So there is no first one.
+- **A fork from after S's last saved call.** If the trial changed no scan, it brings no deletion. Otherwise let T be one of its generations that did, and take the first real node that this disk would admit.
+  No real node has been served by it, and the trial's nodes have stopped. So nobody is served while that node asks, and rule 3 refuses it. There is no first one.
 
 Nothing here depends on paths, names, ctimes or timers. A node that is refused saves nothing, so the cluster starts as usual once the right disk is back.
 
-One physical disk often holds more than the ledger. Nodes on empty folders are served, but remember no earlier generation, so rule 3 still keeps the real stores out.
-A trial's coordinators and one of its stores do remember T, and rule 5 is for that case.
+One physical disk often holds more than the ledger, and the nodes on it are served. The notes are for that case.
 
-**The right ledger still serves.** The nodes of the last generation that served have its token, by rule 1, even after a power cut. Any one of them is admitted
-at once, and its notes let in all who were away. One node on an old disk gets in by rule 5, within the 2 s in which each store calls.
+| Also on the trial's disk | What keeps the real stores out |
+|---|---|
+| Nodes' empty folders | They remember nothing. The trial's last generation is then not borne out, nor is any that it vouched for (rule 3) |
+| The trial's coordinators, which ran with copied, empty or renamed stores | No store remembers T (rule 4) |
+| Those, and one of three copied stores | The ledger has served the real stores' names, and only one machine speaks for it (rule 5) |
+
+**The right ledger still serves.** The nodes of the last changed generation have its token, by rule 1, even after a power cut. They are admitted at once, and their notes let in all who were away.
+One node on an old disk gets in by rule 5, within the 2 s in which each store calls. A generation that changed no scan needs nobody to remember it.
 
 **What no rule can tell.** Each of these leaves the same bytes on every disk as a case that must be served.
 
@@ -50,6 +54,8 @@ at once, and its notes let in all who were away. One node on an old disk gets in
 |---|---|
 | A clone of *running* machines, memory and all, goes on under the same token | The ledger outlived its nodes' last saved marks, as in any power cut |
 | The trial's ledger, coordinator and one of only two stores stay in | The other store is on an old disk |
+| The trial's ledger and coordinator stay in, and it deleted a scan with no store running | A true deletion while all stores were down |
+| The trial's ledger, coordinator and one store stay in, and a real store's name had no part in the trial | That store was down meanwhile |
 | Real stores are moved one at a time into a trial that keeps running | Stores come back from old disks |
 
 ## etcd's own vote
@@ -101,15 +107,18 @@ They were weighed on paper.
 | Sync the mark after the first answer | A power cut in between looks like a trial |
 | Give each node the token as it first calls | A wrong ledger would then overwrite the admission of the right one |
 
-**A wrong guess.** I first keyed "since it began to ask" by the node's name. The simulation then let a real node inherit the wait of its copy, which had been asking a moment before. Requests now carry a number for the process.
+**Wrong guesses.** The first form of these rules asked that every generation which had *served* anyone be remembered, by *any* node. A model testing from outside showed that this was both too strict and too weak.
+A coordinator that started first and then lost its folder locked all stores out. And a trial's coordinator vouched for a ledger on its own disk that had run with scratch stores, so the real ones erased a scan.
+
+I also keyed "since it began to ask" by the node's name. The simulation then let a real node inherit the wait of its copy, which had been asking a moment before. Requests now carry a number for the process.
 
 ## Costs
 
 - A node's first call to a generation takes one more round trip, one sync, and up to a few ledger writes.
 - If all stores go back to backups from before the ledger's last start, or once ran on empty folders, they are refused until their marks are deleted. That is the twin of a trial.
 - A store on an old disk waits while too few other stores run.
-- If all the nodes that the last generation admitted are down, the others wait for one of them. If those are gone for good, the operator must delete the others' marks. That takes a whole run of the ledger
-  during which every other node was down, and it is the twin of a trial with a coordinator alone. No order of stops, starts and power cuts needs an operator while the nodes keep their disks, as the simulation shows.
+- A store that was down while a generation changed scans waits for another store that remembers it. If none is left, the operator must delete its mark. No order of stops, starts and power cuts
+  needs an operator while the nodes keep their disks, as the simulation shows.
 - The mark is now overwritten in place, at a fixed size. A full disk could not take a new file, and two restarts would then have looked like a trial.
 
 ## Tests

@@ -12,6 +12,7 @@ from slicefarm.ledger.protocol import Admitted, Applied, Request, Txn
 from slicefarm.ledger.vetting import Vetter
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
+from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
 
 SEEDS = range(150)
 
@@ -57,7 +58,7 @@ class Cluster:
     def some(self):
         return self.rng.sample(list(self.marks), self.rng.randint(1, len(self.marks)))
 
-    async def run(self, names, seconds=20, saves_stamps=True):
+    async def run(self, names, seconds=20, saves_stamps=True, changes=True):
         """Starts these nodes, and stops them again. Returns those that were served."""
         served, process = set(), self.rng.getrandbits(32)
         for _ in range(seconds):
@@ -65,9 +66,12 @@ class Cluster:
             for name in self.rng.sample(list(names), len(names)):
                 mark = self.marks[name]
                 said = {"floor": mark.stamp, "token": mark.token, "admitted": mark.admitted, "machine": name}
-                said |= {"process": process}
+                said |= {"process": process, "is_store": name.startswith("store")}
+                put = {} if said["is_store"] else {HEADERS_PREFIX + "g/scan" if changes else LEADER_KEY: b""}
                 with contextlib.suppress(Problem):
-                    reply = await self.vetter.apply(Request(caller=name, round=0, is_node=True, txn=Txn(), **said))
+                    reply = await self.vetter.apply(
+                        Request(caller=name, round=0, is_node=True, txn=Txn(put=put), **said)
+                    )
                     if isinstance(reply, Admitted):
                         mark.admitted = reply.token
                         continue
@@ -81,7 +85,9 @@ class Cluster:
         for _ in range(self.rng.randint(0, 5)):
             self.restart_ledger()
             for _ in range(self.rng.randint(0, 2)):
-                await self.run(self.some(), self.rng.choice([1, 2, 4, 15]), saves_stamps=self.rng.random() < 0.7)
+                await self.run(
+                    self.some(), self.rng.choice([1, 2, 4, 15]), self.rng.random() < 0.7, self.rng.random() < 0.5
+                )
 
     async def settle(self):
         assert await self.run(self.marks) == {*self.marks}
@@ -115,7 +121,7 @@ async def test_one_node_that_is_down_or_on_an_old_or_empty_disk_keeps_nobody_out
 
 @pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "left running"])
 @pytest.mark.parametrize("nodes", ["copied", "empty", "renamed"])
-async def test_the_ledger_of_a_trial_that_served_any_node_serves_no_real_one(nodes, is_restarted):
+async def test_the_ledger_of_a_trial_that_changed_a_scan_serves_no_real_one(nodes, is_restarted):
     for seed in SEEDS:
         cluster = await lived(seed)
         await cluster.settle()
@@ -123,7 +129,8 @@ async def test_the_ledger_of_a_trial_that_served_any_node_serves_no_real_one(nod
         if nodes != "copied":
             cluster.marks = {name + "-trial" * (nodes == "renamed"): Mark() for name in real_marks}
         cluster.restart_ledger()
-        assert await cluster.run(cluster.some())
+        coordinator = next(iter(cluster.marks))
+        assert coordinator in await cluster.run(sorted({coordinator, *cluster.some()}))
         await cluster.live()
 
         cluster.marks = real_marks
@@ -155,6 +162,44 @@ async def test_the_nodes_that_share_a_trial_s_disk_with_the_ledger_bring_no_real
             assert not {*stores} & (await cluster.run(cluster.some()) | await cluster.run(real)), seed
 
 
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "left running"])
+@pytest.mark.parametrize("scratch", [["store-x", "store-y"], ["store-0", "store-1"]], ids=["other names", "fewer"])
+async def test_a_trial_s_ledger_and_coordinators_that_ran_with_scratch_stores_bring_no_real_one_in(
+    scratch, is_restarted
+):
+    for seed in SEEDS:
+        cluster = await lived(seed)
+        await cluster.settle()
+        real = {name: mark for name, mark in cluster.marks.items() if name.startswith("store")}
+        coordinators = {name: mark for name, mark in cluster.marks.items() if name not in real}
+        cluster.marks = coordinators | {name: Mark() for name in scratch}
+        cluster.restart_ledger()
+        await cluster.settle()
+        await cluster.live()
+
+        cluster.marks = coordinators | real
+        for _ in range(3):
+            if is_restarted:
+                cluster.restart_ledger()
+            assert not real.keys() & (await cluster.run(cluster.some()) | await cluster.run(cluster.marks)), seed
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "left running"])
+@pytest.mark.parametrize("fate", ["empty", "down"])
+async def test_nodes_that_start_first_and_change_no_scan_may_be_lost(fate, is_restarted):
+    for seed in SEEDS:
+        cluster = await lived(seed)
+        await cluster.settle()
+        cluster.restart_ledger()
+        first = cluster.some()
+        assert await cluster.run(first, changes=False)
+        cluster.marks |= {name: Mark() for name in first}
+        if is_restarted:
+            cluster.restart_ledger()
+        running = [name for name in cluster.marks if name not in first or fate == "empty"]
+        assert await cluster.run(running) == {*running}, seed
+
+
 async def test_a_trial_of_an_earlier_release_is_known_without_notes():
     cluster = await lived(0)
     real = copy.deepcopy(cluster.marks)
@@ -165,7 +210,7 @@ async def test_a_trial_of_an_earlier_release_is_known_without_notes():
     assert not await cluster.run(real)
 
 
-async def test_if_the_only_node_of_a_generation_is_gone_for_good_the_others_are_served_once_their_marks_are_deleted():
+async def test_if_a_lone_coordinator_changed_scans_and_is_gone_the_others_are_served_once_their_marks_are_deleted():
     cluster = await lived(0)
     await cluster.settle()
     alone, *others = cluster.marks

@@ -14,7 +14,7 @@ from slicefarm.ledger.lineage import Rank
 from tests.ledger.rig import everything, running_rig, write_records
 from tests.ledger.test_rollback import assert_refused, restart
 
-RELEASES = ["0.4.0", "0.5.0", "0.6.0", "0.7.0"]
+RELEASES = ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]
 RECORDS = {f"{name}{n}": f"value of {name}{n}".encode() for name in ("first", "second") for n in range(5)}
 
 

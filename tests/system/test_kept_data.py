@@ -1,5 +1,6 @@
 """What a copied, restored or damaged ledger cannot vouch for is kept."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -12,8 +13,12 @@ import requests
 
 from slicefarm.archive.folder import FolderArchive
 from slicefarm.archive.identity import Identity
+from slicefarm.blobs.protocol import ScanRequest
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
+from slicefarm.model.config import load_config
+from slicefarm.model.errors import Problem
+from slicefarm.net.calls import call, node_session
 from tests.plans import steady_plan
 from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
@@ -41,6 +46,41 @@ def restore(folder, backup):
     (backup.rename(folder / "ledger-0") / ACCEPT_LOSS_FILE).touch()
     for mark in folder.glob(f"*/{MARK_FILE}"):
         mark.unlink()
+
+
+def test_stores_that_a_trial_s_ledger_refuses_erase_nothing_for_the_trial_s_coordinator(tmp_path):
+    with running(folder := tmp_path / "farm", None) as farm:
+        farm.run(scan := random_scan("g01/precious"))
+    for store in (stores := ["store-0", "store-1"]):
+        shutil.copytree(folder / store, tmp_path / store)
+    with running(folder, None) as farm:
+        assert farm.ask("DELETE", scan_path(scan.name)).ok
+        for store in stores:
+            farm.kill(store)
+            shutil.rmtree(folder / store)
+            (tmp_path / store).rename(folder / store)
+        packs = sorted(folder.glob("store-*/blobs/*/pack"))
+        for store in stores:
+            farm.restart(store)
+        log = folder / "logs/ledger-0.log"
+        eventually(lambda: all(f"does not serve {store}" in log.read_text() for store in stores))
+        config = load_config(
+            Path(farm.nodes["coordinator-0"]["argv"][farm.nodes["coordinator-0"]["argv"].index("--config") + 1])
+        )
+
+        async def erase():
+            async with node_session(config) as session:
+                await call(
+                    session,
+                    config.membership[stores[0]].url + "/erasures",
+                    ScanRequest(packs[0].parent.name),
+                    type(None),
+                    60,
+                )
+
+        with pytest.raises(Problem, match="from a trial"):
+            asyncio.run(erase())
+        assert sorted(folder.glob("store-*/blobs/*/pack")) == packs
 
 
 def damage(folder, *patterns):

@@ -75,9 +75,10 @@ class Ledger:
         mark_file: MarkFile,
         machine: str | None = None,
         is_node: bool = False,
+        is_store: bool = False,
     ) -> None:
         self._urls, self._caller, self._mark_file, self._machine = urls, caller, mark_file, machine
-        self._is_node, self._process = is_node, secrets.randbits(32)
+        self._is_node, self._is_store, self._process = is_node, is_store, secrets.randbits(32)
         self._connections = {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
@@ -211,6 +212,7 @@ class Ledger:
                     replicated=len(self._urls) > 1,
                     machine=self._machine,
                     is_node=self._is_node,
+                    is_store=self._is_store,
                     txn=txn,
                 )
                 try:
@@ -297,9 +299,10 @@ async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = 
     """The ledger as `node` sees it. Nothing is sent until the first call."""
     urls = [config.url(member, seen_from) for member in config.ledgers]
     is_node = any(each.name == node.name for each in (*config.coordinators, *config.membership.values()))
+    machine, is_store = machine_of(config, node), node.name in config.membership
     async with (
         kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark_file,
         node_session(config) as session,
-        contextlib.aclosing(Ledger(session, urls, node.name, mark_file, machine_of(config, node), is_node)) as ledger,
+        contextlib.aclosing(Ledger(session, urls, node.name, mark_file, machine, is_node, is_store)) as ledger,
     ):
         yield ledger

@@ -92,6 +92,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """As the caller's configuration has it. The ledger's may be from before the caller was added."""
     is_node: bool = False
     """A store or a coordinator, by the same."""
+    is_store: bool = False
     may_wait_s: float = 0
     """For another call, to share its commit."""
     txn: Txn

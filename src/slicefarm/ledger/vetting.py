@@ -10,6 +10,7 @@ Only marks show that a ledger has gone backwards, so a new generation looks at t
 One whose disks were put back from a copy waits for those that are down too.
 """
 
+import asyncio
 import logging
 import time
 from collections.abc import Callable, Iterable
@@ -58,8 +59,9 @@ class _Generation(msgspec.Struct):
     is_open: bool = False
     """The roll call is over."""
     applicants: dict[str, _Applicant] = {}
-    noted: set[str] = set()
-    """The tokens of the marks for which no note is due any more."""
+    noted: set[tuple[str, bool]] = set()
+    """No more notes are due for a request with such a `token` and `is_store`."""
+    has_changed: bool = False
 
 
 class Vetter:
@@ -90,6 +92,9 @@ class Vetter:
                 await self._await_the_others(request, lineage, generation)
                 await self._take_notes(request, lineage, generation)
             generation.is_open = True
+            if not generation.has_changed and (note := attendance.note_before(request.txn, lineage.token)):
+                await self._note(note, lineage)
+                generation.has_changed = True
         return await self._apply_in(lineage, request)
 
     async def _apply_in(self, lineage: Lineage, request: Request) -> Reply:
@@ -122,10 +127,13 @@ class Vetter:
         raise refusal
 
     async def _take_notes(self, request: Request, lineage: Lineage, generation: _Generation) -> None:
-        if request.token not in generation.noted:
-            for note in attendance.notes_due(request, lineage, await self._back_end.stamps()):
-                await self._apply_in(lineage, Request(caller=note, floor=0, round=0, txn=Txn()))
-            generation.noted.add(request.token)
+        if (kind := (request.token, request.is_store)) not in generation.noted:
+            notes = attendance.notes_due(request, lineage, await self._back_end.stamps())
+            await asyncio.gather(*(self._note(note, lineage) for note in notes))
+            generation.noted.add(kind)
+
+    async def _note(self, note: str, lineage: Lineage) -> None:
+        await self._apply_in(lineage, Request(caller=note, floor=0, round=0, txn=Txn()))
 
     async def _await_the_others(self, request: Request, lineage: Lineage, generation: _Generation) -> None:
         generation.heard.add(request.caller)

@@ -150,7 +150,7 @@ async def test_a_manifest_that_is_only_out_of_reach_is_not_said_to_be_gone():
 async def test_nothing_is_lost_or_left_over_whatever_happens_to_one_store_at_a_time(seed, caplog):
     """The next disk is wiped as soon as the leader calls all repairs done, and a drained one as soon as it may be."""
     dice = random.Random(seed)
-    world = await world_of(stores=dice.choice([3, 4, 5]), archive_dir="/archive", repair_after_s=5)
+    world = await world_of(stores=dice.choice([3, 4, 5]), racks=seed % 4, archive_dir="/archive", repair_after_s=5)
 
     async def meanwhile():
         for _ in range(dice.randrange(4)):

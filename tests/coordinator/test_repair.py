@@ -3,8 +3,9 @@ from hypothesis import settings as hypothesis_settings
 from hypothesis import strategies as st
 
 from slicefarm.blobs.protocol import Listing
-from slicefarm.coordinator.core.upkeep.repair import Copy, Targets, plan_repairs
+from slicefarm.coordinator.core.upkeep.repair import plan_repairs
 from slicefarm.coordinator.core.upkeep.room import Purpose, Space
+from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.model.config import StoreNode
 from slicefarm.model.membership import Membership
 from slicefarm.model.records import Record, blob_name

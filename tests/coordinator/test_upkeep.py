@@ -16,7 +16,7 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.coordinator.core.upkeep.archiving import described
-from slicefarm.coordinator.core.upkeep.repair import Copy
+from slicefarm.coordinator.core.upkeep.targets import Copy
 from slicefarm.coordinator.salvage import Salvage
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.coordinator.upkeep.copier import Copier

@@ -248,6 +248,10 @@ class World(Stage):
         but = {*but, *self.disks.stopped}
         return {len(self.holders(name, blob, but)) for name in names or self.blobs for blob in self.blobs[name]}
 
+    def racks(self):
+        """The numbers of racks that the blobs are in."""
+        return {self.disks.members.racks(self.holders(name, blob)) for name in self.blobs for blob in self.blobs[name]}
+
     def is_on_stores(self, name):
         return any(held[self.ids[name]] for held in self.disks.held.values())
 

@@ -23,6 +23,7 @@ def test_a_file_saved_on_windows_loads(tmp_path):
     [
         ('machine = "b"', 'host = "elsewhere"', "several machines needs three ledgers"),
         ('machine = "b"', 'machine = "a"', "two machines"),
+        ('machine = "b"', 'machine = "b", rack = "r"', "Only one of a and b has a rack"),
         ('name = "b"', 'name = "a"', "name of its own"),
         ("port = 7003", "prot = 7003", "unknown field `prot`"),
         ("0123456789abcdef0", "", "secret"),

@@ -27,6 +27,8 @@ def test_a_scan_is_spread_in_proportion_to_room():
 @given(st.dictionaries(st.sampled_from(["a", "a2", "b", "c", "d", "e"]), st.integers(0, 60)), st.booleans())
 def test_the_room_for_pairs_is_there_however_writers_pair_the_stores(free, spare):
     room, saved, dice = room_for_pairs(MEMBERS, free, spare), 0, random.Random(0)
-    while len(pair := place(MEMBERS, 2, [Offer(s, (free[s], dice.random()), free[s]) for s in free], 1)) == 2:
+    while (
+        len(pair := place(MEMBERS, 2, [Offer(s, (free[s], dice.random()), room_bytes=free[s]) for s in free], 1)) == 2
+    ):
         free, saved = free | {name: free[name] - 1 for name in pair}, saved + 1
     assert saved >= (room or 0)

@@ -10,7 +10,7 @@ import asyncio
 import contextvars
 import logging
 import secrets
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -24,7 +24,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import compacted_values, description
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.placement import Offer, place
+from slicefarm.model.placement import Offer, failure_domains, place
 from slicefarm.model.record_set import encode_manifest
 from slicefarm.model.records import FORMAT, Record, ScanKeys
 from slicefarm.net.complaints import Complaints
@@ -63,8 +63,9 @@ class Written:
 class ManifestWriter:
     def __init__(self, term: _Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._hedger, self._complaints = Hedger(machine_of=term.farm.fleet.members.machine_of), Complaints(log)
         self._packing = asyncio.Lock()
+        self._hedger, self._complaints = Hedger(machine_of=lambda store: self._domain_of(store)), Complaints(log)
+        self._domain_of: Callable[[str], str] = term.farm.fleet.members.machine_of
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
 
@@ -166,7 +167,8 @@ class ManifestWriter:
             await self._stores.put_copy(store, scan.id, batch)
 
         staying = [store for store in self._term.running_tier() if store not in self._farm.catalog.draining]
-        candidates = self._hedger.best_first(staying)
+        able = [store for store in staying if not self._hedger.suspects(store)]
+        candidates, self._domain_of = self._hedger.best_first(staying), failure_domains(self._farm.fleet.members, able)
         async with asyncio.timeout(within_s):
             holders = await self._hedger.ask(candidates, write, len(batch.body), need=2)
         return Written(Record(digest, tuple(holders)), records, described)

@@ -97,5 +97,8 @@ class RollCaller:
 def _described(config: ClusterConfig, stores: Iterable[str]) -> set[str]:
     """By all that a leader acts on. Folders may differ, since they move without a restart of the coordinators."""
     members = config.membership
-    described = {f"{name} {members[name].url} {members[name].zone} {members.machine_of(name)}" for name in stores}
+    described = {
+        f"{name} {members[name].url} {members[name].zone} {members.machine_of(name)} {members.rack_of(name)}"
+        for name in stores
+    }
     return described | {f"{node.name} {node.url}" for node in config.ledgers}

@@ -50,7 +50,7 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
         with supervising([link, *nodes] if config.relays else nodes) as processes:
             wait_until_ready(config, workers, processes)
             retire(config, numbered("worker", MAX_NODES_IN_A_ROLE)[plan.workers :])  # It may have had more before.
-            write_private(folder.cluster_file, _description(folder, config, nodes, roles))
+            write_private(folder.cluster_file, _description(folder, plan, config, nodes, roles))
             yield folder.cluster_file
 
 
@@ -93,7 +93,9 @@ def _program(folder: Folder, name: str, module: str, *arguments: str, config: Pa
     return Program(name, argv, folder.logs / f"{name}.log", has_witness=arguments[:1] == ("worker",))
 
 
-def _description(folder: Folder, config: ClusterConfig, programs: list[Program], roles: dict[str, Role]) -> bytes:
+def _description(
+    folder: Folder, plan: LocalPlan, config: ClusterConfig, programs: list[Program], roles: dict[str, Role]
+) -> bytes:
     nodes = [
         {
             "name": one.name,
@@ -102,6 +104,7 @@ def _description(folder: Folder, config: ClusterConfig, programs: list[Program],
             "data_dir": str(folder.path / one.name),
             "argv": one.argv,
         }
+        | ({"rack": plan.rack_of(one.name)} if plan.racks else {})
         for one in programs
     ]
     return (

@@ -6,7 +6,7 @@ import re
 import shutil
 import socket
 import ssl
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -33,15 +33,21 @@ def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
     for node in config.nodes:
         if not Path(node.data_dir).is_absolute():
             yield f"The data_dir of {node.name} is relative, so it depends on where the node is started."
-    if len({node.host for node in config.nodes}) > 1:
-        members = config.membership
-        for role, machines, least, effect in (
-            ("ledgers", {node.host for node in config.ledgers}, 3, "stops the cluster"),
-            ("coordinators", {node.host for node in config.coordinators}, 2, "stops all scans"),
-            ("stores", set(map(members.machine_of, members.in_zone("tier"))), 3, "stops the taking of frames"),
-        ):
-            if len(machines) < least:
-                yield f"{role} are on fewer than {least} machines, so the loss of one {effect}."
+    members = config.membership
+    roles: list[tuple[str, Sequence[Node], int, str]] = [
+        ("ledgers", config.ledgers, 3, "stops the cluster"),
+        ("coordinators", config.coordinators, 2, "stops all scans"),
+        ("stores", [members[name] for name in members.in_zone("tier")], 3, "stops the taking of frames"),
+    ]
+    for role, nodes, least, effect in roles:
+        machine_of = {node: members.machine_of(node.name) if role == "stores" else node.host for node in nodes}
+        if len({node.host for node in config.nodes}) > 1 and len(set(machine_of.values())) < least:
+            yield f"{role} are on fewer than {least} machines, so the loss of one {effect}."
+        for rack in sorted({node.rack for node in nodes if node.rack}):
+            left = [machine_of[node] for node in nodes if node.rack != rack]
+            goes_on = {"ledgers": 2 * len(left) > len(nodes), "coordinators": bool(left), "stores": len(set(left)) > 1}
+            if not goes_on[role]:
+                yield f"Too few {role} are outside the rack {rack!r}, so its loss {effect}."
 
 
 def nodes_here(config: ClusterConfig, file: Path) -> list[Node]:

@@ -30,7 +30,8 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         return kept.get((name, field)) or ports.claim_any(but=old.values())
 
     def place(name: str) -> dict[str, Any]:
-        return {"name": name, "port": port(name), "data_dir": str(directory / name), "tls": plan.tls or None}
+        address = {"port": port(name), "tls": plan.tls or None}
+        return {"name": name, "data_dir": str(directory / name), "rack": plan.rack_of(name)} | address
 
     if _needs_etcd(plan):
         ledgers = [LedgerNode(**place(name), peer_port=port(name, "peer_port")) for name in numbered("ledger", 3)]

@@ -27,6 +27,8 @@ class LocalPlan:
     stores: int = 3
     """In the tier. Three keep taking frames while one is down."""
     coordinators: int = 1
+    racks: int | None = None
+    """Each role's nodes are dealt to so many in turn."""
     placement: Placement = "tier"
     link_mb_s: float | None = None
     gups: float | None = None
@@ -53,9 +55,13 @@ class LocalPlan:
                 raise invalid(f"--{field} is {count}, but must be from {least} to {MAX_NODES_IN_A_ROLE}.")
         if not 0 <= self.tier_workers <= self.workers:
             raise invalid(f"--tier-workers is {self.tier_workers}, but must be from 0 to the {self.workers} workers.")
-        for field in ("worker_cores", "link_mb_s", "gups"):
+        for field in ("racks", "worker_cores", "link_mb_s", "gups"):
             if (value := getattr(self, field)) is not None and not 0 < value < math.inf:
                 raise invalid(f"--{field.replace('_', '-')} is {value}, but must be a finite number above 0.")
+
+    def rack_of(self, name: str) -> str | None:
+        """A node's name ends in its number."""
+        return f"rack-{int(name.rpartition('-')[2]) % self.racks}" if self.racks else None
 
 
 def workers_for(cores: int, memory_bytes: int, worker_cores: int | None) -> int:

@@ -37,6 +37,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     """The name or address that others dial, and the node listens on."""
     port: Port
     data_dir: Text
+    rack: Text | None = None
+    """Nodes that may fail together, as with one power supply or switch. Two copies go to two racks."""
     tls: bool | None = None
     """By default every node uses TLS unless its host is loopback. The cluster's `tls` overrides this."""
     certificate: str | None = None
@@ -186,6 +188,7 @@ class ClusterConfig(
         for zone in {"tier", self.placement}:
             if self.membership.machines(self.membership.in_zone(zone)) < 2:
                 raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}: see host and machine")
+        self.membership.check_racks()
 
     @functools.cached_property
     def membership(self) -> Membership:

@@ -37,3 +37,21 @@ class Membership(Mapping[str, "StoreNode"]):
     def machines(self, names: Iterable[str]) -> int:
         """How many these are on. A record may name a store that has left, which does not count."""
         return len({self.machine_of(name) for name in names if name in self._stores})
+
+    def rack_of(self, name: str) -> str:
+        """Where no racks are named, each machine is one."""
+        return self._stores[name].rack or self.machine_of(name)
+
+    def racks(self, names: Iterable[str]) -> int:
+        return len({self.rack_of(name) for name in names if name in self._stores})
+
+    def check_racks(self) -> None:
+        """Raises a `ValueError` unless they can be relied on."""
+        on_machine, in_zone = dict[str, "StoreNode"](), dict[str, "StoreNode"]()
+        for name, store in self._stores.items():
+            if bool((other := in_zone.setdefault(store.zone, store)).rack) != bool(store.rack):
+                raise ValueError(
+                    f"Only one of {other.name} and {name} has a rack. Give all stores of a zone one, or none"
+                )
+            if store.rack and (other := on_machine.setdefault(self.machine_of(name), store)).rack != store.rack:
+                raise ValueError(f"{other.name} and {name} are on one machine, so they must have the same rack")

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from slicefarm.model.membership import Membership
@@ -13,16 +13,13 @@ class Offer:
     """A store that could have a copy."""
 
     store: str
-    drawbacks: tuple[float, ...] = ()
-    """What the caller holds against it, the gravest first."""
+    faults: tuple[float, ...] = ()
+    """What the caller holds against it, the gravest first. They count for more than its rack."""
+    cost: float = 0
+    """This counts for less."""
     room_bytes: float = math.inf
     load: float = 0
-    """The copies that it has of the same scan."""
-
-    @property
-    def rank(self) -> tuple[tuple[float, ...], float]:
-        """Among equals, a scan is spread in proportion to room."""
-        return self.drawbacks, (self.load + 1) / max(1, self.room_bytes)
+    """The copies that it has of the same scan. Among equals, a scan is spread in proportion to room."""
 
 
 def place(
@@ -30,14 +27,26 @@ def place(
 ) -> list[str]:
     """The best stores for so many copies, `beside` those that have one. It returns fewer if no others will do.
 
-    No two copies share a failure domain, and none goes where there is no room for it.
+    No two copies share a machine, and none goes where there is no room. Each goes to the rack that has the fewest.
     """
-    taken, chosen = set(map(members.machine_of, beside)), list[str]()
-    for offer in sorted(offers, key=lambda offer: offer.rank):
-        if len(chosen) < copies and offer.room_bytes >= size_bytes and members.machine_of(offer.store) not in taken:
-            taken.add(members.machine_of(offer.store))
-            chosen.append(offer.store)
+    holders, chosen = list(beside), list[str]()
+    left = [offer for offer in offers if offer.room_bytes >= size_bytes]
+
+    def rank(offer: Offer) -> tuple[tuple[float, ...], int, float, float]:
+        share = (offer.load + 1) / max(1, offer.room_bytes)
+        return offer.faults, racks.count(members.rack_of(offer.store)), offer.cost, share
+
+    while len(chosen) < copies:
+        machines, racks = {*map(members.machine_of, holders + chosen)}, [*map(members.rack_of, holders + chosen)]
+        if not (left := [offer for offer in left if members.machine_of(offer.store) not in machines]):
+            break
+        chosen.append(min(left, key=rank).store)
     return chosen
+
+
+def failure_domains(members: Membership, usable: Iterable[str]) -> Callable[[str], str]:
+    """What must differ between two new copies: their racks, or their machines while only one rack can be used."""
+    return members.rack_of if members.racks(usable) > 1 else members.machine_of
 
 
 def room_for_pairs(members: Membership, free_bytes: Mapping[str, float], spare: bool = False) -> float | None:
@@ -46,9 +55,9 @@ def room_for_pairs(members: Membership, free_bytes: Mapping[str, float], spare: 
     Writers are stuck only once a single domain has room left, and at worst that is the emptiest.
     With `spare`, the answer also holds if that one fails, unless the others are nearly full.
     """
-    by_domain = defaultdict[str, float](float)
+    by_domain, domain_of = defaultdict[str, float](float), failure_domains(members, free_bytes)
     for store, size_bytes in free_bytes.items():
-        by_domain[members.machine_of(store)] += size_bytes
+        by_domain[domain_of(store)] += size_bytes
     if not (others := sorted(by_domain.values())[:-1]):
         return None
     if spare and len(others) > 1 and others[-2] > others[-1] / 2:

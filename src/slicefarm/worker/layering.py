@@ -108,7 +108,7 @@ class Layering:
     def _next_pair(self) -> tuple[str, ...]:
         """At a crowded store, an early layer would delay frames."""
         running = [store for store in self._stores.members.in_zone("tier") if not self._stores.is_down(store)]
-        offers = [Offer(s, (self._stores.crowding(s) > _CROWDED,)) for s in self._hedger.best_first(running)]
+        offers = [Offer(s, cost=self._stores.crowding(s) > _CROWDED) for s in self._hedger.best_first(running)]
         return tuple(place(self._stores.members, 2, offers))
 
 

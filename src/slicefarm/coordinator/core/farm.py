@@ -34,6 +34,7 @@ from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.statuses import Statuses
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.coordinator.core.upkeep.balancing import Balancing
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
@@ -74,7 +75,10 @@ class Farm:
         self.losses = losses = Losses(catalog, notes)
         self._silences = Silences(catalog, fleet, config.repair_after_s)
         self.findings, self.forgotten = Findings(), Forgotten(catalog, fleet.stores)
-        self.planner = Planner(config, catalog, fleet, audits, self.findings, self.forgotten, losses, notes, clock)
+        self.balancing = Balancing(fleet, audits)
+        self.planner = Planner(
+            config, catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, clock
+        )
         self.probes = Probes(fleet, config)
         self.admission = Admission(config, fleet, self.probes, notes)
         self.tails = Tails(catalog, fleet.meters.archive, logbook, notes, self.counters, clock)

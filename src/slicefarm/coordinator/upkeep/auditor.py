@@ -25,7 +25,9 @@ from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
-from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, Targets, layout_of, plan_repairs, spare_manifest
+from slicefarm.coordinator.core.upkeep.layouts import layout_of
+from slicefarm.coordinator.core.upkeep.repair import Repairs, plan_repairs, spare_manifest
+from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
@@ -204,8 +206,9 @@ class Auditor:
         awaited = set() if not began.ended or self._farm.catalog.users_of(scan) else self._awaited(silent)
         # A damaged ledger may have lost a record of a complete scan. Its blob is then no orphan.
         knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
+        running, balancing = began.phase == "active", self._farm.balancing.is_moving(scan.id)
         repairs = await asyncio.to_thread(
-            plan_repairs, records, listings, targets, knows_all, draining, awaited, running=began.phase == "active"
+            plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing
         )
         if repairs.at_risk:
             self._farm.audits.found_at_risk(scan.id)
@@ -256,7 +259,8 @@ class Auditor:
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()
         all_dropped = await self._copier.drop(scan.id, repairs.drops, listings) and not repairs.unproven
-        copied = await self._copier.take_a_round(scan.id, repairs.copies, streams=len(listings))
+        gives_way = balancing and self._farm.catalog.open and not repairs.at_risk
+        copied = await self._copier.take_a_round(scan.id, repairs.copies, streams=1 if gives_way else len(listings))
 
         without_room = self._farm.findings.without_room
         (without_room.add if repairs.lacks_room and not copied else without_room.discard)(scan.name)

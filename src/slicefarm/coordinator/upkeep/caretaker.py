@@ -80,7 +80,8 @@ class Caretaker:
     async def on_stores(self, name: str, header: Header) -> Outcome:
         farm = self._farm
         if header.on_stores:
-            if header.ended and not farm.fleet.draining and await self.surveyor.is_whole(name, header):
+            may_move = farm.fleet.draining or farm.balancing.is_moving(header.id)
+            if header.ended and not may_move and await self.surveyor.is_whole(name, header):
                 farm.findings.without_room.discard(name)
                 return Outcome()
             return await self.auditor.audit(name)

@@ -17,7 +17,7 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.upkeep.repair import Copy
+from slicefarm.coordinator.core.upkeep.targets import Copy
 from slicefarm.model.errors import Problem
 from slicefarm.net.complaints import Complaints
 

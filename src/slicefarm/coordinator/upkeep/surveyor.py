@@ -8,7 +8,8 @@ from typing import NoReturn
 
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
-from slicefarm.coordinator.core.upkeep.repair import has_layout, holders_lacking
+from slicefarm.coordinator.core.upkeep.layouts import has_layout
+from slicefarm.coordinator.core.upkeep.repair import holders_lacking
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import ENDED_PREFIX, Header, ListName
 from slicefarm.net.complaints import Complaints

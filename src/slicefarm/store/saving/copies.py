@@ -3,6 +3,7 @@
 import abc
 import asyncio
 import contextlib
+import functools
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -10,7 +11,8 @@ from typing import Any, TypeVar
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.placement import failure_domains
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
@@ -28,7 +30,12 @@ _DISK_SILENCE_S = 60.0
 class Writer(abc.ABC):
     def __init__(self, node: StoreNode, stores: Stores, drains: Drains) -> None:
         self._node, self._stores, self.drains = node, stores, drains
-        self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, machine_of=stores.members.machine_of)
+        hedger = functools.partial(Hedger, is_down=stores.is_down, crowding=stores.crowding)
+        self._within_a_rack = hedger(machine_of=stores.members.machine_of)
+        self._hedger = hedger(machine_of=self._domain_of) if node.rack else self._within_a_rack
+        self._domains_without = functools.lru_cache(1)(
+            lambda down: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
+        )
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 
@@ -52,15 +59,25 @@ class Writer(abc.ABC):
     async def on_two(
         self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
     ) -> tuple[str, ...]:
-        """Calls `write` for this store, then the peer, then others, until two on different machines have succeeded."""
+        """Calls `write` for this store, then the peer, then others, until two failure domains have succeeded."""
         draining, sealed = await self.drains.current()
         stores = self._hedger.best_first([s for s in self._stores.members.in_zone(self._node.zone) if s not in sealed])
         stores.sort(key=lambda s: (self._hedger.suspects(s), s != self._node.name, s != peer))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
-        holders = tuple(await self._hedger.ask(stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S))
+        try:
+            holders = await self._hedger.ask(stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
+        except Problem as problem:
+            if problem.status != 503 or not self._node.rack or self._stores.members.racks(stores) != 2:
+                raise
+            # No third rack can stand in for one that refuses. An audit moves a copy once it takes them again.
+            stores.sort(key=self._hedger.suspects)
+            holders = await self._within_a_rack.ask(stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
-        return holders
+        return tuple(holders)
+
+    def _domain_of(self, store: str) -> str:
+        return self._domains_without(frozenset(self._stores.down))(store)
 
 
 class CopyWriter(Writer):

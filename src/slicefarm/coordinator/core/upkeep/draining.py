@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.upkeep.repair import Copy, Targets
+from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.model.errors import Problem
 from slicefarm.model.placement import Offer, place
 

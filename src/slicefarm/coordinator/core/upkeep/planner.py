@@ -18,10 +18,11 @@ from slicefarm.coordinator.core.fleet import STORE_LOST_S, Fleet
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.coordinator.core.upkeep.balancing import Balancing
 from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
+from slicefarm.coordinator.core.upkeep.layouts import has_layout
 from slicefarm.coordinator.core.upkeep.losses import Losses
-from slicefarm.coordinator.core.upkeep.repair import has_layout
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
@@ -38,6 +39,7 @@ class Planner:
     _catalog: CatalogView
     _fleet: Fleet
     _audits: Audits
+    _balancing: Balancing
     _findings: Findings
     _forgotten: Forgotten
     _losses: Losses
@@ -61,6 +63,7 @@ class Planner:
         before, self._excused = self._excused, fleet.excused_stores()
         audits.survey_due |= not all(map(fleet.is_up, before - self._excused))
         audits.survey_due |= audits.awaits_a_store and not self._excused
+        self._balancing.time_passed()
         reports = [store.report for store in fleet.stores.values() if store.report and not store.lost]
         if not audits.surveying:  # Or trouble that comes and goes would let none get to its end.
             known, self.troubled = self.troubled, {(it.name, it.takes_writes) for it in reports if it.trouble}
@@ -75,6 +78,7 @@ class Planner:
         audits.surveying, audits.survey_due = audits.survey_due, False
         if audits.surveying:
             audits.awaits_a_store = False
+            self._balancing.stores_changed()
             for scan in self._catalog.active():
                 for each in (*scan.sources, scan):
                     audits.add_by_size(each.id, each.size_bytes, repair=True)
@@ -87,13 +91,18 @@ class Planner:
     def scans_summarised(self, headers: Mapping[str, Header], summaries: Mapping[str, Mapping[str, str]]) -> set[str]:
         """Of stored scans that are not running. Returns the names of those that differ from their layouts."""
         differing = {name for name, header in headers.items() if not has_layout(header, summaries, self._fleet.members)}
+        whole = list[str]()
         for name, header in headers.items():
             if name in differing or self.has_work(name, header):
                 # Reported losses need not hold up those who wait for repairs.
                 is_news = bool(header.layout) and name in differing and name not in self._losses
+                is_news &= header.id != self._balancing.scan_id
                 self._audits.add(header.id, repair=self._audits.surveying or is_news, routine=True)
+            elif header.ended and not header.archive:
+                whole.append(header.id)
             if self.belongs_in_archive(header):
                 self._audits.add_in_archive(header.id)
+        self._balancing.found_whole(whole)
         return differing
 
     def running_scan_listed(self, scan: Scan, lacking: set[str], silent: Collection[str]) -> None:

@@ -1,68 +1,14 @@
 """What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
-from slicefarm.blobs.protocol import UNREADABLE, Listing, summary_of
-from slicefarm.coordinator.core.upkeep.room import Purpose, Space
-from slicefarm.model.membership import Membership
+from slicefarm.blobs.protocol import Listing
+from slicefarm.coordinator.core.upkeep.room import EVEN, MUCH_FULLER, Purpose
+from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.model.placement import Offer, place
-from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name, blob_slot
-
-_MUCH_FULLER = 0.03
-"""A surplus copy leaves the fullest store. New holders cost a new manifest, so a smaller difference does not count."""
-
-
-@dataclass(frozen=True)
-class Copy:
-    blob: str
-    source: str
-    target: str
-    size_bytes: float = 0
-    """At most."""
-    purpose: Purpose = Purpose.REPLACE
-    is_damaged: bool = False
-
-
-@dataclass
-class Targets:
-    """Finds stores for the new copies of one scan, and charges each copy against its target's room."""
-
-    members: Membership
-    spaces: Mapping[str, Space]
-    """Of those that may get copies."""
-    size_of: Callable[[str], float]
-    """A blob's bytes at most, by its slot."""
-    shunned: Mapping[str, float] = field(default_factory=dict)
-    """These come last, and among them the one that failed last."""
-    _planned: Counter[str] = field(default_factory=Counter)
-    _planned_bytes: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
-
-    def next_copy(
-        self,
-        blob: str,
-        source: str,
-        staying: list[str],
-        listings: Mapping[str, Listing],
-        purpose: Purpose = Purpose.REPLACE,
-    ) -> Copy | None:
-        offers = (
-            Offer(
-                store,
-                drawbacks=(self.shunned.get(store, 0),),
-                room_bytes=space.room_bytes[purpose] - self._planned_bytes[store],
-                load=self._planned[store] + len(listings[store].sound),
-            )
-            for store, space in self.spaces.items()
-            if store in listings
-        )
-        size_bytes = self.size_of(blob_slot(blob))
-        for target in place(self.members, 1, offers, size_bytes, beside=staying):
-            self._planned[target] += 1
-            self._planned_bytes[target] += size_bytes
-            return Copy(blob, source, target, size_bytes, purpose)
-        return None
+from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, blob_slot
 
 
 @dataclass
@@ -73,7 +19,7 @@ class Repairs:
     copies: list[Copy] = field(default_factory=list)
     """Those that restore a second copy come first. Audit again afterwards."""
     at_risk: bool = False
-    """Some record is down to one machine."""
+    """Some record is down to one machine, or to one rack when it could be in two."""
     short: int = 0
     """Records that have one copy, or copies beside the workers, and nowhere to put another."""
     lacks_room: bool = False
@@ -86,13 +32,16 @@ class Repairs:
     """Slots with no sound copy on any store that answered, and another that did not."""
     unfound: list[str] = field(default_factory=list)
     """Those of them whose holders all answered. A silent store may have a copy that no record names yet."""
+    in_one_rack: bool = False
+    """Another rack answers, but takes no copy just now."""
     unproven: bool = False
     """Some of the plan was put off."""
 
     @property
     def whole(self) -> bool:
         """After the drops, nothing is left to do."""
-        return not (self.copies or self.short or self.waiting or self.lost or self.unreachable or self.unproven)
+        lacks_copies = self.short or self.waiting or self.lost or self.unreachable or self.in_one_rack
+        return not (self.copies or lacks_copies or self.unproven)
 
     def relied_on(self, records: Mapping[str, Record]) -> set[str]:
         """The blobs that lose a copy, and the slices that get a new holder, whose copy any worker could have made."""
@@ -112,19 +61,6 @@ class Repairs:
             dropped[:] = [blob for blob in dropped if blob_slot(blob) not in slots]
 
 
-def layout_of(summaries: Mapping[str, str], stores: Membership, ended: bool) -> str:
-    """A digest of all that a plan depends on, besides the records. `summaries` has each store's for one scan."""
-    held = (f"{s}@{stores.machine_of(s)}@{stores[s].zone}={summary}" for s, summary in summaries.items() if summary)
-    return summary_of([str(ended), *held])[:16]
-
-
-def has_layout(header: Header, answers: Mapping[str, Mapping[str, str]], stores: Membership) -> bool:
-    """By these stores' summaries. One that ran out of time has left out the last scans, and those do not match."""
-    summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
-    readable = {store: summary for store, summary in summaries.items() if summary != UNREADABLE}
-    return header.layout == layout_of(readable, stores, header.ended)
-
-
 def holders_lacking(records: Mapping[str, Record], listings: Mapping[str, Listing]) -> set[str]:
     """Those that a record names, and that do not list a sound copy of it."""
     return {
@@ -137,10 +73,10 @@ def holders_lacking(records: Mapping[str, Record], listings: Mapping[str, Listin
 
 def spare_manifest(listings: Mapping[str, Listing]) -> Record | None:
     """The one to look after while the header names none, so that a backup of the stores always has one."""
-    holders = defaultdict[str, list[str]](list)
+    holders, prefix = defaultdict[str, list[str]](list), blob_name(MANIFEST_SLOT, "")
     for store, listing in listings.items():
         for blob in listing.sound:
-            if blob_slot(blob) == MANIFEST_SLOT:
+            if blob.startswith(prefix):
                 holders[blob.rpartition(".")[2]].append(store)
     best = max(holders, key=lambda digest: (len(holders[digest]), digest), default=None)
     return Record(best, tuple(holders[best])) if best else None
@@ -154,83 +90,162 @@ def plan_repairs(
     draining: Collection[str] = (),
     awaited: Collection[str] = (),
     running: bool = False,
+    balancing: bool = False,
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
     Slices move to the tier once their scan has ended, and everything moves off stores that are `draining`. Copies on
     the silent stores that are `awaited` are not made again. A scan that is `running` may pass the high-water mark.
+    With `balancing`, copies are also made on emptier stores, and the next plan drops those on the fuller ones.
     """
-
-    def must_leave(store: str) -> bool:
-        return store in draining or (ended and stores[store].zone != "tier")
-
-    def as_keeper(store: str, record: Record) -> Offer:
-        fill = targets.spaces[store].fill if store in targets.spaces else 0
-        is_new = store not in record.holders
-        return Offer(store, (store in draining, stores[store].zone != "tier", fill + is_new * _MUCH_FULLER))
-
-    repairs, moves, stores = Repairs(), list[Copy](), targets.members
-    homes = stores.machines(targets.spaces.keys() & listings)
-    found: defaultdict[str, list[str]] = defaultdict(list)
-    for store, listing in listings.items():
-        for blob in listing.sound:
+    plan = _Plan(listings, targets, ended, draining, awaited, running, balancing)
+    slots = plan.slots_out_of_order(records)
+    held = {store: _of_slots(listing.sound | listing.damaged, slots) for store, listing in listings.items()}
+    found = defaultdict[str, list[str]](list)
+    for store, blobs in held.items():
+        for blob in listings[store].sound.intersection(blobs):
             found[blob].append(store)
-    keepers, silent = dict[str, tuple[str, list[str]]](), stores.keys() - listings.keys()
-    for slot, record in records.items():
-        blob = blob_name(slot, record.digest)
-        kept = place(stores, 2, [as_keeper(store, record) for store in found[blob]])
-        if len(kept) == 2:
-            keepers[slot] = blob, kept
-        if not kept:
-            if not silent.isdisjoint(record.holders):
-                repairs.unreachable.append(slot)
-            elif any(
-                stores[store].zone == "tier" or slot.startswith("slices/") for store in silent.difference(draining)
-            ):
-                repairs.unreachable.append(slot)
-                repairs.unfound.append(slot)
+    wanted = {slot: blob_name(slot, record.digest) for slot, record in records.items() if slot in slots}
+    keepers = {slot: plan.keep(slot, records[slot], found[blob]) for slot, blob in wanted.items()}
+    # With no record yet, a copy may be one whose commit is under way. So it leaves a draining store like a saved one.
+    unrecorded = {blob for store in held if store in draining for blob in held[store] if blob_slot(blob) not in records}
+    moved = {blob for blob in sorted(unrecorded) if not ended and found[blob] and plan.has_moved(blob, found[blob])}
+    plan.repairs.copies += plan.moves
+
+    for store, blobs in held.items():
+        for blob in sorted(blobs):
+            is_wanted = blob == wanted.get(slot := blob_slot(blob))
+            if len(kept := keepers.get(slot, [])) == 2:
+                needless = not is_wanted or store not in kept
             else:
-                repairs.lost.append(slot)
-            continue
+                needless = (ended and not is_wanted) or (blob in moved and store in draining)
+            if needless:
+                plan.repairs.drops[store].append(blob)
+    return plan.repairs
+
+
+def _of_slots(blobs: set[str], slots: set[str]) -> list[str]:
+    return [blob for blob in blobs if blob_slot(blob) in slots] if slots else []
+
+
+@dataclass
+class _Plan:
+    listings: Mapping[str, Listing]
+    targets: Targets
+    ended: bool
+    draining: Collection[str]
+    awaited: Collection[str]
+    running: bool
+    balancing: bool
+
+    def __post_init__(self) -> None:
+        self.repairs, self.moves, self.members = Repairs(), list[Copy](), self.targets.members
+        self._silent, self._tier = self.members.keys() - self.listings.keys(), set(self.members.in_zone("tier"))
+        self._machines_in_use = self.members.machines(self.targets.spaces.keys() & self.listings)
+        self._racks_listed = self.members.racks(self._tier.intersection(self.listings))
+
+    def slots_out_of_order(self, records: Mapping[str, Record]) -> set[str]:
+        """Nearly all are just where they belong. Operations on sets pass over those, at a fraction of the cost."""
+        by_holders, expected, odd = (
+            defaultdict[tuple[str, ...], list[str]](list),
+            defaultdict[str, set[str]](set),
+            set(),
+        )
+        for slot, record in records.items():
+            by_holders[record.holders].append(blob_name(slot, record.digest))
+        for holders, blobs in by_holders.items():
+            staying = [store for store in holders if store in self.listings and not self._must_leave(store)]
+            if self.balancing or len(holders) != 2 or self.members.racks(staying) != 2:
+                odd.update(blobs)
+            for store in holders:
+                expected[store].update(blobs)
+        for store, listing in self.listings.items():
+            odd |= (listing.sound ^ expected[store]) | listing.damaged
+        return set(map(blob_slot, odd))
+
+    def keep(self, slot: str, record: Record, found: list[str]) -> list[str]:
+        """Chooses up to two of the stores that have a sound copy, and plans any further one."""
+        repairs, blob = self.repairs, blob_name(slot, record.digest)
+        if not (kept := place(self.members, 2, [self._as_keeper(store, record) for store in found])):
+            self._miss(slot, record)
+            return kept
         if not set(kept) <= set(record.holders):
             repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
-        staying = [store for store in kept if not must_leave(store)]
-        holders = repairs.holders.get(slot, record.holders)
-        if len(kept) == len(staying) == 1 and any(store in awaited and store not in listings for store in holders):
-            repairs.waiting += 1
-        elif len(staying) < 2:
-            repairs.at_risk |= len(kept) < 2
-            if len(kept) == 2:  # Slices that are on their way to the tier had their room there from admission.
-                purpose = Purpose.MOVE if all(stores[s].zone == "tier" for s in kept) else Purpose.REPLACE
-            elif staying and not running and not silent.difference(draining).isdisjoint(holders):
-                purpose = Purpose.STAND_IN
-            else:
-                purpose = Purpose.REPLACE
-            if copy := targets.next_copy(blob, kept[0], staying, listings, purpose):
-                (repairs.copies if len(kept) < 2 else moves).append(copy)
-            else:
-                repairs.short += 1
-                repairs.lacks_room |= len(kept) < 2 and homes > 1
+        staying = [store for store in kept if not self._must_leave(store)]
+        if len(kept) == 1:
+            self._restore(blob, kept[0], staying, self._silent.intersection(repairs.holders.get(slot, record.holders)))
+        elif len(staying) < 2:  # Slices that are on their way to the tier had their room there from admission.
+            purpose = Purpose.MOVE if self._tier.issuperset(kept) else Purpose.REPLACE
+            repairs.short += not self._move(self.targets.next_copy(blob, kept[0], staying, self.listings, purpose))
+        elif self._tier.issuperset(kept) and self.members.racks(kept) == 1 < self._racks_listed:
+            self._spread(blob, kept)
+        elif self.balancing and len(found) == 2 and slot != MANIFEST_SLOT and self.targets.spaces.keys() >= {*kept}:
+            self._even_out(blob, kept)
+        return kept
 
-    # With no record yet, a copy may be one whose commit is under way. So it leaves a draining store like a saved one.
-    moved: set[str] = set()
-    for blob in sorted({b for s in listings if s in draining for b in listings[s].sound | listings[s].damaged}):
-        if not ended and blob_slot(blob) not in records and found[blob]:
-            staying = place(stores, 2, [Offer(store) for store in found[blob] if store not in draining])
-            if len(staying) >= 2:
-                moved.add(blob)
-            elif copy := targets.next_copy(blob, (staying or found[blob])[0], staying, listings):
-                moves.append(copy)
-    repairs.copies += moves
+    def has_moved(self, blob: str, found: list[str]) -> bool:
+        staying = place(self.members, 2, [Offer(store) for store in found if store not in self.draining])
+        if len(staying) < 2:
+            self._move(self.targets.next_copy(blob, (staying or found)[0], staying, self.listings))
+        return len(staying) == 2
 
-    for store, listing in listings.items():
-        for blob in sorted(listing.sound | listing.damaged):
-            slot = blob_slot(blob)
-            if slot in keepers:
-                needless = blob != keepers[slot][0] or store not in keepers[slot][1]
-            else:
-                wanted = slot in records and blob == blob_name(slot, records[slot].digest)
-                needless = (ended and not wanted) or (blob in moved and store in draining)
-            if needless:
-                repairs.drops[store].append(blob)
-    return repairs
+    def _must_leave(self, store: str) -> bool:
+        return store in self.draining or (self.ended and store not in self._tier)
+
+    def _as_keeper(self, store: str, record: Record) -> Offer:
+        fill = space.fill if (space := self.targets.spaces.get(store)) else 0
+        faults = store in self.draining, store not in self._tier
+        return Offer(store, faults, cost=fill + MUCH_FULLER * (store not in record.holders))
+
+    def _miss(self, slot: str, record: Record) -> None:
+        could_have_it = self._silent if slot.startswith("slices/") else self._silent & self._tier
+        if not self._silent.isdisjoint(record.holders):
+            self.repairs.unreachable.append(slot)
+        elif could_have_it.difference(self.draining):
+            self.repairs.unreachable.append(slot)
+            self.repairs.unfound.append(slot)
+        else:
+            self.repairs.lost.append(slot)
+
+    def _restore(self, blob: str, source: str, staying: list[str], silent_holders: set[str]) -> None:
+        if staying and not silent_holders.isdisjoint(self.awaited):
+            self.repairs.waiting += 1
+            return
+        self.repairs.at_risk = True
+        stands_in = staying and not self.running and silent_holders.difference(self.draining)
+        purpose = Purpose.STAND_IN if stands_in else Purpose.REPLACE
+        if copy := self.targets.next_copy(blob, source, staying, self.listings, purpose):
+            self.repairs.copies.append(copy)
+        else:
+            self.repairs.short += 1
+            self.repairs.lacks_room |= self._machines_in_use > 1
+
+    def _spread(self, blob: str, kept: list[str]) -> None:
+        def is_in_another_rack(store: str) -> bool:
+            return self.members.racks([store, *kept]) == 2
+
+        if self._move(self.targets.next_copy(blob, kept[0], kept, self.listings, Purpose.MOVE, is_in_another_rack)):
+            self.repairs.at_risk = True
+        else:
+            self.repairs.in_one_rack = True
+
+    def _even_out(self, blob: str, kept: list[str]) -> None:
+        """The fuller keeper is relieved if it can be, and otherwise the other. The copies stay in as many racks."""
+        fill_of, racks = self.targets.fill_of, self.members.racks
+
+        def relieve(leaving: str, staying: str) -> bool:
+            def will_do(store: str) -> bool:
+                return fill_of(store) < fill_of(leaving) - EVEN and racks([store, staying]) == racks(kept)
+
+            if copy := self.targets.next_copy(blob, leaving, [staying], self.listings, Purpose.MOVE, will_do):
+                self.targets.will_leave(leaving, copy.size_bytes)
+            return self._move(copy)
+
+        emptier, fuller = sorted(kept, key=fill_of)
+        if not relieve(fuller, emptier):
+            relieve(emptier, fuller)
+
+    def _move(self, copy: Copy | None) -> bool:
+        if copy:
+            self.moves.append(copy)
+        return bool(copy)

@@ -13,6 +13,11 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 
 _HIGH_WATER = 0.9
+UNEVEN, EVEN, MUCH_FULLER = 0.1, 0.06, 0.03
+"""Differences in fill. Data begins to move at the first, and stops at the second.
+
+A surplus copy leaves the fullest store from the third on. Below that, new holders are not worth a new manifest.
+"""
 
 
 class Purpose(enum.Enum):
@@ -29,6 +34,7 @@ class Space:
     room_bytes: Mapping[Purpose, float]
     fill: float = 0
     """The used share of its disk."""
+    total_bytes: float = 0
 
 
 def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
@@ -53,5 +59,5 @@ def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
                 Purpose.MOVE: left_by(reserved.running_bytes + reserved.stalled_bytes, free_bytes) - above_mark_bytes,
             }
             fill = 1 - store.free_bytes / report.total_bytes if report.total_bytes else 0
-            spaces[store.node.name] = Space(room_bytes, fill)
+            spaces[store.node.name] = Space(room_bytes, fill, report.total_bytes)
     return spaces

@@ -1,0 +1,84 @@
+"""Copies get into two racks, and the stores' fills even out."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.stage import config
+from tests.coordinator.world import in_no_time, world_of
+
+
+@in_no_time
+async def test_what_a_lost_rack_had_is_made_again_in_two_others():
+    world = await world_of(stores=6, racks=3, repair_after_s=5)
+    await world.run_scans(5)
+    world.stop("s0", "s3")
+    await world.until(lambda: world.copies() == {2})
+    for store in ("s0", "s3"):
+        world.disks.held[store].clear()
+    assert world.racks() == {2}
+
+
+@in_no_time
+async def test_copies_that_were_saved_in_one_of_two_racks_are_left_alone_until_the_other_is_back():
+    world = await world_of(stores=4, racks=2)
+    world.stop("s0", "s2")
+    await asyncio.sleep(4)
+    await world.run_scans(3)
+    await world.come_to_rest()
+    listings = world.disks.calls["list_blobs"]
+    await asyncio.sleep(10)
+    assert world.racks() == {1} and world.disks.calls["list_blobs"] == listings
+    world.start("s0")
+    await asyncio.sleep(0.3)
+    await world.until(lambda: not world.farm.upkeep.repairs_pending)
+    assert world.racks() == world.copies() == {2}
+
+
+@in_no_time
+async def test_old_scans_spread_when_a_cluster_is_given_racks():
+    world = await world_of(stores=4)
+    await world.run_scans(3)
+    await world.come_to_rest()
+    world.config = config(stores=4, racks=2)
+    world.disks.members = world.config.membership
+    assert world.racks() == {1, 2}
+    await world.take_over()
+    await world.come_to_rest()
+    assert world.racks() == world.copies() == {2}
+
+
+async def with_one_store_empty(fill, **fields):
+    world = await world_of(**fields)
+    await world.drain("s0")
+    while max(world.fills()) < fill:
+        await world.send(world.open(angles=60))
+    await world.come_to_rest()
+    await world.drain("s0", False)
+    return world
+
+
+@pytest.mark.parametrize(("stores", "racks"), [(3, 0), (4, 2), (6, 3)])
+@in_no_time
+async def test_fills_even_out_with_no_copy_to_spare_and_no_moment_of_risk(stores, racks):
+    world = await with_one_store_empty(0.6, stores=stores, racks=racks)
+
+    def is_even():
+        assert min(world.racks()) >= 2 and not world.farm.upkeep.repairs_pending
+        return max(world.fills()) - min(world.fills()) < 0.1
+
+    await world.until(is_even)
+    await world.come_to_rest()
+    assert is_even() and world.copies() == {2}
+    assert world.disks.calls["copy"] < 1.3 * sum(map(len, world.disks.held["s0"].values()))
+
+
+@in_no_time
+async def test_racks_that_can_never_get_even_are_left_in_peace():
+    world = await world_of(stores=3, racks=2)
+    await world.send(world.open(angles=400))
+    await asyncio.sleep(10)
+    calls = world.disks.calls.copy()
+    await asyncio.sleep(20)
+    assert max(world.fills()) - min(world.fills()) > 0.1
+    assert world.disks.calls["list_blobs"] == calls["list_blobs"] and not calls["copy"]

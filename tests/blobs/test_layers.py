@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import DamagedError
-from slicefarm.blobs.parts import above, base_of, joint_index, renamed
+from slicefarm.blobs.parts import Split, above, joint_index, renamed
 from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import rounded
@@ -37,7 +37,7 @@ def assert_adds_up(tops):
     index = blob_format.verify(name, read_at)
     assert name == pack_slice("slices/7", *tops[-1]).name
     assert saved(unpack_slice(name, blob)) == b"".join(blob_format.unpack(name, read_at, index)) == file
-    assert [base_of(layer.name, layer.blob) for layer in layers] == [None, *(layer.name for layer in layers[:-1])]
+    assert [Split.of(layer.name, layer.blob).base for layer in layers] == ["", *(layer.digest for layer in layers[:-1])]
     for top, layer in zip(tops[:-1], layers, strict=False):
         head, start = above(name, read_at, index, layer.digest)
         upper = head + blob[start:]

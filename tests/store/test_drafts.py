@@ -5,7 +5,7 @@ import pytest
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.errors import Problem
-from slicefarm.store.joining.drafts import Draft
+from slicefarm.store.joining.drafts import Draft, Ends
 from tests.store.test_disk import blobs_of, held, restarted, used_bytes
 
 NAME = "slices.7.abc"
@@ -21,19 +21,19 @@ def disk(tmp_path):
 
 @pytest.fixture
 def draft(disk):
-    (draft := Draft(disk, "5c", 2_000_000)).append(BLOB[30:700_000])
+    Draft.append({(draft := Draft(disk, "5c", 2_000_000)): BLOB[30:700_000]})
     return draft
 
 
 @pytest.mark.parametrize("cuts", [(1, 2, 3), (30, 4126, 8222), (4090, 600_000, 600_001), (65536, 70_000, len(BLOB))])
 def test_a_draft_becomes_an_ordinary_blob_whatever_is_written_or_listed_meanwhile(disk, tmp_path, cuts):
     (head, middle, tail), draft = cuts, Draft(disk, "5c", 2_000_000)
-    draft.append(BLOB[head:middle])
+    Draft.append({draft: BLOB[head:middle]})
     disk.write("5c", later := blobs_of([2]))
     assert disk.names("5c", reread=True) == {*OTHER, *later}
-    draft.append(memoryview(BLOB)[middle:tail])
+    Draft.append({draft: memoryview(BLOB)[middle:tail]})
     assert draft.read_at(10**7, 1) == BLOB[head + 1 : tail]
-    draft.commit(NAME, BLOB[:head], BLOB[tail:])
+    Draft.commit({draft: Ends(NAME, BLOB[:head], BLOB[tail:])})
     draft.abandon()
     assert held(disk) == held(restarted(tmp_path)) == OTHER | later | {NAME: BLOB}
     (tmp_path / "blobs/5c/index").unlink()
@@ -56,7 +56,7 @@ def test_an_unfinished_draft_leaves_nothing(disk, draft, tmp_path, restarts):
 
 def test_a_draft_outlives_the_last_blob_of_its_pack(disk, draft):
     disk.drop("5c", list(OTHER), disk.listing("5c").ticket)
-    draft.commit(NAME, BLOB[:30], BLOB[700_000:])
+    Draft.commit({draft: Ends(NAME, BLOB[:30], BLOB[700_000:])})
     assert held(disk) == {NAME: BLOB}
 
 
@@ -69,7 +69,7 @@ def test_a_pack_that_stayed_only_for_a_draft_goes_with_it(disk, draft):
 
 def test_a_sound_copy_is_not_replaced_by_a_draft(disk, draft, tmp_path):
     disk.write("5c", first := blobs_of([7]))
-    draft.commit(NAME, BLOB[:30], BLOB[700_000:])
+    Draft.commit({draft: Ends(NAME, BLOB[:30], BLOB[700_000:])})
     assert held(disk) == OTHER | first and used_bytes(tmp_path) < 30_000
 
 
@@ -79,10 +79,10 @@ def test_a_draft_whose_bytes_are_gone_is_never_committed(disk, draft, tmp_path, 
         "erased": lambda: disk.erase("5c"),
         "removed": lambda: shutil.rmtree(tmp_path / "blobs/5c"),
         "abandoned": draft.abandon,
-        "too large": lambda: draft.append(bytes(1_200_000)),
+        "too large": lambda: Draft.append({draft: bytes(1_200_000)}),
     }[loss]()
     disk.write("5c", OTHER)
     with pytest.raises(Problem):
-        draft.commit(NAME, BLOB[:30], BLOB[700_000:])
+        Draft.commit({draft: Ends(NAME, BLOB[:30], BLOB[700_000:])})
     assert disk.names("5c") == set(OTHER)
     assert not disk.complaints.recent

@@ -17,7 +17,7 @@ from checker.lab.disks import Volume
 from checker.lab.system import PRIVATE, why_unprivileged
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.errors import Problem
-from slicefarm.store.joining.drafts import Draft
+from slicefarm.store.joining.drafts import Draft, Ends
 from slicefarm.store.keeping.disk import Disk
 
 
@@ -43,8 +43,8 @@ def power_cuts(volume, cuts=8):
     def draft(disk):
         while True:
             blob, draft = blob_of(name := f"slices.{next(rows)}.abc"), Draft(disk, "5c", 1 << 20)
-            draft.append(blob[30 : len(blob) // 2])
-            draft.commit(name, blob[:30], blob[len(blob) // 2 :])
+            Draft.append({draft: blob[30 : len(blob) // 2]})
+            Draft.commit({draft: Ends(name, blob[:30], blob[len(blob) // 2 :])})
             kept.add(name)
 
     def drop(disk):

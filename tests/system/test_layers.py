@@ -87,7 +87,7 @@ def test_a_store_that_fails_between_the_layers_costs_no_slice_a_copy(farm, fault
     if fault == "paused":
         del farm.ingest[0]
     finish(farm, scan)
-    assert layered_rows(farm, scan) == (0 if fault == "all restarted" else ROWS)
+    assert layered_rows(farm, scan) == ROWS
     farm.kill("store-1")
     farm.check(scan)
 

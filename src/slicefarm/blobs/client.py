@@ -1,7 +1,5 @@
 """Requests to stores, which are named as in the configuration."""
 
-import asyncio
-import contextlib
 import functools
 from collections.abc import Mapping
 from typing import TypeVar
@@ -9,9 +7,9 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from slicefarm.blobs.batches import BlobBatch
+from slicefarm.blobs.batches import MOST_BLOBS, BlobBatch
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.parts import KIND
+from slicefarm.blobs.parts import JOINS, KIND, NO_DRAFT, Kept
 from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
@@ -94,20 +92,31 @@ class Stores:
         self, store: str, peer: str, scan_id: str, parts: Mapping[str, Bytes], priority: Priority
     ) -> list[tuple[str, ...]]:
         """Last parts. Returns the two stores that synced each slice, which are none if it was refused."""
-        return await self._put_each("joins", store, peer, scan_id, parts, priority)
+        return await self._put_each(JOINS, store, peer, scan_id, parts, priority)
 
     async def _put_each(
         self, route: str, store: str, peer: str, scan_id: str, parts: Mapping[str, Bytes], priority: Priority
     ) -> list[tuple[str, ...]]:
-        async def put(name: str) -> tuple[str, ...]:
-            with contextlib.suppress(Problem):
-                answer = await self.put(store, f"/{route}/{scan_id}/{name}?peer={peer}", parts[name], priority)
-                return _decoded(store, answer, tuple[str, ...])
-            return ()
-
-        if not any(holders := await asyncio.gather(*map(put, parts))):
-            raise unavailable(f"{store} took none of the parts.")
+        holders, items = list[tuple[str, ...]](), list(parts.items())
+        for some in (dict(items[first : first + MOST_BLOBS]) for first in range(0, len(items), MOST_BLOBS)):
+            answers = await self.send_parts(route, store, scan_id, some, f"?peer={peer}", priority)
+            holders += [kept.holders for kept in answers]
+        if not any(holders):
+            raise Problem(503, NO_DRAFT, f"{store} and its peer lack the earlier parts.")
         return holders
+
+    async def send_parts(
+        self,
+        route: str,
+        store: str,
+        scan_id: str,
+        parts: Mapping[str, Bytes],
+        query: str = "",
+        priority: Priority | None = None,
+    ) -> list[Kept]:
+        batch = BlobBatch.of(parts)
+        answer = await self.put(store, f"/{route}/{scan_id}/{batch.label}{query}", batch.body, priority)
+        return _decoded(store, answer, list[Kept])
 
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
         await self.put(store, f"/previews/{scan_id}/{name}", blob)

@@ -7,8 +7,8 @@ names its base by content. A slice's last part has the slice's own digest.
 import itertools
 import struct
 from collections.abc import Sequence
-from dataclasses import replace
-from typing import Final
+from dataclasses import dataclass, replace
+from typing import Final, NamedTuple
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import CHECKSUM_BYTES, Bytes, DamagedError, Index, ReadAt
@@ -18,8 +18,65 @@ from slicefarm.blobs.strips import Image
 
 KIND: Final = "layers"
 """Readers know parts by this word, whatever their form."""
+JOINS: Final = "joins"
+"""The route of last parts. That of early ones is `KIND`."""
+NO_DRAFT = "no_draft"
+"""The code of a 503 for parts that must be sent again from their rows' first."""
 BASE_HEADER = "Slicefarm-Base"
 """With it, a reader of a packed slice names the last part that it has, and may get only those after it."""
+
+
+class Kept(NamedTuple):
+    """A store's answer for one part."""
+
+    holders: tuple[str, ...] = ()
+    top: str = ""
+    """If it was refused: the digest of the last part that the store has of that row."""
+
+
+class Piece(NamedTuple):
+    """A part as small as it can be, without its bytes."""
+
+    base: str
+    digest: str
+    sizes: tuple[int, ...]
+    """Of its blocks."""
+
+
+@dataclass(frozen=True, eq=False)
+class Split:
+    """A part as it travels, which may be several pieces that were joined."""
+
+    name: str
+    row: int
+    blob: Bytes
+    index: Index
+    pieces: Sequence[Piece]
+
+    @classmethod
+    def of(cls, name: str, blob: Bytes) -> "Split":
+        """Raises `DamagedError` unless it is a part."""
+        (_, row, digest), index = name.split("."), blob_format.read_index(name, read_at := blob_format.in_memory(blob))
+        bases, sizes = list[str](), list[list[int]]()
+        for place, (start, stop) in enumerate(itertools.pairwise(index.offsets)):
+            if (base := _base(name, read_at, index, place)) is not None and [base] != bases[-1:]:
+                bases.append(base)
+                sizes.append([])
+            if not bases or not is_part(name):
+                raise DamagedError(f"{name} is no part of a slice")
+            sizes[-1].append(stop - start)
+        return cls(name, int(row), blob, index, list(map(Piece, bases, [*bases[1:], digest], map(tuple, sizes))))
+
+    @property
+    def base(self) -> str:
+        return self.pieces[0].base
+
+    @property
+    def digest(self) -> str:
+        return self.pieces[-1].digest
+
+    def tail(self, size: int) -> memoryview:
+        return memoryview(self.blob)[len(self.blob) - size :]
 
 
 class Assembly:
@@ -60,14 +117,6 @@ def renamed(name: str, kind: str, digest: str = "") -> str:
     return f"{kind}.{row}.{digest or own_digest}"
 
 
-def base_of(name: str, blob: Bytes) -> str | None:
-    """The name of the part before this one, if any. Raises `DamagedError` unless it is a part."""
-    read_at = blob_format.in_memory(blob)
-    if (digest := _base(name, read_at, blob_format.read_index(name, read_at), 0)) is None:
-        raise DamagedError(f"{name} is no part of a slice")
-    return renamed(name, KIND, digest) if digest else None
-
-
 def room_bytes(first: Index) -> int:
     """The most that this part and all later ones may take."""
     return FORMS[first.magic].room_bytes(first.offsets[-1], first.payload_bytes)
@@ -97,6 +146,13 @@ def above(name: str, read_at: ReadAt, index: Index, base: str) -> tuple[bytes, i
             later = replace(index, offsets=index.offsets[place:])
             return joint_index(renamed(name, KIND), [later]), later.offsets[0]
     return None
+
+
+def as_part(name: str, blob: Bytes, base: str) -> bytes:
+    """A joined slice's parts after the one with this digest, or else all of them."""
+    index = blob_format.read_index(name, read_at := blob_format.in_memory(blob))
+    head, start = above(name, read_at, index, base) or (joint_index(renamed(name, KIND), [index]), index.offsets[0])
+    return b"".join([head, memoryview(blob)[start:]])
 
 
 def _base(name: str, read_at: ReadAt, index: Index, place: int) -> str | None:

@@ -1,5 +1,6 @@
 """A store's loops. The headers in native/ describe them."""
 
+from collections.abc import Sequence
 from mmap import mmap
 from typing import TypeAlias
 
@@ -8,9 +9,9 @@ _Bytes: TypeAlias = bytes | bytearray | memoryview
 RING_TABLE_BYTES: int
 
 def append(
-    pack: bytes, pieces: list[_Bytes], offset: int, index: bytes, lines: bytes, lines_offset: int, direct: bool, /
+    pack: bytes, pieces: Sequence[_Bytes | int], offset: int, index: bytes, lines: bytes, lines_at: int, direct: bool, /
 ) -> None:
-    """It leaves Python only once. Raises `OSError`."""
+    """In the list of pieces, a number is the next one's offset. It leaves Python only once. Raises `OSError`."""
 
 def keep(ring: mmap, scan_id: str, name: str, blob: _Bytes, now_s: float, until_s: float, /) -> None: ...
 def gather(

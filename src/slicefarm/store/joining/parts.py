@@ -1,7 +1,7 @@
-"""Keeping slices' early parts in drafts on the disk, and making each draft an ordinary slice with the last part.
+"""Keeping slices' early parts on two stores, and making each row an ordinary slice with its last part.
 
-Early parts are no part of the commit rule, and a restart forgets them. The slice is synced on two machines like any
-other, but by then only its index and its last part remain to be written.
+Early parts are no part of the commit rule. The slice is synced on two machines like any other, but by then only its
+index and its last part remain to be written. Whichever of the two stores lacks earlier parts gets them from the other.
 """
 
 import asyncio
@@ -9,69 +9,71 @@ import contextlib
 import functools
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, replace
 
 from aiohttp import web
 
-from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import DamagedError, Index, ReadAt
-from slicefarm.blobs.parts import KIND, base_of, joint_index, renamed, room_bytes
-from slicefarm.blobs.protocol import SCAN_ID_PATTERN
+from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
+from slicefarm.blobs.parts import JOINS, KIND, Kept, Split
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response
-from slicefarm.store.joining.drafts import Draft
+from slicefarm.store.joining.stacks import Stacks
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.receiving.receiver import Receiver
+from slicefarm.store.receiving.receiver import BATCH_PATH, Receiver
 from slicefarm.store.saving.copies import CopyWriter
 
-_PATH = rf"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{KIND}\.[0-9]+\.[0-9a-f]+}}"
 _PEER_TIMEOUT_S = 2.0
 _UNUSED_S = 30.0
+_CATCH_UP_BYTES = 1 << 23
+"""About so much of what a peer lacks goes in one request."""
 _FREE_DISK_FACTOR = 10
 """Slices in parts take more room than admission has set aside, so a disk that is nearly full takes none."""
 
+_Answers = dict[Split, Kept]
 
-@dataclass(eq=False)
-class _Stack:
-    """One row's parts."""
 
-    draft: Draft | None = None
-    indexes: dict[str, Index] = field(default_factory=dict)
-    """By name, the lowest first."""
-    is_busy: bool = True
-    """A part is being added. If that fails, the stack stays so until it expires."""
-    touched_s: float = field(default_factory=time.monotonic)
+@dataclass(frozen=True)
+class _Batch:
+    scan_id: str
+    parts: list[Split]
+    route: str
 
-    def part(self, name: str) -> bytes:
-        """As it came. It blocks."""
-        assert self.draft
-        sizes = [index.offsets[-1] - index.offsets[0] for index in list(self.indexes.values())]
-        place = list(self.indexes).index(name)
-        return b"".join([joint_index(name, [self.indexes[name]]), self.draft.read_at(sizes[place], sum(sizes[:place]))])
+    @property
+    def blobs(self) -> dict[str, Bytes]:
+        return {part.name: part.blob for part in self.parts}
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(len(part.blob) for part in self.parts)
 
 
 class PartService:
-    """Workers name a `peer` for the second copy, which may be empty. A store that passes a part on names none."""
+    """Workers name a `peer` for the second copy, which may be empty. A store that sends that copy names none."""
 
     def __init__(self, name: str, disk: Disk, writer: CopyWriter, receiver: Receiver, stores: Stores) -> None:
+        """It finds the drafts of the last process, so nothing else may have used the disk yet."""
         self._name, self._disk, self._writer, self._receiver, self._stores = name, disk, writer, receiver, stores
-        self._stacks: dict[_Stack, str] = {}
-        """Each with its scan's id."""
-        self._by_part: dict[tuple[str, str], _Stack] = {}
+        self._scans: dict[str, Stacks] = {}
+        self._notes, self._held_bytes = disk.folder / "drafts", 0
+        with contextlib.suppress(OSError):
+            self._notes.mkdir(exist_ok=True)
+            for notes in self._notes.iterdir():
+                self._stacks(notes.name).recover()
 
     def routes(self) -> list[web.RouteDef]:
-        return [route("PUT", f"/{KIND}" + _PATH, self._keep), route("PUT", "/joins" + _PATH, self._join)]
+        return [route("PUT", f"/{way}{BATCH_PATH}", functools.partial(self._put, way)) for way in (KIND, JOINS)]
 
     @contextlib.contextmanager
     def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         """Like that of a `BlobSource`, for an early part."""
-        if not (stack := self._by_part.get((scan_id, name))):
+        if not (stacks := self._scans.get(scan_id)):
             raise NoCopyError(name)
-        blob = functools.cache(lambda: stack.part(name))
+        _, row, digest = name.split(".")
+        blob = functools.cache(lambda: stacks.early_part(int(row), digest))
         try:
             yield lambda size, offset: memoryview(blob())[offset : offset + size]
         except (Problem, DamagedError) as error:
@@ -81,90 +83,118 @@ class PartService:
         """Gives back the room of the parts that no slice has used, once their scan is over."""
         while True:
             await asyncio.sleep(1)
-            for stack, scan_id in list(self._stacks.items()):
-                if time.monotonic() - stack.touched_s > _UNUSED_S and not is_active(scan_id):
-                    self._forget(scan_id, stack)
+            self._held_bytes = sum(stacks.held_bytes for stacks in self._scans.values())
+            for scan_id, stacks in list(self._scans.items()):
+                if time.monotonic() - stacks.touched_s > _UNUSED_S and not is_active(scan_id):
+                    del self._scans[scan_id]
                     with contextlib.suppress(Problem):
-                        await self._writer.on_disk(stack.draft.abandon, 0) if stack.draft else None
+                        await self._writer.on_disk(stacks.close, 0)
 
-    async def _keep(self, request: Request) -> web.Response:
-        """Answers with the stores that have this part and all below it."""
-        async with self._receiver.receiving(request) as (scan_id, part):
-            held_bytes = len(part.body) + sum(stack.draft.size for stack in self._stacks if stack.draft)
-            if _FREE_DISK_FACTOR * held_bytes > self._disk.last_free_bytes:
-                raise unavailable("This store has no room for early parts.")
-            peer, (stack, index) = self._peer(request), self._take(scan_id, part)
-            if part.label in stack.indexes:
-                raise unavailable(f"{part.label} is in the draft already.")
+    async def _put(self, way: str, request: Request) -> web.Response:
+        """Answers for each part."""
+        async with self._receiver.receiving(request) as (scan_id, blobs):
+            batch, peer = _Batch(scan_id, _split(blobs), way), self._peer(request)
+            if "peer" in request.query:
+                answers = await self._write_two(batch, peer, may_pass=bool(peer) and "passed" not in request.query)
+            else:
+                answers = await self._write_here(batch)
+        return message_response([answers.get(part, Kept()) for part in batch.parts])
 
-            def append() -> None:
-                stack.draft = stack.draft or Draft(self._disk, scan_id, room_bytes(index))
-                stack.draft.append(memoryview(part.body)[index.offsets[0] :])
-
-            await self._writer.on_disk(append, len(part.body))
-            stack.indexes[part.label], stack.is_busy, holders = index, False, [self._name]
-            self._by_part[scan_id, part.label] = stack
-            if peer:
-                with contextlib.suppress(Problem, TimeoutError):
-                    async with asyncio.timeout(_PEER_TIMEOUT_S):
-                        await self._stores.put(peer, request.path, part.body)
-                    holders.append(peer)
-        return message_response(holders)
-
-    async def _join(self, request: Request) -> web.Response:
-        """Answers with the stores that synced the slice. The peer gets the last part, and any other store all."""
-        async with self._receiver.receiving(request) as (scan_id, last):
-            peer, (stack, index), name = self._peer(request), self._take(scan_id, last), renamed(last.label, "slices")
-            if not (draft := stack.draft):
-                raise invalid(f"{last.label} lies on no other part.")
-            early_bytes, tail = draft.size, memoryview(last.body)[index.offsets[0] :]
-            head = joint_index(name, [*stack.indexes.values(), index])
-
-            @functools.cache
-            def whole() -> BlobBatch:
-                try:
-                    return BlobBatch.checked(name, b"".join([head, draft.read_at(early_bytes, 0), tail]))
-                except DamagedError as error:
-                    raise unavailable(f"An early part was lost: {error}.") from error
-
-            async def write(store: str) -> None:
-                if store == self._name:
-                    await self._writer.on_disk(lambda: draft.commit(name, head, tail), len(tail))
-                    return self._forget(scan_id, stack)
-                with contextlib.suppress(Problem):
-                    if store == peer:
-                        await self._stores.put(peer, request.path, last.body)
-                        return None
-                return await self._stores.put_copy(store, scan_id, await self._writer.on_disk(whole, 0))
-
-            if "peer" not in request.query:
-                await write(self._name)
-                return message_response([self._name])
-            self._writer.packed.append((scan_id, True, 1, early_bytes))  # A whole slice has about as many.
-            return message_response(await self._writer.on_two(write, len(tail), peer))
-
-    def _take(self, scan_id: str, part: BlobBatch) -> tuple[_Stack, Index]:
-        """The stack that this part goes on, for this caller alone, and the part's index."""
+    async def _write_two(self, batch: _Batch, peer: str, may_pass: bool) -> _Answers:
+        """What this store cannot do is passed to the peer, which may have the earlier parts."""
+        stacks, write = self._stacks(batch.scan_id), self._join if batch.route == JOINS else self._keep
+        own = replace(batch, parts=[part for part in batch.parts if stacks.can_take(part, batch.route == JOINS)])
         try:
-            base = base_of(part.label, part.body)
-        except DamagedError as error:
-            raise invalid(f"{error}.") from error
-        if not base:
-            stack = _Stack()
-        elif (found := self._by_part.get((scan_id, base))) and not found.is_busy and list(found.indexes)[-1] == base:
-            stack = found
-        else:
-            raise unavailable(f"This store has no draft that ends with {base}.")
-        stack.is_busy, stack.touched_s, self._stacks[stack] = True, time.monotonic(), scan_id
-        return stack, blob_format.read_index(part.label, blob_format.in_memory(part.body))
+            answers = await write(own, peer) if own.parts else {}
+        except Problem:
+            if not may_pass:
+                raise
+            answers = {}
+        rest = replace(batch, parts=[part for part in batch.parts if not answers.get(part, Kept()).holders])
+        if rest.parts and may_pass and not self._stores.is_down(peer):
+            query = f"?peer={self._name}&passed=1"
+            passed = await self._stores.send_parts(batch.route, peer, batch.scan_id, rest.blobs, query)
+            answers.update(zip(rest.parts, passed, strict=True))
+        return answers
 
-    def _forget(self, scan_id: str, stack: _Stack) -> None:
-        self._stacks.pop(stack, None)
-        for name in stack.indexes:
-            if self._by_part.get((scan_id, name)) is stack:
-                del self._by_part[scan_id, name]
+    async def _keep(self, batch: _Batch, peer: str) -> _Answers:
+        """One store is enough for an early part."""
+        there = _Answers()
+
+        async def copy() -> None:
+            with contextlib.suppress(Problem, TimeoutError):
+                async with asyncio.timeout(_PEER_TIMEOUT_S):
+                    await self._write_there(peer, batch, there) if peer and not self._stores.is_down(peer) else None
+
+        self._require_room(batch)
+        copying = asyncio.create_task(copy())
+        try:
+            here = await self._write_here(batch)
+            await copying
+        finally:
+            copying.cancel()
+        return {part: Kept(here[part].holders + there.get(part, Kept()).holders) for part in batch.parts}
+
+    async def _join(self, batch: _Batch, peer: str) -> _Answers:
+        async def write(store: str) -> None:
+            here = store == self._name
+            answers = await (self._write_here(batch) if here else self._write_there(store, batch, {}))
+            if any(kept.holders != (store,) for kept in answers.values()):
+                raise unavailable(f"{store} has lost some early parts.")
+
+        holders = await self._writer.on_two(write, batch.size_bytes, peer)
+        return dict.fromkeys(batch.parts, Kept(holders))
+
+    async def _write_here(self, batch: _Batch) -> _Answers:
+        stacks, are_last = self._stacks(batch.scan_id), batch.route == JOINS
+        if not are_last:
+            self._require_room(batch)
+            self._held_bytes += batch.size_bytes
+        synced = await self._writer.on_disk(lambda: stacks.add(batch.parts, are_last), batch.size_bytes)
+        if are_last and synced:
+            self._writer.packed.append((batch.scan_id, True, len(synced), sum(synced.values())))
+        return {part: Kept((self._name,)) if part in synced else Kept(top=stacks.top(part.row)) for part in batch.parts}
+
+    async def _write_there(self, store: str, batch: _Batch, answers: _Answers) -> _Answers:
+        """Fills in the answers as they come. A store that lacks earlier parts is then sent those too."""
+        stacks, send = self._stacks(batch.scan_id), functools.partial(self._stores.send_parts, batch.route, store)
+
+        def longer(parts: list[Split]) -> dict[str, Bytes]:
+            blobs = dict[str, Bytes]()
+            for part in parts:
+                if sum(map(len, blobs.values())) < _CATCH_UP_BYTES:
+                    blobs[part.name] = stacks.since(answers[part].top, part)
+            return blobs
+
+        answers.update(zip(batch.parts, await send(batch.scan_id, batch.blobs), strict=True))
+        behind = [part for part in batch.parts if part.base and not answers[part].holders]
+        while behind:
+            blobs = await self._writer.on_disk(functools.partial(longer, behind), 0)
+            answers.update(zip(behind, await send(batch.scan_id, blobs), strict=False))
+            behind = behind[len(blobs) :]
+        return answers
+
+    def _require_room(self, batch: _Batch) -> None:
+        if _FREE_DISK_FACTOR * (self._held_bytes + batch.size_bytes) > self._disk.last_free_bytes:
+            raise unavailable("This store has no room for early parts.")
+
+    def _stacks(self, scan_id: str) -> Stacks:
+        if scan_id not in self._scans:
+            self._scans[scan_id] = Stacks(self._disk, scan_id, self._notes / scan_id)
+        self._scans[scan_id].touched_s = time.monotonic()
+        return self._scans[scan_id]
 
     def _peer(self, request: web.Request) -> str:
         if (peer := request.query.get("peer", "")) and (peer == self._name or peer not in self._stores.members):
             raise invalid(f"{peer!r} is no peer of this store.")
         return peer
+
+
+def _split(batch: BlobBatch) -> list[Split]:
+    try:
+        parts = [Split.of(name, blob) for name, blob in batch.blobs.items()]
+    except DamagedError as error:
+        raise invalid(f"{error}.") from error
+    if len({part.row for part in parts}) < len(parts):
+        raise invalid("A request may have only one part of each row.")
+    return parts

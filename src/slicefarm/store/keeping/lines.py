@@ -84,14 +84,14 @@ def heading(label: str, offset: int, size: int) -> tuple[bytes, int, Line]:
 
 def freed(line: Line) -> bytes:
     """What takes its place in the index, with the same length."""
-    return _signed((b"- %d %d 0 0" % (line.start, line.stop - line.start)).ljust(line.length - 9))
+    return signed((b"- %d %d 0 0" % (line.start, line.stop - line.start)).ljust(line.length - 9))
 
 
 def parse(index: bytes, at: int = 0) -> Iterator[Line]:
     """Skips whatever is not a whole line."""
     for text in index.split(b"\n"):
-        if len(text) > 9 and text[-9:] == b" %08x" % zlib.crc32(text[:-9]):
-            label, *numbers = text[:-9].split()
+        if words := unsigned(text):
+            label, *numbers = words.split()
             offset, size, before, after = [*map(int, numbers), 0, 0][:4]
             yield Line(label.decode(), offset, size, offset - before, offset + size + after, at, len(text))
         at += len(text) + 1
@@ -167,8 +167,13 @@ def _is_sound(read: Read, line: Line) -> bool:
 def text_of(label: str, offset: int, size: int, start: int, stop: int) -> bytes:
     """Its numbers have fixed widths, since the offset depends on the line's own length."""
     text = b"%s %015d %09d %04d %04d" % (label.encode(), offset, size, offset - start, stop - offset - size)
-    return _signed(text) + b"\n"
+    return signed(text) + b"\n"
 
 
-def _signed(text: bytes) -> bytes:
+def signed(text: bytes) -> bytes:
     return b"%s %08x" % (text, zlib.crc32(text))
+
+
+def unsigned(line: bytes) -> bytes:
+    """Empty unless its checksum is right."""
+    return line[:-9] if line[-9:] == b" %08x" % zlib.crc32(line[:-9]) else b""

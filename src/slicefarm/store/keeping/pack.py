@@ -17,7 +17,7 @@ import os
 import re
 import secrets
 import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -51,7 +51,7 @@ _TakingRoom = Callable[[], contextlib.AbstractContextManager[None]]
 
 
 class _Write(NamedTuple):
-    pieces: list[Bytes]
+    pieces: Sequence[Bytes | int]
     start: int
     text: bytes
     """For the index."""
@@ -195,19 +195,35 @@ class Pack:
             self._end = room.stop
             return room
 
-    def fill(
-        self, room: Line, pieces: list[Bytes], start: int, taking_room: _TakingRoom, blob: Line | None = None
-    ) -> None:
-        """Writes and syncs pages of the room. With `blob`, that is complete, and takes the room's place."""
+    def claim(self, drafts: Mapping[Line, int]) -> list[Line]:
+        """Takes over an earlier process's rooms, with so many bytes in each. Returns those that still hold a draft.
+
+        Any other use of the pack gives them back, so this must be the first.
+        """
+
+        def is_marked(room: Line) -> bool:
+            mark, start, _ = lines.heading(FREE, room.offset, room.size)
+            return self.read(len(mark), start) == mark
+
+        with self._lock:
+            self._refresh(reread=True, claimed=list(filter(is_marked, drafts)))
+            for room in self._rooms:  # What was written after those bytes would be left over behind the blob.
+                self._unused.append(room._replace(start=lines.page_after(room.offset + drafts[room])))
+            self._reclaim()
+            return [room for room in drafts if room in self._rooms]
+
+    def fill(self, rooms: Mapping[Line, Line | None], pieces: list[Bytes | int], taking_room: _TakingRoom) -> None:
+        """Writes and syncs pages of the rooms. A room that comes with a blob's line is complete, and becomes that blob.
+
+        A number among the pieces is the offset of the next one.
+        """
 
         def plan() -> _Write:
-            if room not in self._rooms:
+            if not self._rooms.issuperset(rooms):
                 raise unavailable("The draft is gone.")  # As when its scan was deleted, so the disk is not blamed.
-            if not blob:
-                return _Write(pieces, start, b"", [], direct=True)
-            self._rooms.remove(room)
-            text = b"\n" + lines.text_of(*blob[:5])
-            return _Write(pieces, start, text, list(lines.parse(text, self._index_end)), direct=True)
+            self._rooms.difference_update(room for room, blob in rooms.items() if blob)
+            text = b"".join(b"\n" + lines.text_of(*blob[:5]) for blob in rooms.values() if blob)
+            return _Write(pieces, 0, text, list(lines.parse(text, self._index_end)), direct=True)
 
         self._write(plan, taking_room)
 
@@ -346,7 +362,7 @@ class Pack:
             for file in (PACK_FILE, INDEX_FILE):
                 (self._folder / file).unlink(missing_ok=True)
 
-    def _refresh(self, reread: bool = False) -> None:
+    def _refresh(self, reread: bool = False, claimed: Sequence[Line] = ()) -> None:
         """Reads the folder again if anything else has changed it. It cannot tell while appends are under way."""
         self._lock.wait_for(lambda: self._version is not None or not self._appending)
         if self._appending:
@@ -363,6 +379,8 @@ class Pack:
         index = self._read_index() if INDEX_FILE in files else b""
         found, self._index_end = list(lines.parse(index)), len(index)
         unwritten, self._unwritten = self._unwritten, None
+        for gap in lines.gaps(found, max(room.stop for room in claimed)) if claimed else ():
+            self._rooms.update(room for room in claimed if gap.start <= room.start and room.stop <= gap.stop)
         if gaps := list(lines.gaps([*found, *self._rooms], size)):
             found += self._examine(gaps, size, unwritten)
             gaps = list(lines.gaps([*found, *self._rooms], size))
@@ -376,7 +394,7 @@ class Pack:
                 entries[line.name] = line
         damaged = [name for name, line in entries.items() if line.label != name or line.offset + line.size > size]
         vanished = self._entries.keys() - entries.keys()
-        self._end = lines.page_after(max(self._end, size, *(line.stop for line in found)))
+        self._end = lines.page_after(max(self._end, size, *(line.stop for line in (*found, *self._rooms))))
         self._entries, self._loose = entries, files - {PACK_FILE, INDEX_FILE}
         live = {line.offset for line in entries.values()}
         self._unused = [line for line in self._unused if line.offset not in live]

@@ -49,7 +49,7 @@ static int write_all(int file, struct iovec *runs, size_t count, off_t offset) {
     return 0;
 }
 
-static int write_and_sync(int pack, const struct iovec *pieces, size_t count, off_t offset) {
+static int write_pages(int pack, const struct iovec *pieces, size_t count, off_t offset) {
     size_t position = 0, copied = 0;
     for (size_t i = 0; i < count; position += pieces[i++].iov_len)
         copied += pieces[i].iov_len - in_place(pieces[i], position).iov_len;
@@ -59,7 +59,16 @@ static int write_and_sync(int pack, const struct iovec *pieces, size_t count, of
     char *spare = (char *)runs + runs_bytes;
     const int error = write_all(pack, runs, to_pages(pieces, count, spare + -(uintptr_t)spare % PAGE, runs), offset);
     free(runs);
-    if (error) return error;
+    return error;
+}
+
+static int write_and_sync(int pack, const struct iovec *pieces, size_t count, off_t offset) {
+    for (size_t first = 0, i = 0; i <= count; i++) {
+        if (i < count && pieces[i].iov_base != JUMP) continue;
+        const int error = i > first ? write_pages(pack, pieces + first, i - first, offset) : 0;
+        if (error) return error;
+        if (i < count) first = i + 1, offset = pieces[i].iov_len;
+    }
     struct stat status;
     if (fdatasync(pack) || fstat(pack, &status)) return errno;
     return status.st_nlink ? 0 : ENOENT;

@@ -24,8 +24,13 @@ static PyObject *append_pieces(PyObject *module, PyObject *arguments) {
     if (!views) return PyErr_NoMemory();
     struct iovec *pieces = (struct iovec *)(views + count);
     size_t held = 0;
-    for (; held < count && !PyObject_GetBuffer(PyList_GetItem(list, held), &views[held], PyBUF_SIMPLE); held++)
-        pieces[held] = (struct iovec){views[held].buf, views[held].len};
+    for (; held < count; held++) {
+        PyObject *piece = PyList_GetItem(list, held);
+        if (PyLong_Check(piece)) pieces[held] = (struct iovec){JUMP, PyLong_AsSize_t(piece)};
+        else if (!PyObject_GetBuffer(piece, &views[held], PyBUF_SIMPLE))
+            pieces[held] = (struct iovec){views[held].buf, views[held].len};
+        if (PyErr_Occurred()) break;
+    }
     if (held == count) {
         PyThreadState *state = PyEval_SaveThread();
         const int error = append(pack, pieces, count, offset, index, lines, lines_offset, direct);

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import invalid
-from slicefarm.worker.layering import Layering
+from slicefarm.worker.pairs import Pairs
 
 
 class StoresWithoutTheirPeer:
@@ -19,9 +19,5 @@ class StoresWithoutTheirPeer:
 
 
 async def test_a_slice_whose_last_layer_is_refused_for_good_goes_whole():
-    job, layer = (
-        SimpleNamespace(scan=SimpleNamespace(id="0a")),
-        SimpleNamespace(name="layers.0.0", digest="0", blob=b""),
-    )
-    layering = Layering(StoresWithoutTheirPeer(), None, None, None, 0)
-    assert await layering.join(job, layer, ("a", "b"), Priority.BULK) is None
+    layer = SimpleNamespace(name="layers.0.0", digest="0", blob=b"")
+    assert await Pairs(StoresWithoutTheirPeer(), None).join("0a", [layer], ("a", "b"), Priority.BULK) is None

@@ -88,6 +88,10 @@ class Assembly:
         self._packed: list[tuple[str, Bytes]] = []
         self.can_advance = False
 
+    @property
+    def packed_bytes(self) -> int:
+        return sum(len(blob) for _, blob in self._packed)
+
     def add(self, name: str, blob: Bytes) -> None:
         """Its base must be `digest`."""
         form = FORMS.get(blob_format.read_index(name, blob_format.in_memory(blob)).magic)

@@ -1,6 +1,6 @@
 """Fetching slices' early parts while the scan runs, so that only the last ones are left when it ends.
 
-Whatever fails here is dropped, and that slice then comes whole. Every slice is still checked against its publication.
+A part that cannot be had comes with the last one. Every slice is still checked against its publication.
 """
 
 import asyncio
@@ -10,18 +10,18 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.format import DamagedError
-from slicefarm.blobs.parts import KIND, Assembly
+from slicefarm.blobs.parts import KIND, Assembly, Split
 from slicefarm.blobs.strips import Image
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.packed import Fetcher
 from slicefarm.client.tasks import together
-from slicefarm.model.api import PartLink, PartLinks
+from slicefarm.model.api import PARTS_A_PAGE, PartLink, PartLinks
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.memory_limit import free_bytes
 
-_POLL_S = 0.25
+_POLL_S, _TRIES = 0.25, 3
 _MEMORY_SHARE = 0.25
 """Of what is free at the start, for parts that stay packed."""
 
@@ -29,6 +29,8 @@ _MEMORY_SHARE = 0.25
 @dataclass
 class _Row:
     parts: Assembly = field(default_factory=Assembly)
+    coming: list[PartLink] = field(default_factory=list)
+    fetching: asyncio.Task[None] | None = None
     changing: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def advance(self, room: Image, fetcher: Fetcher) -> None:
@@ -62,6 +64,8 @@ class EarlyParts:
 
     async def take(self, row: int) -> Assembly:
         """The parts of a published row, once they no longer change."""
+        if fetching := self._rows[row].fetching:  # It may be waiting for a store that has fallen silent.
+            fetching.cancel()
         async with self._rows[row].changing:
             return self._rows.pop(row).parts
 
@@ -69,35 +73,40 @@ class EarlyParts:
         after = 0
         async with together() as tasks:
             while awaited:
+                links = list[PartLink]()
                 with contextlib.suppress(Problem):
                     links = (await self._links(after)).parts
-                    after += len(links)
-                    for link in links:
-                        tasks.create_task(self._fetch(link, awaited, fetcher))
-                for number, row in self._rows.copy().items():
-                    if row.parts.can_advance and number in self.rooms and not row.changing.locked():
-                        tasks.create_task(self._catch_up(number, row, awaited, fetcher))
-                await asyncio.sleep(_POLL_S)
+                after += len(links)
+                for link in (link for link in links if link.row in awaited):
+                    self._rows[link.row].coming.append(link)
+                for number, row in self._rows.items():
+                    if row.coming and not row.fetching:
+                        row.fetching = tasks.create_task(self._fetch_all(row, fetcher))
+                    elif row.parts.can_advance and number in self.rooms and not row.changing.locked():
+                        tasks.create_task(self._unpack(number, row, awaited, fetcher))
+                await asyncio.sleep(0 if len(links) == PARTS_A_PAGE else _POLL_S)
 
-    async def _catch_up(self, number: int, row: _Row, awaited: Collection[int], fetcher: Fetcher) -> None:
-        """Unpacks parts that came before their room was ready, which would otherwise wait for the tail."""
+    async def _unpack(self, number: int, row: _Row, awaited: Collection[int], fetcher: Fetcher) -> None:
         async with row.changing:
             if number in awaited:
+                self._left_bytes += row.parts.packed_bytes
                 await row.advance(self.rooms[number], fetcher)
 
-    async def _fetch(self, link: PartLink, awaited: Collection[int], fetcher: Fetcher) -> None:
-        if link.row not in awaited:
-            return
-        async with (row := self._rows[link.row]).changing, fetcher.streams:
-            room = self.rooms.get(link.row)
-            if link.row not in awaited or link.base not in ("", row.parts.digest):
+    async def _fetch_all(self, row: _Row, fetcher: Fetcher) -> None:
+        while row.coming:
+            async with row.changing, fetcher.streams:
+                await self._fetch(row, row.coming.pop(0))
+        row.fetching = None
+
+    async def _fetch(self, row: _Row, link: PartLink) -> None:
+        name = blob_name(slot(KIND, link.row), link.digest)
+        for _ in range(_TRIES):
+            if link.base not in ("", row.parts.digest) or self._left_bytes <= 0:
                 return
             with contextlib.suppress(Problem, DamagedError):
-                if room is not None or self._left_bytes > 0:
-                    blob = (await self._stores.ask("GET", link.url)).body
-                    row.parts = row.parts if link.base else Assembly()
-                    row.parts.add(blob_name(slot(KIND, link.row), link.digest), blob)
-                    if room is not None and row.parts.can_advance:
-                        await row.advance(room, fetcher)
-                    else:
-                        self._left_bytes -= len(blob)
+                part = Split.of(name, (await self._stores.ask("GET", link.url)).body)
+                if part.base in ("", row.parts.digest):
+                    row.parts = row.parts if part.base else Assembly()
+                    row.parts.add(name, part.blob)
+                    self._left_bytes -= len(part.blob)
+                return

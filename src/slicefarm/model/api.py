@@ -117,6 +117,9 @@ class Publications(msgspec.Struct, frozen=True):
     publications: list[Publication]
 
 
+PARTS_A_PAGE = 512
+
+
 class PartLink(msgspec.Struct, frozen=True):
     row: int
     digest: str

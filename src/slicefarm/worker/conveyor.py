@@ -8,7 +8,7 @@ import functools
 import heapq
 import itertools
 import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -21,7 +21,7 @@ from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Progress, Task
-from slicefarm.model.messages.workers import WINDOW_S, ScanNews, StandIns, Windows, WorkerOrders
+from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, StandIns, Windows, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
@@ -44,6 +44,8 @@ _LEAST_BANDS_A_STORE = 4
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 _NEARLY_IDLE, _CALIBRATING_S = 0.1, 2.0
+_ROWS_A_LOT, _ROWS_A_JOIN = 8, 4
+"""The rows of a lot send their sectors to the same stores. A batch of last parts waits for all its rows."""
 _CUTS_END_S = 0.9
 """So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
 _CUTTING_PACE = 0.68
@@ -145,6 +147,8 @@ class Job(Generic[Pixels]):
     unfetched: list[int]
     """A heap of the positions that are saved and not yet asked for."""
     least_angles: int = _LEAST_CHUNK_ANGLES
+    inherited: Sequence[Part] = ()
+    """The last parts that other workers had saved of its rows."""
     fetching: set[int] = field(default_factory=set)
     staged: dict[int, Pixels] = field(default_factory=dict)
     position: int = 0
@@ -163,7 +167,7 @@ class Job(Generic[Pixels]):
     """Those of them whose results are ready for the coordinator, or have gone to it."""
     cut_rows: set[int] = field(default_factory=set)
     cutting: set[int] = field(default_factory=set)
-    """Rows whose early layer was begun, and those of them whose layer is not on the stores yet."""
+    """Rows that have early parts, and rows with one on its way to the stores."""
     kept: dict[int, Pixels] = field(default_factory=dict)
     """Frames that are summed in sectors, in case the exact pass needs them. They give way to any that are staged."""
     unclosed_rows: set[int] = field(default_factory=set)
@@ -245,14 +249,20 @@ class Job(Generic[Pixels]):
         rows = self.task.rows if self.summed else ()
         return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
 
+    def lot_of(self, row: int) -> int:
+        return (row - self.task.start) // _ROWS_A_LOT
+
     def fill_batch(self, first: int) -> list[int]:
         """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
-        awaited = self.scan.awaited
+        awaited, lot = self.scan.awaited, self.lot_of(first)
         alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
-        room = 0 if self.in_sectors or first in self.cut_rows else slices_per_batch(self.scan.settings.slice_bytes) - 1
-        others = heapq.nsmallest(
-            room, (row for row in alike if row not in self.cut_rows), key=lambda row: abs(row - first)
-        )
+        if first not in self.cut_rows:
+            room = 0 if self.in_sectors else slices_per_batch(self.scan.settings.slice_bytes) - 1
+            alike = (row for row in alike if row not in self.cut_rows)
+        else:
+            room = self.in_sectors * (_ROWS_A_JOIN - 1)
+            alike = (row for row in self.cut_rows.intersection(alike) - self.cutting if self.lot_of(row) == lot)
+        others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
         self.started_rows.update([first, *others])
         return [first, *others]
 
@@ -301,7 +311,7 @@ class Return(Generic[Pixels]):
     rows: list[int]
     slices: list[Packed] = field(default_factory=list)
     holders: tuple[str, ...] = ()
-    """If its one slice is a last layer, the stores that have the earlier ones."""
+    """If its slices are last parts, the stores that have the earlier ones."""
     is_sending: bool = False
 
     @property
@@ -341,7 +351,7 @@ class Conveyor(Generic[Pixels]):
             own = [task for task in tasks if task.scan_id == news.scan_id]
             try:
                 if scan := self._updated_scan(news):
-                    jobs |= {task: self.jobs.get(task) or self._new_job(task, scan) for task in own}
+                    jobs |= {task: self.jobs.get(task) or self._new_job(task, scan, news.parts) for task in own}
                     scans[scan.id] = scan
             except Exception as error:
                 failed |= dict.fromkeys(own, error)
@@ -421,6 +431,17 @@ class Conveyor(Generic[Pixels]):
         batch.rows = [row for row in batch.rows if row not in rows]
         if not batch.rows:
             self.returned(batch)
+
+    def packed(self, batch: Return[Pixels], slices: Mapping[int, tuple[Packed, tuple[str, ...]]]) -> None:
+        """By row, each with its `holders`. Rows that have others than the first go as batches of their own."""
+        batches = dict[frozenset[str], Return[Pixels]]()
+        for row, (packed, holders) in slices.items():
+            if not (each := batches.get(frozenset(holders))):
+                each = batches[frozenset(holders)] = Return(batch.job, []) if batches else batch
+                each.rows, each.slices, each.holders = [], [], holders
+            each.rows.append(row)
+            each.slices.append(packed)
+        self.returns += list(batches.values())[1:] if self.holds(batch.job) else []
 
     def begin_other_passes(self) -> None:
         """A job's sums are needed until the rows that they do give have been told."""
@@ -578,9 +599,10 @@ class Conveyor(Generic[Pixels]):
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 
-    def _new_job(self, task: Task, scan: KnownScan) -> Job[Pixels]:
+    def _new_job(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
         by_size = max(min(_LEAST_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, by_size)
-        return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles)
+        inherited = [part for part in parts if part.row in task.rows]
+        return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles, inherited)

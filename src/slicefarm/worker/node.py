@@ -39,11 +39,13 @@ from slicefarm.net.rpc import take_call
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk, Job, Return
+from slicefarm.worker.courier import Courier
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.own_test import OwnTest
 from slicefarm.worker.paces import Path
+from slicefarm.worker.pairs import Pairs
 from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
@@ -56,6 +58,7 @@ _FETCH_LANES = 3
 """For frames on the stores, and as many again for those in the archive."""
 _COMPUTE_LANES = 2
 """One chunk waits behind the one being added, so the cores never wait for the event loop."""
+_SECTOR_LANES = 3
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
@@ -113,7 +116,9 @@ class _Worker:
         self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
-        self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
+        self._pairs = Pairs(stores, self._usage)
+        self._layering = Layering(self._pairs, self._computer, self._packers, self._memory.returning_bytes / 2)
+        self._courier = Courier(self._pairs, self._computer.sectors)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
         parts = self._conveyor, self._fetcher, self._computer, self._returner
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
@@ -121,7 +126,7 @@ class _Worker:
         """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
         self._unanswered = 0
         """How many results are waiting, on their way or put off."""
-        self._layers: list[Part] = []
+        self._parts: list[Part] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
         self._probe: LinkProbe | None = None
@@ -142,6 +147,7 @@ class _Worker:
             *(self._keep_stepping(self._pack_a_batch) for _ in range(self._cores)),
             *(self._keep_stepping(self._send_a_batch) for _ in range(MOST_SENDS)),
             *(self._keep_stepping(self._cut_a_layer) for _ in range(MOST_SENDS)),
+            *(self._keep_stepping(self._send_sectors) for _ in range(_SECTOR_LANES)),
             self._keep_stepping(self._report_results),
             self._previewer.keep_previewing(self._news),
             self._keep_stepping(self._search_a_center),
@@ -174,6 +180,7 @@ class _Worker:
                 self._conveyor.given_up.discard(failure.task)
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._stores.crowded = orders.crowding
+            self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
             for task, error in self._conveyor.orders_received(orders).items():
                 self._report_failure(task, self._drop(task, error))
             self._conveyor.return_lost_rows(answered)
@@ -219,13 +226,22 @@ class _Worker:
             with self._computer.witness.busy_with(batch.job.scan.work):
                 if not (closed := self._computer.final_slice(batch.job, row)):
                     return None
-                final = closed.final
-                return self._layering.last_layer(batch.job, row, final) or (pack_slice(slot("slices", row), *final), ())
+                job, final = batch.job, closed.final
+                last = self._courier.last_part(job, row, closed) or self._layering.last_layer(job, row, final)
+                return last or (pack_slice(slot("slices", row), *final), ())
 
         packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
         self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
-        if closed := [each for each in packed.values() if each]:
-            batch.slices, batch.holders = [each for each, _ in closed], closed[0][1]
+        self._conveyor.packed(batch, {row: each for row, each in packed.items() if each})
+
+    async def _send_sectors(self) -> None:
+        parcel = await self._news.until(lambda: self._courier.next_parcel(self._conveyor.jobs.values()))
+
+        async def deliver() -> None:
+            saved = await self._courier.deliver(parcel)
+            self._parts += saved
+
+        await self._while_held(parcel.job, deliver())
 
     async def _cut_a_layer(self) -> None:
         job, row = await self._news.until(lambda: self._conveyor.next_cut(self._cores))
@@ -233,7 +249,7 @@ class _Worker:
         async def cut() -> None:
             layer = await self._layering.cut(job, row)
             job.cutting.remove(row)
-            self._layers += [layer] if layer else []
+            self._parts += [layer] if layer else []
 
         await self._while_held(job, cut())
 
@@ -270,9 +286,9 @@ class _Worker:
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
         if batch.holders:
-            if record := await self._layering.join(batch.job, batch.slices[0], batch.holders, priority):
-                return [record]
-            await self._pack(batch)  # Its layers are forgotten by now, so it is packed whole.
+            if records := await self._pairs.join(batch.job.scan.id, batch.slices, batch.holders, priority):
+                return records
+            await self._pack(batch)  # Its parts are forgotten by now, so it is packed whole.
         return await self._returner.store_slices(batch.job.scan.id, batch.slices, priority)
 
     async def _report_results(self) -> None:
@@ -357,7 +373,7 @@ class _Worker:
         self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
     def _report(self) -> WorkerReport:
-        conveyor, layers, self._layers = self._conveyor, self._layers, []
+        conveyor, parts, self._parts = self._conveyor, self._parts, []
         return WorkerReport(
             name=self._name,
             boot=self._boot,
@@ -372,7 +388,7 @@ class _Worker:
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
             paces=conveyor.paces(),
-            parts=layers,
+            parts=parts,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,

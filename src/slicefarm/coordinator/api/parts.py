@@ -6,19 +6,17 @@ from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.protocol import Link
 from slicefarm.coordinator.api.requests import count, scan_of
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import PartLink, PartLinks
+from slicefarm.model.api import PARTS_A_PAGE, PartLink, PartLinks
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.server import bound_link, json_response
 
-_PARTS_A_PAGE = 512
-
 
 async def get_layers(term: Term, request: web.Request) -> web.Response:
     scan, after, config = await scan_of(term, request), count(request, "after", 0), term.farm.config
     key, links = Credentials(config.secret).links, []
-    for part in scan.previews.parts[after : after + _PARTS_A_PAGE]:
+    for part in scan.parts.in_order[after : after + PARTS_A_PAGE]:
         name = blob_name(slot(KIND, part.row), part.digest)
         path = Link(scan.id, name, list(part.holders), {}, packed_with=[]).path(key)
         url = config.url(term.farm.fleet.stores[part.holders[0]].node, "tier") + path

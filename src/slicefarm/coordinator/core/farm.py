@@ -241,7 +241,7 @@ class Farm:
         for part in report.parts:
             scan = self.catalog.open.get(part.scan_id)
             if scan and part.holders and all(store in self.fleet.stores for store in part.holders):
-                scan.previews.parts.append(part)
+                scan.parts.add(part)
         if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):
             self.publishing.set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))

@@ -4,7 +4,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from slicefarm.model.messages.work import Preview
-from slicefarm.model.messages.workers import Part, StandIns
+from slicefarm.model.messages.workers import StandIns
 
 FRESH_S = 1.0
 KEPT_S = 5.0
@@ -46,8 +46,6 @@ class Previews:
         self._wanted: dict[int, _Wanted] = {}
         self.stand_ins: StandIns | None = None
         """What earlier scans have to offer, once a reader has asked for a preview that may need it."""
-        self.parts: list[Part] = []
-        """The slices' early parts, in the order in which this leader heard of them."""
 
     def latest(self, row: int, size: int, since_s: float) -> Preview | None:
         preview, at_s = self._made.get(row, (None, 0.0))

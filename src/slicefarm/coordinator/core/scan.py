@@ -9,6 +9,7 @@ from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.leases.blockage import Blockage
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
+from slicefarm.coordinator.core.parts import Parts
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.model.messages.work import Progress, Task
@@ -53,7 +54,7 @@ class Scan(ScanRecords):
         """The boots of choked workers that the others can do without. `Relief` keeps this."""
         self.relieved: set[int] = set()
         """The rows of its leases that have been overdue."""
-        self.previews = Previews()
+        self.previews, self.parts = Previews(), Parts()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
         self.arrival = Arrival(settings.fps, len(self.unsaved))
@@ -94,14 +95,11 @@ class Scan(ScanRecords):
     @property
     def is_cold(self) -> bool:
         """Computing cannot begin before its end: it lacks a centre, or its projections come before its flats."""
-        references = self.settings.position("projections", 0)
-        overtaking = self.settings.frames - len(self.unsaved) - references - self.settings.fps * _DISORDER_S
-        flats_last = self.settings.flats_last or overtaking > 0
-        return self.settings.center is None or (flats_last and self._lacks_references)
-
-    @property
-    def _lacks_references(self) -> bool:
-        return self.unsaved.first_position < self.settings.position("projections", 0)
+        settings, late = self.settings, self.late_flats
+        references = settings.position("projections", 0) - late
+        overtaking = settings.frames - len(self.unsaved) - references - settings.fps * _DISORDER_S
+        flats_last = (settings.flats_last and not late) or overtaking > 0
+        return self.awaits_center or (flats_last and self.unsaved.first_position < references)
 
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)

@@ -20,7 +20,7 @@ from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
-from slicefarm.model.sectors import with_found_center
+from slicefarm.model.sectors import in_sectors, late_flats, with_found_center
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +28,9 @@ _UNTOLD = "This scan's report and warnings cannot be worked out, for an error in
 
 
 class ScanRecords:
+    _sectors_of: tuple[ScanSettings | None, bool] = None, False
+    """Finding that out looks at every angle."""
+
     def __init__(
         self,
         name: str,
@@ -130,9 +133,25 @@ class ScanRecords:
     @property
     def ready_angles(self) -> int:
         """How many projections can be added in order, with no gap before them."""
-        if self.settings.center is None:
+        first = self.settings.position("projections", 0)
+        if self.awaits_center or self.unsaved.first_position < first - self.late_flats:
             return 0
-        return max(0, self.unsaved.first_position - self.settings.position("projections", 0))
+        return self.unsaved.first_from(first) - first
+
+    @property
+    def in_sectors(self) -> bool:
+        """Its rows are summed without their centre and their closing flats."""
+        if self._sectors_of[0] is not (settings := self.settings):
+            self._sectors_of = settings, in_sectors(settings) and not (self.origin and self.origin.asked.sweep)
+        return self._sectors_of[1]
+
+    @property
+    def late_flats(self) -> int:
+        return late_flats(self.settings) if self.in_sectors else 0
+
+    @property
+    def awaits_center(self) -> bool:
+        return self.settings.center is None and not self.in_sectors
 
     @property
     def saved_projections(self) -> int:

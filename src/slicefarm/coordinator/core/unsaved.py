@@ -22,7 +22,10 @@ class Unsaved(Collection[str]):
     @property
     def first_position(self) -> int:
         """The number of frames, if none is lacking."""
-        return self._lacking.find(1) if self._count else self._settings.frames
+        return self.first_from(0)
+
+    def first_from(self, position: int) -> int:
+        return found if self._count and (found := self._lacking.find(1, position)) >= 0 else self._settings.frames
 
     @property
     def masks(self) -> dict[FrameKind, bytes]:

@@ -44,6 +44,8 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
     digest: str
     base: str
     holders: tuple[str, ...]
+    sectors: int = 0
+    """How many the row has with this part, if it is in sectors."""
 
 
 class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,7 +69,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     paces: dict[str, tuple[float, float]] = {}
     """By scan: the seconds of its path that fetching a byte of pixels and returning a slice lately took, or else 0."""
     parts: list[Part] = []
-    """Those sent since its last report, for readers who follow a scan."""
+    """Those sent since its last report, or all of them for a new leader."""
     leaving: bool = False
     """This is its last report."""
     term: str = ""
@@ -134,6 +136,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """Sent with previews that may be sketched."""
     sketching_bytes_per_s: float = math.inf
     """This worker's part of the link for the frames of sketches."""
+    parts: list[Part] = []
+    """The last saved one of each row, for the tasks that the worker has not yet reported."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

@@ -68,6 +68,7 @@ def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
     rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
     frames, next_cursor = scan.frames_after(cursor or 0)
     to_preview = scan.previews.wanted(rows, worker.report.boot)
+    new_tasks = worker.leases.keys() - {progress.task for progress in worker.report.tasks}
     return ScanNews(
         scan_id=scan.id,
         settings=scan.declared if cursor is None else None,
@@ -82,6 +83,7 @@ def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
         to_search=_searches(worker, scan),
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),
+        parts=scan.parts.to_resume(row for task in new_tasks if task.scan_id == scan.id for row in task.rows),
         stand_ins=_stand_ins(scan) if to_preview else None,
         sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

@@ -3,7 +3,7 @@
 A network shares itself evenly and queues without limit. So each direction may have only `WINDOW_S` of its rate under
 way, and that goes to the scans in the order of the queue. A scan's part is divided among its workers, each of which
 starts a transfer only while it has less than its window under way. What is then left of the way back is for early
-parts, and is shared by the scans that end soon enough to be cutting them.
+parts, and is shared by the scans in sectors and those that end soon enough to be cutting layers.
 """
 
 import math
@@ -82,7 +82,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack) -> dict[str
     link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
     parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
     all_s = sum(scan.settings.slices * scan.settings.packed_slice_bytes for scan in parted) / rates[1]
-    for scan in (cutting := [scan for scan in parted if scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]):
+    cutting = [scan for scan in parted if scan.in_sectors or scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]
+    for scan in cutting:
         spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)
         windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
     return windows

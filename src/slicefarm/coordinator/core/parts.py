@@ -1,0 +1,24 @@
+"""The early parts of one scan's slices that this leader has heard of. They only save time, so no record has them."""
+
+from collections.abc import Iterable
+
+from slicefarm.model.messages.workers import Part
+
+
+class Parts:
+    def __init__(self) -> None:
+        self.in_order: list[Part] = []
+        """For readers who follow the scan."""
+        self._heard: set[tuple[int, str]] = set()
+        self._last: dict[int, Part] = {}
+
+    def add(self, part: Part) -> None:
+        if (part.row, part.digest) not in self._heard:
+            self._heard.add((part.row, part.digest))
+            self.in_order.append(part)
+        if part.sectors:
+            self._last[part.row] = part
+
+    def to_resume(self, rows: Iterable[int]) -> list[Part]:
+        """Where another worker can go on. Layers are not among them, since no two workers cut the same."""
+        return [self._last[row] for row in rows if row in self._last] if self._last else []

@@ -1,0 +1,183 @@
+"""Sending each row's finished sectors to two stores while its scan runs, and knowing what is left for the end.
+
+The sums keep every sector until the slice is published. So whatever goes wrong here only makes a row begin again, or
+makes its slice go whole.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
+
+from slicefarm.blobs.batches import MOST_BLOBS
+from slicefarm.blobs.parts import KIND, NO_DRAFT
+from slicefarm.blobs.slices import Packed, pack_sectors
+from slicefarm.engine.sectors.sector_sum import Closed
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages.workers import Part
+from slicefarm.model.scan import slot
+from slicefarm.model.sectors import SECTORS_FACTOR
+from slicefarm.worker.conveyor import Job
+from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.pairs import Pair, Pairs
+
+_MOST_BYTES = 1 << 22
+"""A parcel takes no further row once it has so many."""
+_REST_S = 1.0
+
+
+@dataclass
+class _Row:
+    saved: list[Part] = field(default_factory=list)
+    pair: Pair = ()
+    is_inherited: bool = False
+    """Another worker saved its last part, and this one has yet to see that its own sectors are the same."""
+
+    @property
+    def count(self) -> int:
+        return self.saved[-1].sectors if self.saved else 0
+
+    @property
+    def base(self) -> str:
+        return self.saved[-1].digest if self.saved else ""
+
+
+@dataclass
+class _Sending:
+    """Of one job."""
+
+    rows: defaultdict[int, _Row]
+    pairs: dict[int, Pair] = field(default_factory=dict)
+    """By lot, for rows that are still to begin."""
+    under_way_bytes: int = 0
+    idle_at: int = -1
+    """The job's position when it last had nothing to send."""
+
+
+@dataclass(frozen=True)
+class Parcel:
+    """The next sectors of some rows that have the same two stores."""
+
+    job: Job[Pixels]
+    pair: Pair
+    sectors: dict[int, Sequence[bytes]]
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, itertools.chain(*self.sectors.values())))
+
+
+class Courier:
+    def __init__(self, pairs: Pairs, sectors_of: Callable[[Job[Pixels], int], list[bytes]]) -> None:
+        self._pairs, self._sectors_of = pairs, sectors_of
+        self._jobs: WeakKeyDictionary[Job[Pixels], _Sending] = WeakKeyDictionary()
+
+    def saved_parts(self) -> list[Part]:
+        return [part for sending in self._jobs.values() for row in [*sending.rows.values()] for part in row.saved]
+
+    def next_parcel(self, jobs: Iterable[Job[Pixels]]) -> Parcel | None:
+        """Within the scan's early window. It must be passed to `deliver`."""
+        sendings = {job: self._sending(job) for job in jobs if job.in_sectors and not job.scan.sweep}
+        for job, sending in sendings.items():
+            under_way_bytes = sum(each.under_way_bytes for other, each in sendings.items() if other.scan is job.scan)
+            if under_way_bytes < job.scan.windows.early and sending.idle_at != job.position:
+                if parcel := self._fill(job, sending):
+                    sending.under_way_bytes += parcel.size_bytes
+                    job.cutting.update(parcel.sectors)
+                    return parcel
+                sending.idle_at = job.position
+        return None
+
+    async def deliver(self, parcel: Parcel) -> list[Part]:
+        """Returns the parts that a store keeps."""
+        job, sending, saved = parcel.job, self._sending(parcel.job), list[Part]()
+        rows = {number: sending.rows[number] for number in parcel.sectors}
+        parts = [_pack(job, number, parcel.sectors[number], row.base) for number, row in rows.items()]
+        try:
+            answers = await self._pairs.put(job.scan.id, parts, parcel.pair)
+        except Problem as problem:
+            answers = [()] * len(parts) if problem.code == NO_DRAFT else []
+            sending.pairs.clear()
+            await asyncio.sleep(_REST_S)
+        for (number, row), part, holders in zip(rows.items(), parts, answers, strict=False):
+            count = row.count + len(parcel.sectors[number])
+            if holders:
+                saved.append(Part(job.scan.id, number, part.digest, row.base, holders, count))
+                row.saved, row.pair = [*row.saved, saved[-1]], parcel.pair
+                job.cut_rows.add(number)
+            else:
+                self._begin_again(job, number)
+        sending.under_way_bytes, sending.idle_at = sending.under_way_bytes - parcel.size_bytes, -1
+        job.cutting.difference_update(rows)
+        return saved
+
+    def last_part(self, job: Job[Pixels], number: int, closed: Closed) -> tuple[Packed, Pair] | None:
+        """With the stores that have the earlier ones. If None, the slice must go whole, as it does the next time.
+
+        Any thread may call this.
+        """
+        sending = self._jobs.get(job)
+        row = sending.rows.pop(number, None) if sending else None
+        row = _Row(row.saved, row.pair, row.is_inherited) if row else _Row()  # A parcel may still change the original.
+        rest = closed.chunks[row.count :]
+        if not (rest and self._is_of_use(job, number, row, closed.chunks)):
+            return None
+        if SECTORS_FACTOR * sum(map(len, rest)) >= sum(map(len, closed.chunks)):
+            return None
+        image = closed.final.image
+        return pack_sectors(slot(KIND, number), rest, len(image), row.base, image), row.pair
+
+    def _sending(self, job: Job[Pixels]) -> _Sending:
+        if job not in self._jobs:
+            rows = {part.row: _Row([part], part.holders, is_inherited=True) for part in job.inherited}
+            self._jobs[job] = _Sending(defaultdict(_Row, rows))
+            job.cut_rows.update(rows)
+        return self._jobs[job]
+
+    def _fill(self, job: Job[Pixels], sending: _Sending) -> Parcel | None:
+        """The rows furthest behind go first. None begins after the last frame, since pixels are fewer bytes."""
+        parcel, most_bytes = None, min(_MOST_BYTES, job.scan.windows.early / 2)
+        free = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published
+        for number in sorted(free, key=lambda number: (sending.rows[number].count, number)):
+            row, sectors = sending.rows[number], self._sectors_of(job, number)
+            if len(sectors) > row.count > 0 and not self._is_of_use(job, number, row, sectors):
+                row = self._begin_again(job, number)
+            if len(sectors) <= row.count or not (row.saved or job.scan.left_s):
+                continue
+            if not (pair := self._pair(sending, job.lot_of(number), row)) or (parcel and {*pair} != {*parcel.pair}):
+                continue
+            parcel, unsent = parcel or Parcel(job, pair, {}), sectors[row.count :]
+            fitting = sum(size <= most_bytes for size in itertools.accumulate(map(len, unsent)))
+            parcel.sectors[number] = unsent[: max(1, fitting)]
+            if parcel.size_bytes >= most_bytes or len(parcel.sectors) == MOST_BLOBS:
+                break
+        return parcel
+
+    def _pair(self, sending: _Sending, lot: int, row: _Row) -> Pair:
+        """A store that has missed a part and is still away is replaced. The other one fills in the new one."""
+        if row.saved and (len(row.saved[-1].holders) == 2 or self._is_sound(row.pair)):
+            return row.pair
+        holders = row.saved[-1].holders if row.saved else ()
+        if not (self._is_sound(pair := sending.pairs.get(lot, ())) and set(holders) <= set(pair)):
+            sending.pairs[lot] = self._pairs.choose(keeping=holders)
+        return sending.pairs[lot]
+
+    def _is_sound(self, pair: Pair) -> bool:
+        return len(pair) == 2 and not any(map(self._pairs.is_down, pair))
+
+    def _is_of_use(self, job: Job[Pixels], number: int, row: _Row, sectors: Sequence[bytes]) -> bool:
+        """Whether a running store has these very sectors, as far as they are saved."""
+        if row.is_inherited and _pack(job, number, sectors[: row.count], "").digest == row.base:
+            row.is_inherited = False
+        return bool(row.saved) and not row.is_inherited and not all(map(self._pairs.is_down, row.saved[-1].holders))
+
+    def _begin_again(self, job: Job[Pixels], number: int) -> _Row:
+        job.cut_rows.discard(number)
+        self._jobs[job].rows[number] = row = _Row()
+        return row
+
+
+def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:
+    return pack_sectors(slot(KIND, row), sectors, job.scan.settings.slice_columns, base)

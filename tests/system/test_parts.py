@@ -1,0 +1,109 @@
+"""Sectors reach the stores while their scan runs, and a fault on the way costs only what was not saved."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from slicefarm import Client
+from slicefarm.blobs.format import HEADER
+from slicefarm.blobs.forms import SECTORS_MAGIC
+from slicefarm.blobs.parts import Assembly, is_part
+from slicefarm.model import sectors
+from tests.system.farm import scan_path
+from tests.system.test_sectors import CLOSING, ORDINARY, scan_of
+from tests.waiting import eventually
+
+FIRST_FRAMES = 230
+
+
+@pytest.fixture
+def start(start_farm, monkeypatch):
+    monkeypatch.setenv("SLICEFARM_SECTORS", "1")
+    monkeypatch.setattr(sectors, "LEAST_COLUMNS", 512)
+    return lambda **plan: start_farm(link_mb_s=1, **plan)
+
+
+def parts(farm, scan):
+    return farm.get(f"{scan_path(scan.name)}/layers").json()["layers"]
+
+
+def saved_sectors(farm, scan):
+    counts = [0] * scan.rows
+    for part in parts(farm, scan):
+        counts[part["row"]] += HEADER.unpack_from(farm.http.get(part["url"]).content)[1]
+    return counts
+
+
+def in_order(scan):
+    return sorted(scan.slots, key=CLOSING.__contains__)
+
+
+def mostly_sent(farm, **recipe):
+    """It returns once the stores have enough of each row to make its last part smaller than its pixels."""
+    farm.open(scan := scan_of(**ORDINARY | recipe, flats_last=True))
+    farm.send(scan, in_order(scan)[:FIRST_FRAMES])
+    eventually(lambda: min(saved_sectors(farm, scan)) >= 3)
+    return scan
+
+
+def finish(farm, scan):
+    """Returns the stored slices."""
+    farm.send(scan, in_order(scan)[FIRST_FRAMES:])
+    farm.check(scan)
+    return [farm.get(f"{scan_path(scan.name)}/packed/slices/{row}").content for row in range(scan.rows)]
+
+
+def are_sectors(blobs):
+    return [blob.startswith(SECTORS_MAGIC) for blob in blobs]
+
+
+def test_each_byte_crosses_once_and_a_reader_who_follows_needs_only_the_last_parts(start, monkeypatch):
+    early, add, came, completed = set(), Assembly.add, [], Assembly.completed
+    monkeypatch.setattr(Assembly, "add", lambda *given: early.add(given[1].split(".")[1]) or add(*given))
+    monkeypatch.setattr(Assembly, "completed", lambda *given: came.append(given[1]) or completed(*given))
+    scan = mostly_sent(farm := start())
+    with ThreadPoolExecutor() as pool, Client.from_file(farm.file) as client:
+        volume = pool.submit(client.volume, scan.name)
+        eventually(lambda: len(early) == scan.rows)
+        assert not farm.publications(scan)
+        assert all(are_sectors(blobs := finish(farm, scan)))
+        assert volume.result().tobytes() == scan.reference.tobytes()
+    assert list(map(is_part, came)) == [True] * scan.rows
+    assert farm.total("returned_bytes") < 1.2 * sum(map(len, blobs))
+
+
+@pytest.mark.parametrize("fault", ["paused", "killed", "restarted", "all restarted"])
+def test_a_store_that_fails_costs_no_slice_its_parts_or_a_copy(start, fault):
+    scan = mostly_sent(farm := start())
+    for store in [f"store-{n}" for n in range(3 if fault == "all restarted" else 1)]:
+        farm.signal(store, signal.SIGSTOP) if fault == "paused" else farm.kill(store)
+        if "restarted" in fault:
+            farm.restart(store)
+    if fault == "paused":
+        del farm.ingest[0]
+    assert all(are_sectors(finish(farm, scan)))
+    farm.kill("store-1")
+    farm.check(scan)
+
+
+def test_a_successor_sends_only_what_was_not_saved(start):
+    scan = mostly_sent(farm := start())
+    farm.kill(lost := max(farm.workers().values(), key=lambda worker: worker["leased_rows"])["name"])
+    assert all(are_sectors(blobs := finish(farm, scan)))
+    sent_bytes = sum(worker["returned_bytes"] for name, worker in farm.workers().items() if name != lost)
+    assert sent_bytes < 0.9 * sum(map(len, blobs))
+
+
+def test_a_new_leader_hears_of_the_saved_parts(start):
+    scan = mostly_sent(farm := start())
+    saved = {part["digest"] for part in parts(farm, scan)}
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    eventually(lambda: saved <= {part["digest"] for part in parts(farm, scan)})
+    assert all(are_sectors(finish(farm, scan)))
+
+
+def test_rows_that_need_the_exact_pass_go_whole_without_their_parts(start):
+    scan = mostly_sent(farm := start(), off_middle=30)
+    assert not any(are_sectors(finish(farm, scan)))

@@ -1,5 +1,6 @@
 """Sending parts of any form to the two stores that keep a row's drafts. Either may be asked, and tells the other."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from slicefarm.blobs.client import Stores
@@ -15,6 +16,7 @@ Pair = tuple[str, ...]
 
 _CROWDED = 1.25
 _FIRST_GUESS_BYTES_PER_S = 1e6
+_LOOK_AGAIN_S = 0.1
 _WHOLE = ""
 """Stands after a row's two stores, for giving up on them."""
 _Put = Callable[..., Awaitable[list[Pair]]]
@@ -43,9 +45,18 @@ class Pairs:
 
     async def join(self, scan_id: str, parts: Sequence[Packed], pair: Pair, priority: Priority) -> list[Record] | None:
         """Has final slices synced on two machines by sending their last parts. If None, they must go whole."""
+        hopeful = set(pair)
 
         async def join(store: str) -> list[Pair]:
-            return await self._put(self._stores.join_parts, store, pair, scan_id, parts, priority) if store else [()]
+            """A store that is merely slow is waited for, since whole slices would add to its work."""
+            while store == _WHOLE:
+                if all(map(self.is_down, hopeful)):
+                    return [()]
+                await asyncio.sleep(_LOOK_AGAIN_S)
+            try:
+                return await self._put(self._stores.join_parts, store, pair, scan_id, parts, priority)
+            finally:
+                hopeful.discard(store)
 
         try:
             _, holders = (await self._last.ask([*self._in_turn(pair), _WHOLE], join, _size(parts))).popitem()

@@ -296,7 +296,7 @@ class Front:
             del self._handled[connection]
             caller.end()
         if response.prepared:
-            if not response.keep_alive:
+            if response.keep_alive is False:  # It is None unless a close was forced.
                 raise ConnectionAbortedError
             return bool(request.keep_alive and not request.has_unread_body)
         is_withheld = request.awaits_continue and request.wants_interims

@@ -192,6 +192,8 @@ class ReaderService:
                 return _drop(request, response)
             left_bytes -= len(block)
             block = await reading.run(lambda: _next_piece(others), Priority.READING) if left_bytes else b""
+            if left_bytes and not block:
+                response.force_close()
         return None
 
     async def _content(self, reading: _Reading) -> tuple[int, Bytes, Iterator[Bytes]]:

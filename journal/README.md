@@ -36,6 +36,8 @@ showed, its cause, its fix and its test.
 - [cluster-version](cluster-version.md): One handshake, and the number that lets releases mix.
 - [busy-coordinator](busy-coordinator.md): Keeping a coordinator answering, whatever clients do.
 - [read-lease](read-lease.md): Serving a published slice without a ledger write.
+- [ranges](ranges.md): Frames' records in blocks and slices' in runs, with one winner for each slot.
+- [coordinator-seams](coordinator-seams.md): The leader's parts, who may change the catalog, and where old formats are read.
 - [history](history.md): Keeping ten years of scans out of memory and out of the ledger.
 - [reruns](reruns.md): Why a re-run is a scan, and who searches for a centre.
 - [previews](previews.md): Previews without flats or a centre, and the overview.

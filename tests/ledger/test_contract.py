@@ -181,7 +181,9 @@ async def test_overlapping_additions_through_every_member_agree_on_one_winner_fo
         async with rig.caller(name, through=number % len(rig.config.ledgers)) as caller:
             for first in range(number, 30, 4):
                 entries = dict.fromkeys(range(first, first + 4), name.encode())
+                _, before = caller.last_call
                 taken = await eventually(functools.partial(caller.add, {"block": entries}, {"open": b"yes"}))
+                assert caller.last_call[1] > before, "Only its stamp lets a caller show that this write was lost."
                 lasting |= entries | taken.get("block", {})
         return lasting
 

@@ -111,8 +111,8 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
     # Each collection walks all held requests, so they are rare. A higher threshold lets refusals pile up.
     # Survivors move on at the next one: gathered over ten, a crowd's connections took 0.2 s to walk.
     gc.set_threshold(100_000, 0)
-    # While threads plan audits, the event loop waits so long after each system call. At 5 ms it missed its beat.
-    sys.setswitchinterval(0.0002)
+    # While threads plan audits, the event loop waits so long after each system call.
+    sys.setswitchinterval(0.001)
     _run(name, run_coordinator(cluster, name))
 
 

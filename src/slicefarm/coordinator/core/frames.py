@@ -32,18 +32,19 @@ class Frames:
         new = {slot: record for slot, record in records.items() if slot in scan.unsaved}
         for slot, record in new.items():
             scan.remember(slot, record)
-            scan.silent_since_s = self._fleet.now_s
-            if any(store not in self._fleet.stores or self._fleet.stores[store].lost for store in record.holders):
-                self._audits.add(scan.id, repair=True, not_before_s=self._fleet.now_s + _GATHER_REPAIRS_S)
-            elif not self._fleet.draining.isdisjoint(
-                record.holders
-            ):  # Its copies may have moved before it was committed.
-                self._audits.add(scan.id)
+        if not new:
+            return
+        scan.silent_since_s = self._fleet.now_s
+        holders = set[str]().union(*{record.holders for record in new.values()})
+        if any(store not in self._fleet.stores or self._fleet.stores[store].lost for store in holders):
+            self._audits.add(scan.id, repair=True, not_before_s=self._fleet.now_s + _GATHER_REPAIRS_S)
+        if not self._fleet.draining.isdisjoint(holders):  # Their copies may have moved before they were committed.
+            self._audits.add(scan.id)
         self._fleet.meters.records.count(frames=len(new))
         scan.last_frame.heard_of(new, self._unix_s())
-        if new and scan.header.phase == "stalled":
+        if scan.header.phase == "stalled":
             self._catalog.change_phase(scan, "active")
-        if new and not scan.unsaved:
+        if not scan.unsaved:
             self._leasing.wake_holders(scan)
             self._leasing.grant_search(scan)
 

@@ -43,7 +43,7 @@ def mostly_sent(farm, **recipe):
     """It returns once the stores have enough of each row to make its last part smaller than its pixels."""
     farm.open(scan := scan_of(**ORDINARY | recipe, flats_last=True))
     farm.send(scan, in_order(scan)[:FIRST_FRAMES])
-    eventually(lambda: min(saved_sectors(farm, scan)) >= 3)
+    eventually(lambda: min(saved_sectors(farm, scan)) >= 5)
     return scan
 
 

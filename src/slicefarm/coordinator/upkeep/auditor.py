@@ -58,6 +58,8 @@ class Auditor:
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._copier, self._scrubber = Copier(term.stores, term.farm), scrubber
         self._reread_at: dict[str, float] = {}
+        self._planning = asyncio.Lock()
+        """Several threads would be no quicker, and would leave the event loop too little of the interpreter."""
 
     async def audit(self, name: str) -> Outcome:
         """One round, for a scan that is on the stores."""
@@ -207,9 +209,10 @@ class Auditor:
         # A damaged ledger may have lost a record of a complete scan. Its blob is then no orphan.
         knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
         running, balancing = began.phase == "active", self._farm.balancing.is_moving(scan.id)
-        repairs = await asyncio.to_thread(
-            plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing
-        )
+        async with self._planning:
+            repairs = await asyncio.to_thread(
+                plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing
+            )
         if repairs.at_risk:
             self._farm.audits.found_at_risk(scan.id)
         absent = {blob_name(slot, records[slot].digest) for slot in (*repairs.lost, *repairs.unreachable)}

@@ -55,7 +55,7 @@ showed, its cause, its fix and its test.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.
 - [wrong-ledger-disks](wrong-ledger-disks.md): Why no single old, foreign or trial disk erases a scan.
 - [ledger-snapshots](ledger-snapshots.md): Why a snapshot that only a dead node could expose must be served.
-- [ledger-cost](ledger-cost.md): Reads outside the log, shared commits, and less polling.
+- [ledger-cost](ledger-cost.md): Reads with one write, shared commits, and less polling.
 - [ledger-voters](ledger-voters.md): Taking the vote from a member that stays away.
 - [ledger-damage](ledger-damage.md): Proving that a key is absent, and why etcd's files are still parsed.
 - [ledger-room](ledger-room.md): A ledger on a full disk, and one that has grown large.

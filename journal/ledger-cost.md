@@ -28,8 +28,7 @@ The floor of an idle ledger is etcd's heartbeats and the leader's five fenced wr
 | Members poll each other every 1.5 s while all is well, share one answer and one reading of the metrics, and ask etcd for its seats only for a joiner | No calls, cores | 0.42 | 0.22 |
 | Standbys' reads and stores' idle calls wait to share the leader's next write | What an idle cluster's calls add, cores | 0.28 | 0.06 |
 | | Raft writes a second | 43 | 12 |
-| Reads stay out of the log | A read's latency, ms | 12 | 3 to 6 |
-| | Its CPU in etcd, from the first table, ms | 18 | 3.4 |
+| A read is not confirmed, unless it may show a write that is not | Its Raft writes | 2 | 1 |
 | etcd's timers get slack, here of 1 ms | No request, ms a second | 123 | 97 |
 | | A write, ms | 9.1 | 6.7 |
 
@@ -37,21 +36,22 @@ The slack is 2 ms. After each wake-up, Go's monitor thread sleeps in steps of 20
 
 Polling less does not slow a restart, since a member without a seat asks for a *fresh* status, which puts the others back to four looks a second. So does a member that is not heard, or 3 s without a commit.
 
-## Why a read outside the log is as safe
+## Why a read without a confirmation is as safe
 
-A call through the log gave three things. A read keeps each.
+A confirmed call gave three things. A read keeps each.
 
-1. **It is current.** etcd confirms with a majority that the member's copy is up to date.
-2. **It shows nothing that a crash could still undo.** A salvage keeps a write only if a later entry of the same term was synced. So the read also fetches the revision of the last call by anyone, and the last tick.
-   A confirming tick now names its term, so any member can tell that this call is durable. If it is not, the read waits for the confirmation that is under way, or makes one.
-3. **A rollback past it is noticed.** The caller's mark notes that last call as `seen`, and a ledger that ends before it raises the alarm. The read also checks the caller's own last call and the alarm, and goes through the log if either is amiss.
+1. **It is current.** It still goes through the log, with the tick as its only write.
+2. **It shows nothing that a crash could still undo.** A salvage keeps a write only if a later entry of the same term was synced. So the read also fetches the revision of the last call by anyone.
+   Unless this member has confirmed that revision or a later one, it confirms the read as before. Callers usually share one member.
+3. **A rollback past it is noticed.** The caller's mark notes that last call as `seen`, and a ledger that ends before it raises the alarm. The read also checks the caller's own last call and the alarm, and goes the usual way if either is amiss.
 
-A caller's first call in a generation still goes through the log, and so does a store's call of every 2 s.
+A caller's first call in a generation is still confirmed, and so is a store's call of every 2 s.
 
 ## What lost
 
 | Option | Result |
 |---|---|
+| etcd's own linearizable reads, with no write | **A wrong guess, which was built and taken out again.** A read cost 3.4 ms of CPU and took 3 to 6 ms, and every test passed. A model that reviewed it pointed to etcd's issue 20418: before 3.4.42 and 3.5.28, a member that was paused can answer such a read from an old copy. Both of Debian's stable builds have that bug. Try it again once older versions can be refused |
 | `GOMAXPROCS=1` | With the slack, 72 ms a second at rest and 5.8 ms a write. But one page fault or large page would then hold up the heartbeats. 2 gave 89 and 6.0. It is capped at 4, since a rejoin reads in eight lanes. The cap's gain on more cores was not measured |
 | A heartbeat of 100 ms | It saves 20 ms a second, but leaves less margin before an election, or slows one |
 | `GOGC=200`; writing the database once a second | **Wrong guesses.** Neither moved any figure beyond the noise |

@@ -1,16 +1,19 @@
-"""Reads stay out of etcd's log, and still show only what is current and can no longer be lost."""
+"""A read takes one write to etcd's log, and still shows only what is current and can no longer be lost."""
 
 import asyncio
 import contextlib
+import functools
+from types import SimpleNamespace
 
 import pytest
 
-from slicefarm.ledger.etcd.answering import Answerer
+from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.etcd.bundles import pack
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.gateway import only
 from slicefarm.ledger.etcd.keyspace import Keyspace
-from slicefarm.ledger.etcd.layout import TICK, confirmed_by, confirming_tick, unsealed
+from slicefarm.ledger.etcd.layout import CONFIRMING_TICK, TICK, unsealed
+from slicefarm.ledger.etcd.replay import SHORT_LOG
 from slicefarm.ledger.protocol import Page, Request, Txn
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import eventually, everything, write_records
@@ -31,8 +34,9 @@ async def gateway(tmp_path):
 
 @pytest.fixture
 async def member(gateway):
-    running = asyncio.create_task((answerer := Answerer(Keyspace(gateway), FOUNDING)).run())
-    yield answerer
+    batcher = Batcher(functools.partial(Keyspace(gateway).apply, founding=FOUNDING))
+    running = asyncio.create_task(batcher.run())
+    yield SimpleNamespace(apply=lambda request: batcher.submit(request, request.may_wait_s))
     running.cancel()
     with contextlib.suppress(asyncio.CancelledError):
         await running
@@ -42,15 +46,15 @@ async def revision(gateway):
     return (await gateway.read_own_copy(only(TICK))).header.revision
 
 
-async def test_reads_of_another_member_s_writes_write_nothing_and_each_gets_its_own_keys(gateway, member):
+async def test_reads_share_one_write_and_each_gets_its_own_keys(gateway, member):
     put = {"a/1": b"1", "a/2": b"2", "b": b"3"}
-    (written,) = await Keyspace(gateway).apply([request("writer", put=put)], FOUNDING)
+    written = await member.apply(request("writer", put=put))
     before = await revision(gateway)
     asked = [request(read=["b", "absent"]), request("other", page=Page("a/", "a/")), request(read=["a/2"])]
     replies = await asyncio.gather(*map(member.apply, asked))
     assert [reply.values for reply in replies] == [{"b": b"3"}, {"a/1": b"1", "a/2": b"2"}, {"a/2": b"2"}]
     assert {reply.seen for reply in replies} == {written.stamp}
-    assert await revision(gateway) == before
+    assert await revision(gateway) == before + 1
 
 
 async def test_a_write_whose_member_died_before_it_confirmed_it_is_confirmed_before_it_is_shown(gateway, member):
@@ -59,12 +63,16 @@ async def test_a_write_whose_member_died_before_it_confirmed_it_is_confirmed_bef
     unconfirmed = (await Keyspace(gateway).commit(bundle.steps(FOUNDING))).header.revision
     assert (await member.apply(request(read=["key"]))).values == {"key": b"new"}
     last = await gateway.read_own_copy(only(TICK))
-    assert confirmed_by(unsealed(last.kvs)[TICK], last.header.raft_term) >= unconfirmed
+    assert CONFIRMING_TICK.unpack(unsealed(last.kvs)[TICK])[1] >= unconfirmed
 
 
-def test_a_confirmation_that_a_later_leader_may_have_committed_proves_nothing():
-    tick = confirming_tick(2, bytes(8), 7)
-    assert [confirmed_by(tick, 2), confirmed_by(tick, 3), confirmed_by((2).to_bytes(8), 2)] == [7, 0, 0]
+async def test_many_reads_leave_a_confirmation_where_a_salvage_looks_for_one(gateway, member):
+    await member.apply(request("writer", put={"key": b""}))
+    for _ in range(SHORT_LOG + 1):
+        await member.apply(request(read=["key"]))
+    last = await revision(gateway)
+    ticks = [await gateway.read_own_copy(only(TICK), revision=last - back) for back in range(SHORT_LOG)]
+    assert any(len(unsealed(tick.kvs)[TICK]) == CONFIRMING_TICK.size for tick in ticks)
 
 
 async def test_a_read_by_a_caller_whose_call_is_lost_raises_the_alarm_for_all_readers(member):

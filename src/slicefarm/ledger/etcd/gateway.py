@@ -150,7 +150,6 @@ class Gateway:
         await self._pool.aclose()
 
     async def commit(self, steps: Sequence[Json]) -> Committed:
-        """If all steps are plain reads, etcd writes nothing, and asks a majority whether its copy is current."""
         return await self._post("kv/txn", nest([], steps)["request_txn"], Committed)
 
     async def read_own_copy(self, span: Span, limit: int = 0, revision: int = 0, keys_only: bool = False) -> Range:

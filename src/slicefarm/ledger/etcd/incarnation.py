@@ -8,9 +8,9 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NoReturn
 
+from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
-from slicefarm.ledger.etcd.answering import Answerer
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.fitness import Fitness
 from slicefarm.ledger.etcd.keyspace import Keyspace
@@ -32,6 +32,8 @@ _WATCH_S = 0.25
 _CALM_S = 1.5
 """While all is well, the others are asked only this often. One that has restarted speaks up by itself."""
 _KEEP_ROOM_EVERY_S = 1.0
+_OVERTAKE_AFTER_S = 0.05
+"""A commit that went to a dead leader is never answered."""
 _STUCK_AFTER_S = 120.0
 _SLOWEST_OPENING_BYTES_PER_S = 2e6
 """etcd shows no progress while it indexes a copy."""
@@ -79,7 +81,7 @@ class Incarnation:
         self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
         self.keyspace = Keyspace(child.gateway)
         self.fitness = Fitness(child.gateway, self.keyspace, peers, owners, lambda: self._seats)
-        self._answerer: Answerer | None = None
+        self._damage: DamagedError | None = None
         self._statuses: dict[str, Status] = {}
         self._roused_at = _now()
         self._checked_file: int | None = None
@@ -88,17 +90,20 @@ class Incarnation:
         """How long each member last took to answer about a page, or to fail."""
         self._waited_s = 0.0
         self._complaints = Complaints(log)
+        self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
     async def apply(self, request: Request) -> Reply:
-        if self._answerer and not self._answerer.damage:
+        return await self._commits.submit(request, request.may_wait_s)
+
+    async def _apply_together(self, requests: list[Request]) -> list[Reply | Problem]:
+        if self.founding and not self._damage:
             try:
-                reply = await self._answerer.apply(request)
+                replies = await self.keyspace.apply(requests, self.founding)
                 if self._is_checked():
-                    return reply
-            except Problem:
-                if self._is_checked():  # An alarm may come from a damaged file too.
-                    raise
-        raise unavailable(_CATCHING_UP)
+                    return replies
+            except DamagedError as error:
+                self._damage = error
+        return [unavailable(_CATCHING_UP)] * len(requests)
 
     def _is_checked(self) -> bool:
         """A voter that has fallen far behind is sent a whole copy, which takes the place of etcd's database file."""
@@ -148,7 +153,7 @@ class Incarnation:
             return True
 
         self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
-        await run_together(self._watch(), self._serve_after(lambda: _until(opened, waiting_for)))
+        await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened, waiting_for)))
 
     async def run_as_joiner(self, seat: Seat, may_restart: bool) -> None:
         sponsors = itertools.cycle([self._owners[each.peer_url] for each in self._seats if each.votes])
@@ -179,6 +184,7 @@ class Incarnation:
 
         await run_together(
             self._watch(),
+            self._commits.run(),
             self._serve_after(lambda: run_together(catch_up(), self._notice_if_stuck())),
         )
 
@@ -208,11 +214,10 @@ class Incarnation:
 
         await prepare()
         await _until(is_open, "the new cluster to open")
-        self.invitation, self._answerer = None, Answerer(self.keyspace, self.served_founding())
+        self.invitation = None
         await self._disk.note_serving()
         log.info("Serving the ledger.", extra={"event": "ledger_serving"})
         await run_together(
-            self._answerer.run(),
             self.fitness.keep_showing(),
             self._audit(),
             self._tend_the_folder(),
@@ -367,8 +372,8 @@ class Incarnation:
         for _ in range(round(_CALM_S / least_s)):
             await asyncio.sleep(least_s)
             self._child.raise_if_exited()
-            if self._answerer and self._answerer.damage:
-                raise self._answerer.damage
+            if self._damage:
+                raise self._damage
             if _now() - self._roused_at < 2 * _CALM_S or not self.fitness.commits:
                 return
 

@@ -29,7 +29,6 @@ from slicefarm.ledger.etcd.layout import (
     Contents,
     Founding,
     calls_of,
-    confirming_tick,
     roster_in,
     sealed_put,
     unsealed,
@@ -49,7 +48,7 @@ _LOOKS, _LOOK_AGAIN_S = 20, 0.05
 class Keyspace:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self.durable = 0
+        self._durable = 0
         """No salvage would drop the revisions up to this one. See `commit_durably`."""
         self.committed_at = -math.inf
 
@@ -59,17 +58,22 @@ class Keyspace:
 
         async def commit(bundle: Bundle) -> None:
             try:
-                replies.update(bundle.replies(await self.commit_durably(bundle.steps(founding)), founding))
+                replies.update(await self._answer(bundle, founding))
             except Problem as problem:
                 replies.update(dict.fromkeys(bundle.positions, problem))
 
         await asyncio.gather(*map(commit, pack(requests)))
         return [replies[position] for position in range(len(requests))]
 
-    async def read(self, bundle: Bundle, founding: Founding) -> reads.Reading:
-        reading = reads.reading_of(bundle, await self._gateway.commit(reads.steps_of(bundle)), founding)
-        self.durable = max(self.durable, reading.durable)
-        return reading
+    async def _answer(self, bundle: Bundle, founding: Founding) -> Mapping[int, Reply | Problem]:
+        if reads.only_reads(bundle, founding):
+            committed = await self.commit(reads.steps_of(bundle), tick := os.urandom(TICK_BYTES))
+            if reading := reads.reading_of(bundle, committed, founding):
+                # A salvage checks the database against a confirmation among its last revisions.
+                if max(reading.needed, committed.header.revision - SHORT_LOG // 2) > self._durable:
+                    await self._confirm(committed, tick)
+                return reading.replies
+        return bundle.replies(await self.commit_durably(bundle.steps(founding)), founding)
 
     async def load(self, contents: Contents) -> None:
         """Fills a new cluster, in transactions of a size that it takes."""
@@ -239,11 +243,14 @@ class Keyspace:
         later entry. The entry must come from the same leader, as a new one may not have the knowledge yet.
         """
         committed = await self.commit(steps, tick := os.urandom(TICK_BYTES))
-        term, revision = committed.header.raft_term, committed.header.revision
-        while (later_term := (await self.commit([], confirming_tick(term, tick, revision))).header.raft_term) != term:
-            term = later_term
-        self.durable = max(self.durable, revision)
+        await self._confirm(committed, tick)
         return committed
+
+    async def _confirm(self, committed: Committed, tick: bytes) -> None:
+        term, name = committed.header.raft_term, tick + committed.header.revision.to_bytes(8)
+        while (later_term := (await self.commit([], os.urandom(TICK_BYTES) + name)).header.raft_term) != term:
+            term = later_term
+        self._durable = max(self._durable, committed.header.revision)
 
 
 @contextlib.contextmanager

@@ -6,7 +6,7 @@ alarm/CALLER           this caller found that the ledger had gone backwards
 founding               the generation, its lineage, and the stamps given out before it. Nothing is served without it
 roster                 who may vote in this generation
 deleted                the prefixes of the last deletion. A deleted key has no value that could carry a checksum
-tick                   put first by every transaction that goes through the log. Random, to be found there
+tick                   put first by every transaction, which forces reads through the log. Random, to be found there
 """
 
 import struct
@@ -22,7 +22,7 @@ DATA, LAST_CALL, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"fou
 ROSTER, DELETED, LOSS = b"roster", b"deleted", DATA + LOSS_KEY.encode()
 TICK_BYTES = 8
 CONFIRMING_TICK = struct.Struct(f">{TICK_BYTES}x{TICK_BYTES}sQ")
-"""After a term, the tick and the revision of the transaction that it makes durable. Up to 0.8.0 it began at random."""
+"""After its own random bytes, the tick and the revision of the transaction that it makes durable."""
 
 _REVISIONS = 1 << 44
 
@@ -80,17 +80,6 @@ class Contents(msgspec.Struct, frozen=True):
 
 def calls_of(caller: str) -> etcd.Span:
     return key_range(LAST_CALL + caller.encode().hex().encode() + b"/")
-
-
-def confirming_tick(term: int, tick: bytes, revision: int) -> bytes:
-    """It makes that revision durable only if it is itself committed in that term."""
-    return term.to_bytes(TICK_BYTES) + tick + revision.to_bytes(8)
-
-
-def confirmed_by(tick: bytes, term_now: int) -> int:
-    """The revision that a committed tick shows to be durable, or else 0."""
-    is_proof = len(tick) == CONFIRMING_TICK.size and int.from_bytes(tick[:TICK_BYTES]) == term_now
-    return int(CONFIRMING_TICK.unpack(tick)[1]) if is_proof else 0
 
 
 def sealed_put(key: bytes, value: bytes) -> etcd.Json:

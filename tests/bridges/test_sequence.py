@@ -222,8 +222,10 @@ def test_a_scan_that_lost_its_last_flat_keeps_its_closing_darks_from_the_next():
 
 
 @pytest.mark.parametrize("attributes", [ALL, NONE], ids=len)
-@pytest.mark.parametrize("tomoscan", [False, True])
-@pytest.mark.parametrize(("first", "reconnected"), [(4, True), (6, False)])
+@pytest.mark.parametrize(
+    ("first", "reconnected", "tomoscan"),
+    [(4, True, False), (4, True, True), (4, False, True), (6, False, False), (6, False, True)],
+)
 def test_an_outage_that_ends_in_the_next_scan_at_a_later_id_joins_no_scans(first, reconnected, tomoscan, attributes):
     beamline = Beamline(attributes=attributes, tomoscan=tomoscan, restart_at=0)
     beamline.scan(projections(4, 5), abort_at=first)

@@ -151,3 +151,52 @@ A model that did not write them read every change to the tests from e22635a to 1
 - Since links end with their scan, a guest's link can get 410. The checker did not know that, and failed a run now and then. It now demands the 410 after a deletion, and allows none before.
 - Seed 30 ended in the checker's own `SystemError: AST constructor recursion depth mismatch`. It came from `np.load`, whose parser Python 3.11 can fail when two threads are in it. The checker now reads an image's header itself.
 - A second run of a seed erased the evidence of the first. Each run now has its own folder, and a failure is printed with its faults.
+
+## Checks and promises that 0.9.0 changes
+
+A model that wrote none of these changes made the verdicts below. It compared the checker, the promises and the tests of 0.8.0 (bfdf9f4) with those of c83d85c7.
+It read in full the changes to the checker and to the tests that are named here. For the other tests outside `tests/sources`, it read each assertion that was changed or removed.
+It matched deleted tests to their successors mostly by name, and read only some of the 90 or so that tested the bridges' deleted rules of timing and brightness.
+
+### Weaker, and restored
+
+All of these pass again in their strict form, so none hid a bug.
+
+| Test | What had been lost |
+|---|---|
+| Lending across a restart | Only a read-only spool was tried, and no longer a full one |
+| The pvAccess bridge's random days | Every camera attached `ImageMode`. The two tests of safety now also run with the camera that they had before, which attaches only a label |
+| An outage that ends in the next scan | The case with tomoscan, the very next id and no reconnection had dropped out |
+| Data of earlier releases | The test asked that three scans had their values in the ledger. For formats 1 and 2 it asks that of all again |
+| `test_archive_scripts.py` | One of its scripts never looks whether a scan reached the archive. Each must now show that its archive was begun |
+
+### Promises
+
+| Change | Verdict |
+|---|---|
+| `fitting_work_accepted` has the limit of 6 s where the ledger is short | **Narrower in words.** 0.8.0 promised 30 s there, and kept that only by accepting scans whose frames it could not record. The checker's 6 s was always for "where saving is what is short", and a record is part of saving. Its code is unchanged. None of its runs makes the ledger short, so the new case is not checked from outside |
+| `tail_s` may be null, or up to 1 s short if a store dies before it reports | **Narrower**, and the manual says so. The old figures could be wrong by minutes. The new tests forbid any figure that is not known, under three wall clocks |
+| The first re-run from a slow archive has no deadline | It was a known miss, and is still listed as one. It no longer raises the alarm, so the bug was restated and not fixed |
+
+### As strict as before
+
+| Change | Verdict |
+|---|---|
+| `checker/` and `tests/checker` | No rule, limit, seed or workload changed. The lab begins its archive, and one connector moved into the checker |
+| `test_rollback.py` | A trial's ledger now refuses each node by name, in place of the lasting alarm. Every call must fail until that refusal comes, so nothing is served in either case. Four tests were added |
+| `tests/system/test_layers.py` | It counts the last layers that came, where it counted the bases that were used. The bound and the comparison of bytes are the same |
+| `tests/system/test_tails.py` | It is unchanged |
+| Lending | Stricter, since nothing at all may be lent across a restart |
+| The bridges' kills and full disks | The old test of a kill is now called a power cut, and a kill must lose nothing. A full disk now fails the drafts too |
+| The random days | The seeds and assertions are the same. Rounding the step as tomoscan does takes the same draws. Sound scans must complete only if the camera attaches `ImageMode`, which is an upgrade step |
+| `test_pva_scripts.py` | It runs the scripts unchanged, but for that attribute. It also counts the scans that began, so a bridge that sets everything aside fails. Like the archive's scripts, it runs only with `SLICEFARM_LONG` |
+| Expected failures that became ordinary tests | Those of admission, the link, drains, stalled scans, files, the bare mount point and a worker that cannot compute demand the same or more. That of starved readers went with its mechanism, and its successor counts reads, not their share |
+| Expected failures that became limits | Eight no longer demand what they did: a ledger's snapshot, a lone faulty worker, and six on what the frames cannot show. Each successor asserts what still holds |
+
+### Virtual time and stated capacities
+
+`tests/clocks.py` applies only to asynchronous tests that start no process, so every test that kills or pauses a node keeps real time. In the others, time that is spent computing no longer counts.
+Those can therefore no longer notice a step that blocks the event loop until a lease runs out.
+
+`tests/plans.py` states the capacities of the tests' clusters, which then never probe. Their assertions are the same, but a fault in `tests/system` no longer meets a probe, or an admission that rests on one.
+The checker's clusters still measure, so that is now tested there alone.

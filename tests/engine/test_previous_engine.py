@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 import xxhash
 
-from slicefarm.engine.probe import PREVIOUS, keeps_bytes
+from benchmarks.phantoms import Phantom
+from slicefarm.engine.probe import OLDER, PREVIOUS, keeps_bytes
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from tests.engine.scans import half_turn, slices_of
@@ -31,15 +32,22 @@ def scan(**changes):
 @pytest.mark.parametrize(("changes", "digest"), RECIPES)
 def test_a_recipe_that_no_fix_touches_keeps_its_bytes(changes, digest):
     settings, frames = scan(**changes)
-    assert keeps_bytes(PREVIOUS, settings)
+    assert keeps_bytes(OLDER, settings)
     assert xxhash.xxh3_64_hexdigest(slices_of(settings, frames).tobytes()) == digest
 
 
 def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine():
     plain = scan()[0]
     assert not keeps_bytes("fourier-5:34a151313a687b79", plain)
-    assert not keeps_bytes(PREVIOUS, scan(remove_rings=True)[0])
-    assert not keeps_bytes(PREVIOUS, scan(ring_strength=3)[0])
-    assert not keeps_bytes(PREVIOUS, scan(angles_deg=tuple((np.arange(120) // 4 * 6 + JITTER).tolist()))[0])
-    assert not keeps_bytes(PREVIOUS, plain, Sweep(row=1, setting="ring_strength", values=(1, 3)))
-    assert keeps_bytes(PREVIOUS, plain, Sweep(row=1, centers=(30, 31)))
+    assert not keeps_bytes(OLDER, scan(remove_rings=True)[0])
+    assert not keeps_bytes(OLDER, scan(ring_strength=3)[0])
+    assert not keeps_bytes(OLDER, scan(angles_deg=tuple((np.arange(120) // 4 * 6 + JITTER).tolist()))[0])
+    assert not keeps_bytes(OLDER, plain, Sweep(row=1, setting="ring_strength", values=(1, 3)))
+    assert keeps_bytes(OLDER, plain, Sweep(row=1, centers=(30, 31)))
+
+
+def test_of_release_0_8_only_wide_scans_in_sectors_or_with_corrections_change(monkeypatch):
+    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 512)
+    narrow, wide = scan(remove_rings=True)[0], Phantom().settings
+    assert keeps_bytes(PREVIOUS, narrow) and keeps_bytes(PREVIOUS, wide(tolerance=0))
+    assert not keeps_bytes(PREVIOUS, wide()) and not keeps_bytes(PREVIOUS, wide(tolerance=0, remove_rings=True))

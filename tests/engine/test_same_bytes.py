@@ -22,6 +22,12 @@ def test_the_fingerprint_is_pinned(instruction_set):
     assert fingerprint(instruction_set) == FINGERPRINT
 
 
+@pytest.mark.parametrize("instruction_set", instruction_sets())
+def test_with_sectors_it_is_another(instruction_set, monkeypatch):
+    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 512)
+    assert fingerprint(instruction_set) == "fourier-8:7ac8086bca0b0782"
+
+
 def without_cpu_features(program):
     plain = {
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),

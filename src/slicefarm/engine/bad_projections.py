@@ -15,7 +15,7 @@ from slicefarm.engine import _native
 from slicefarm.engine.angles import between
 from slicefarm.engine.medians import middle
 from slicefarm.engine.plan import Plan
-from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD, HISTORY
+from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD, HISTORY, LINE_PARTS
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import WIDEST_FILLED_DEG
 
@@ -131,6 +131,22 @@ class Screen:
                 factors.setdefault(angle, np.zeros(len(self._plans)))[rows] = extra[angle] / plan.weights[angle]
         kept, self._kept = self._kept, {}
         return ((angle, kept[angle], factors[angle]) for angle in sorted(factors))
+
+
+def verdicts_after(readings: np.ndarray, lines: np.ndarray) -> np.ndarray:
+    """Those of all projections, had each row's line of p been added to them."""
+    width, spare = divmod(lines.shape[1], LINE_PARTS)
+    parts = lines[:, spare // 2 :][:, : width * LINE_PARTS].reshape(-1, LINE_PARTS, width)
+    readings = readings.copy()
+    means = np.ascontiguousarray(np.moveaxis(readings["means"] + np.cumsum(parts, axis=2)[..., -1] / width, 2, 0))
+    readings["level"], readings["clearest"] = sum(means) / LINE_PARTS, means.min(axis=0)
+    for name, some in ("contrast", means), ("inner_contrast", means[1:-1]):
+        readings[name] = np.sqrt(sum(np.square(some - sum(some) / len(some))) / len(some))
+    opening, others = np.split(readings, [opening_of(len(readings))])
+    _native.judge_opening(opening, histories := _typical(opening))
+    histories["anchor"] = 0
+    _native.judge_opening(others, histories)
+    return readings["verdict"]
 
 
 def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.ndarray, float]:

@@ -1,5 +1,6 @@
 """A small reconstruction by which two machines can tell whether they compute the same bytes."""
 
+import math
 from typing import get_args
 
 import numpy as np
@@ -7,15 +8,17 @@ import xxhash
 
 from slicefarm.engine.angles import without_jitter
 from slicefarm.engine.running_sum import RunningSum
+from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.threads import Threads
+from slicefarm.model import sectors
 from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
-VERSION = "fourier-7"
-"""Change it with anything that changes a slice's bytes, and `keeps_bytes` with it."""
-PREVIOUS = "fourier-6:34a151313a687b79"
-"""The fingerprint of releases 0.6.0 and 0.7.0."""
+VERSION, WITH_SECTORS = "fourier-7", "fourier-8"
+"""Change them with anything that changes a slice's bytes, and `keeps_bytes` with them."""
+PREVIOUS, OLDER = "fourier-7:34a151313a687b79", "fourier-6:34a151313a687b79"
+"""The fingerprint of release 0.8.0, and that of 0.6.0 and 0.7.0."""
 
 ROWS, COLUMNS, ANGLES = 5, 101, 21
 """This width needs several tiles, and FFT passes of every radix."""
@@ -23,7 +26,14 @@ ROWS, COLUMNS, ANGLES = 5, 101, 21
 
 def keeps_bytes(engine: str, settings: ScanSettings, sweep: Sweep | None = None) -> bool:
     """Whether this engine makes the very slices that the one with that fingerprint made of this recipe."""
-    if engine != PREVIOUS or settings.remove_rings or (sweep and sweep.setting in ("ring_strength", "tilt_deg")):
+    is_corrected = settings.remove_rings or settings.closing_flats or sectors.has_opposite_views(settings)
+    if settings.columns // settings.bin >= sectors.LEAST_COLUMNS and (
+        sweep or is_corrected or sectors.in_sectors(settings)
+    ):
+        return False
+    if engine == PREVIOUS:
+        return True
+    if engine != OLDER or settings.remove_rings or (sweep and sweep.setting in ("ring_strength", "tilt_deg")):
         return False
     angles = np.array(settings.chosen.angles_deg)
     weighed = (angles, 180), (angles, 360), (angles / 2, 180)
@@ -64,4 +74,21 @@ def fingerprint(instruction_set: str | None = None) -> str:
                 running.add(kind, frames[kind].astype(np.uint16))
             for row in range(ROWS):
                 digest.update(running.slice(row).tobytes())
-    return f"{VERSION}:{digest.hexdigest()}"
+        if has_sectors := math.isfinite(sectors.LEAST_COLUMNS):
+            digest.update(_slice_of_sectors(threads).data)
+    return f"{WITH_SECTORS if has_sectors else VERSION}:{digest.hexdigest()}"
+
+
+def _slice_of_sectors(threads: Threads) -> np.ndarray:
+    """With every late correction."""
+    side = 128
+    counts = (np.arange((side + 4) * side, dtype=np.int64) ** 2 * 7919 % 4001 + 20_000).reshape(-1, 1, side)
+    angles_deg = tuple(index * 1.4 - 50 for index in range(side))
+    settings = ScanSettings(
+        rows=1, columns=side, angles_deg=angles_deg, center=63.1, center_guess=63, flats=4, closing_flats=2
+    )
+    summing = SectorSum(settings, 1, threads)
+    summing.add("flats", counts[:4].astype(np.uint16))
+    summing.add("projections", counts[4:].astype(np.uint16))
+    summing.needs_exact_pass(0)
+    return summing.preview(0)[0]

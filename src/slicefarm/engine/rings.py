@@ -9,6 +9,7 @@ That follows stripes which are wider, which come and go, or which belong to a co
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -34,9 +35,18 @@ DEAD, LEAST_SWING = 0.2, 0.03
 """A dead column follows less than this share of its neighbours' changes, if those are at least so large in p."""
 
 
+class _Survey(NamedTuple):
+    reach: int
+    found: tuple[np.ndarray, np.ndarray]
+    means: np.ndarray
+    moving: np.ndarray
+    usual: np.ndarray
+
+
 class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
+        self._survey: _Survey | None = None
         self._strength = settings.ring_strength or 1
         self._splits = SPLITS if self._needed >= PARTS * SPLITS else 1
         self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
@@ -71,16 +81,27 @@ class Stripes:
         self._totals += self._counts * BeamChange.of(steady, change.shares).logarithms
         self._totals += shares[..., None] * change.logarithms
 
+    def survey(self, threads: Threads) -> _Survey:
+        """Most of the work, which needs no centre. It is done once."""
+        self._survey = self._survey or self._surveyed(threads)
+        return self._survey
+
+    def _surveyed(self, threads: Threads) -> _Survey:
+        totals, counts = (some.reshape(-1, self._splits, *some.shape[1:]).cumsum(axis=1)[:, -1] for some in self._sums)
+        reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
+        found = _lasting(
+            np.stack(threads.map(lambda part: _standing_out(part, reach), list(_means(totals, counts))), -1)
+        )
+        means = _means(*self._sums).swapaxes(0, 1)
+        moving = np.stack(threads.map(lambda row: moves(means[row], found[0][row]), range(len(means))), axis=1)
+        usual = middle(means.swapaxes(1, 2)).swapaxes(1, 2)
+        return _Survey(reach, found, means, moving, usual)
+
     def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
 
         One part stands for all."""
-        totals, counts = (some.reshape(-1, self._splits, *some.shape[1:]).cumsum(axis=1)[:, -1] for some in self._sums)
-        reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
-        found = _lasting(np.moveaxis(_standing_out(_means(totals, counts), reach), 0, -1))
-        means = _means(*self._sums).swapaxes(0, 1)
-        moving = np.stack(threads.map(lambda row: moves(means[row], found[0][row]), range(len(means))), axis=1)
-        usual = middle(means.swapaxes(1, 2)).swapaxes(1, 2)
+        reach, found, means, moving, usual = self.survey(threads)
         mirrored = (np.concatenate(list(map(is_mirrored, usual, some))) for some in centers)
         real = (_is_real(found[0], some) | _turns(own, *moving) for some, own in zip(centers, mirrored, strict=True))
         steady = np.stack([np.where(some, 0, found[0] * found[1]) for some in real])

@@ -12,9 +12,11 @@ GOOD, FILL, NO_BEAM, NO_SAMPLE, FIRST_LIGHT, LIT, SAMPLE = range(7)
 """The first five are those of native/engine.h."""
 _REASONS: dict[int, Reason] = {FILL: "fill", NO_BEAM: "no_beam", NO_SAMPLE: "no_sample", LIT: "lit", SAMPLE: "sample"}
 
+LINE_PARTS = 16
 READING = np.dtype(
     [(name, "f4") for name in ("level", "clearest", "contrast", "inner_contrast")]
     + [(name, "i4") for name in ("mended", "blank", "verdict")]
+    + [("means", "f4", LINE_PARTS)]
 )
 HISTORY = np.dtype(
     [(name, "f4") for name in ("level", "clearest", "step", "best_clearest", "least_contrast")]

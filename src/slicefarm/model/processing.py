@@ -71,7 +71,7 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     tolerance: Annotated[
         float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
     ] = DEFAULT_TOLERANCE
-    """No pixel changes by more than twice that."""
+    """docs/engine.md has the bound for one pixel."""
     slice_width: Annotated[
         int | None, About("A slice's side, from the detector's width to twice that. Usually what the turn shows.")
     ] = None

@@ -10,10 +10,11 @@ from msgspec.structs import replace
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
 
-LEAST_COLUMNS = 512 if os.environ.get("SLICEFARM_SECTORS") else math.inf
-"""Sectors cut an ordinary scan's tail to a fraction. They are off until a cluster has passed its fault tests with them.
-To try them, set this variable for every node and for `reconstruct`. See journal/sectors.md."""
+LEAST_COLUMNS = 512 if os.environ.get("SLICEFARM_SECTORS") == "1" else math.inf
+"""Sectors cut an ordinary scan's tail to a fraction. They are off until they have passed the fault checks.
+To use them, set this variable to 1 for every node and for `reconstruct`. See journal/sectors.md."""
 LEAST_ANGLES, LEAST_TOLERANCE = 128, 5e-5
+"""A finer tolerance is lost in single precision."""
 MOST_PASSES = 4.5
 """Cells are finished only in the last pass over their direction, and that pass must be long enough to return them."""
 MOST_SHIFT = 0.025
@@ -36,7 +37,16 @@ def in_sectors(settings: ScanSettings) -> bool:
     if overlaps:
         middle = (settings.columns - 1) / 2
         return center is not None and guess is None and abs(center - middle) <= CENTRED_WITHIN * settings.columns
+    return can_shift(settings, center)
+
+
+def can_shift(settings: ScanSettings, center: float | None) -> bool:
+    guess = assumed_center(settings)
     return center is None or guess is None or abs(center - guess) <= MOST_SHIFT * settings.columns
+
+
+def has_opposite_views(settings: ScanSettings) -> bool:
+    return _about_angles(settings.chosen.angles_deg)[1]
 
 
 def passes(settings: ScanSettings) -> float:

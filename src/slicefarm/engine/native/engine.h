@@ -96,6 +96,7 @@ typedef struct {
     int32_t mended;                 /* Counts that were clamped or filled. */
     int32_t blank;                  /* FILL or NO_BEAM if it measures nothing. Only its row's history tells why. */
     int32_t verdict;
+    float means[PARTS];
 } Reading;
 
 /* What the good lines of one row have shown. */

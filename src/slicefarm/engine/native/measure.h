@@ -21,7 +21,9 @@ TARGET static Reading measure(const float *line, int columns) {
         total += means[part] = (float)sum * to_mean;
         clearest = means[part] < clearest ? means[part] : clearest;
     }
-    return (Reading){total / PARTS, clearest, deviation(means, PARTS), deviation(means + 1, PARTS - 2), 0, GOOD, GOOD};
+    Reading reading = {total / PARTS, clearest, deviation(means, PARTS), deviation(means + 1, PARTS - 2), .blank = GOOD};
+    memcpy(reading.means, means, sizeof means);
+    return reading;
 }
 
 /* Air without noise is as constant as a fill value is, and so is an open beam that is clipped as it is in the flats. */

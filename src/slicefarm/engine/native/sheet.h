@@ -65,6 +65,10 @@ INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const in
             const int cell = place_window(plan, &ray, tile, sample, next->across, next->down);
             if (cell < 0) continue;
             next->cells = cells + 2 * rows * cell;
+            UNROLLED for (int corner = 0; corner < 4; corner++) { /* Any cells that no ray has had yet are there. */
+                const float *re = next->cells + 2 * rows * (WINDOW - 1) * (corner % 2 + corner / 2 * SIDE);
+                __builtin_prefetch(re), __builtin_prefetch(re + rows);
+            }
             UNROLLED for (int n = 0; n < BUNCH; n++) take_sample(task, angle, sample + n, side, next->samples[n], rows);
             if (++next < list + LISTED) continue;
             for (next = list; next < list + LISTED; next++) add_bunch(next, rows);
@@ -102,7 +106,9 @@ TARGET static void gather_line(const Sheet *sheet, int across, int count, int do
             const size_t cell = ((size_t)slot * SIDE + top - row * TILE) * SIDE + start - column * TILE;
             const float *from = sheet->pool + cell * floats;
             float *to = line + (start - left) * floats;
-            for (int at = 0; at < (smaller(left + count, column * TILE + SIDE) - start) * floats; at++) to[at] += from[at];
+            const int length = (smaller(left + count, column * TILE + SIDE) - start) * floats;
+            for (int at = 0; at < length; at += MAX_LANES) __builtin_prefetch(from + 2 * SIDE * floats + at, 0, 2);
+            for (int at = 0; at < length; at++) to[at] += from[at];
         }
 }
 

@@ -4,19 +4,23 @@ Errors and noise are (2, sum): an RMS over the slice's pixels, and the same once
 `python -m benchmarks.sectors errors` compares these estimates with the true errors.
 """
 
-import math
-
 import numpy as np
 
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.sectors import budget
+from slicefarm.engine.sectors.bundle import core_samples
 from slicefarm.engine.sectors.noise import binned_power
 
-NOISE_SHARE = 1 / 30
-_RESIDUAL_SHARE, _OTHERS_SHARE = 1 / 90, 1 / 37
-"""Of the noise: for the rounding of late lines, and for the errors below. Their squares leave some of the bound."""
+_RESIDUAL_SHARE, _OTHERS_SHARE = 1 / 90, 1 / 33
+"""Of the noise: for the rounding of late lines, and for the errors below. Together they are under a 30th."""
+_DECODER_SHARE = 0.005
+"""Of late lines, from interpolating their spectra."""
 _PAIRS = 32
-_FLOATS, _PER_SHIFT, _OUTER, _OUTER_PER_SHIFT, _WRAPPED = 6e-7, 1.3e-3, 1e-4, 0.03, 0.27
+_WRAPPED = 0.29
+_OWN, _OF_THE_BULK = 1.4e-6, 0.1
+"""The exact pass has errors of its own. They grow with the root of the angles, and with the slice's detail."""
+_OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
+"""Of the shifted cells, since their window is not quite flat."""
 
 
 def watched_pairs(angles: int) -> np.ndarray:
@@ -26,6 +30,13 @@ def watched_pairs(angles: int) -> np.ndarray:
 
 def residual_change(noise: np.ndarray) -> np.ndarray:
     return np.asarray(_RESIDUAL_SHARE * noise[0])
+
+
+def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray) -> np.ndarray:
+    """Whether two late lines are so weak that the decoder's own errors in them cannot matter."""
+    energies = budget.energies(plan, spectra, spectra * np.array([1, 1 / 12])[:, None, None, None], 1)
+    outside_core = budget.total(energies[core_samples(plan.samples) - 1 :])
+    return np.asarray(_DECODER_SHARE * np.sqrt(outside_core) <= _RESIDUAL_SHARE * noise[0])
 
 
 def are_within(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
@@ -43,8 +54,8 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget)
     rises, share = edge[..., 1:] - edge[..., :1], abs(shift) / columns
     products = (rises[::2] * rises[1::2]).swapaxes(1, 2).reshape(-1, lines.shape[1])
     wrapped = _WRAPPED * share / columns * np.sqrt(budget.total(products) / len(products))
-    floats = _FLOATS * math.sqrt(angles)
-    smooth = np.maximum(wrapped, (floats + _PER_SHIFT * share) * np.sqrt(spent.inner + spent.outer))
+    detail = np.maximum(spent.inner - (1 - _OF_THE_BULK) * spent.bulk, 0) + spent.outer
+    smooth = wrapped + _OWN * np.sqrt(angles * detail)
     return np.stack([smooth + (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer), smooth])
 
 

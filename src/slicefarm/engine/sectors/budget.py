@@ -18,7 +18,9 @@ CHANGE_OF_A_SQUARE = math.pi / 2
 """What a cell's squared change adds to that of the slice. It has a mirror image, and the corners are cleared."""
 _IN_THE_CIRCLE = 0.8
 """Of the energy of the cells far from the origin. The rest is in the grid's corners."""
-_EVERY = 8
+_BULK_SAMPLES = 4
+"""They hold most of a sample that fills the view."""
+_MOST_PAIRS = 64
 
 
 class Budget:
@@ -27,6 +29,11 @@ class Budget:
         self._outer, self._outer_patches = np.zeros(rows), 0
         self.inner, self.coded, self.spent = np.zeros((3, rows))
         """The energy near the origin, the most in all that a step was chosen for, and the squared change so far."""
+
+    def forecast(self, spectra: np.ndarray) -> None:
+        """From the lowest samples of the rays so far."""
+        by_sample = inner_energies(self._plan, spectra)
+        self.inner, self.bulk = total(by_sample), total(by_sample[:_BULK_SAMPLES])
 
     @property
     def outer(self) -> np.ndarray:
@@ -48,11 +55,12 @@ class Budget:
         return np.asarray(change * math.sqrt(12 / (CHANGE_OF_A_SQUARE * PATCH_FLOATS * self._patches)))
 
 
-def inner_energy(plan: Plan, spectra: np.ndarray) -> np.ndarray:
-    """That of these lowest samples, if all rays are like the first ones. The cells there are finished last."""
-    first, second = (spectra[start : len(spectra) - 1 + start : _EVERY] for start in (0, 1))
-    weights = (plan.weights[:-1] * plan.weights[1:])[::_EVERY][: len(first)]
-    return total(energies(plan, first, second, math.fsum(weights)))
+def inner_energies(plan: Plan, spectra: np.ndarray) -> np.ndarray:
+    """Those of these lowest samples, if all rays are like the first ones. The cells there are finished last."""
+    every = math.ceil(len(spectra) / _MOST_PAIRS)
+    first, second = (spectra[start : len(spectra) - 1 + start : every] for start in (0, 1))
+    weights = (plan.weights[:-1] * plan.weights[1:])[::every][: len(first)]
+    return energies(plan, first, second, math.fsum(weights))
 
 
 def energies(plan: Plan, first: np.ndarray, second: np.ndarray, weight: float) -> np.ndarray:

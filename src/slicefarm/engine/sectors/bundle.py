@@ -5,15 +5,15 @@ it cannot be applied to cells. There each ray's samples are kept instead, and sp
 """
 
 import functools
+import itertools
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.plan import Plan
-from slicefarm.engine.sectors import budget
 from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, Rings, encoded
 from slicefarm.engine.sectors.flattening import flattening_for
@@ -74,7 +74,7 @@ class Bundle:
     def cut(self, roughness: np.ndarray) -> None:
         """Codes what the projections up to `next_cut` have finished."""
         end = self.next_cut
-        self.budget.inner = budget.inner_energy(self._plan, self._kept[:end, : self._kept.shape[1] * 3 // 4])
+        self.budget.forecast(self._kept[:end, : self._kept.shape[1] * 3 // 4])
         finished = [cells for sheet in self._sheets if (cells := sheet.cut()).runs]
         for cells in finished if end < len(self._kept) or self._shifts else ():
             squares = self._threads.map(_native.sum_of_squares, list(cells.floats))
@@ -94,41 +94,44 @@ class Bundle:
     def close_core(self, shift: float, lines: np.ndarray, mix: np.ndarray) -> None:
         """Codes the low frequencies of the rays about their true centre, and of any late lines."""
         if self._shifts or mix.size:
-            core = self._core(shift, len(self._kept))
-            if mix.size:
+            core = self._core()
+            if mix.size:  # These go first, or the large cells at the origin would swallow them.
                 count = core_samples(self._plan.samples)
                 core.spread(0, np.ascontiguousarray(lines[:, :count]), _inside_core(self._plan, 0), mix)
+            if self._shifts:
+                core.spread(0, self._kept, _inside_core(self._plan, shift))
             self.budget.spent += self._code(core.cut(), self._steps)
         self._kept = NONE
 
-    def code_residual(self, lines: np.ndarray, mix: np.ndarray, rings: Sequence[Rings], change: np.ndarray) -> None:
-        """Spreads two late lines exactly, and codes what `rings` miss of them, to within this RMS."""
-        sheet, size = self._sheet(schedule_for(self._plan, self.flattening.reach)), self._plan.cells
-        name, start = self._threads.instruction_set, 0
-        tables = [(each.table(size, name), each.arcs) for each in rings]
-        for end in sheet.schedule.ends:
+    def code_residual(
+        self, schedule: Schedule, lines: np.ndarray, mix: np.ndarray, rings: Mapping[int, Rings], change: np.ndarray
+    ) -> None:
+        """Spreads two late lines exactly, and codes what these rows' `rings` miss of them, to within this RMS."""
+        sheet, name = self._sheet(schedule), self._threads.instruction_set
+        tables = {row: (each.table(self._plan.cells, name), each.arcs) for row, each in rings.items()}
+        for start, end in itertools.pairwise([0, *schedule.ends]):
             sheet.spread(start, lines, _outside_core(self._plan), mix[start:end])
             if (cells := sheet.cut()).runs:
                 self._code(cells, self.budget.steps_for(change), tables)
-            start = end
 
     def open_cells(self, row: int, shift: float, summed: int) -> list[Cells]:
         """What a preview needs besides the sectors."""
         sheets = [sheet for sheet in self._sheets if sheet.stages]
-        sheets += [self._core(shift, summed)] if self._shifts and self._kept.size else []
+        if self._shifts and self._kept.size:
+            sheets.append(self._core())
+            sheets[-1].spread(0, self._kept[:summed], _inside_core(self._plan, shift))
         return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
 
-    def _core(self, shift: float, summed: int) -> Sheet:
-        core = self._sheet(schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples)))
-        if self._shifts:
-            core.spread(0, self._kept[:summed], _inside_core(self._plan, shift))
-        return core
+    def _core(self) -> Sheet:
+        return self._sheet(schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples)))
 
     def _sheet(self, schedule: Schedule, side: int = 0) -> Sheet:
         return Sheet(schedule, self._rows, self.flattening.taps, self._threads, side)
 
-    def _code(self, cells: Cells, steps: np.ndarray, less: Sequence[tuple[np.ndarray, bytes]] = ()) -> np.ndarray:
-        """Returns each slice's squared change."""
+    def _code(
+        self, cells: Cells, steps: np.ndarray, less: Mapping[int, tuple[np.ndarray, bytes]] | None = None
+    ) -> np.ndarray:
+        """Returns each slice's squared change. With `less`, it codes only those rows, less their rings."""
         name = self._threads.instruction_set
 
         def code(row: int) -> float:
@@ -138,7 +141,7 @@ class Bundle:
             self.sectors[row].append(sector)
             return CHANGE_OF_A_SQUARE * squares
 
-        return np.array(self._threads.map(code, range(self._rows)))
+        return np.array(self._threads.map(code, list(less or range(self._rows))))
 
 
 @functools.lru_cache(16)

@@ -14,12 +14,27 @@ from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 
 _JUMP_DEG, _MOST_ARCS = 5, 16
+_DENSE, _EVEN = 1.0, 0.002
+"""With so many angles to a column, streaks are outside the circle, if the steps differ by no more than this share."""
 
 
 def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSettings, arcs: bytes) -> Rings:
     """`lines` are (2, column), in p. Whatever this misses of them is coded in sectors, so it need not be exact."""
     differences = np.diff(lines).astype("<f2").tobytes()
     return Rings(center - 0.5, differences, _gains(plan, settings.filter, settings.sharp), arcs)
+
+
+@functools.lru_cache(16)
+def seams_of(plan: Plan) -> tuple[int, ...]:
+    """If the angles are one dense and even pass, the rays beside which `Rings` are not near the truth. Else none."""
+    steps, count = (np.diff(plan.directions_deg) + 90) % 180 - 90, len(plan.sides)
+    if (
+        count < _DENSE * plan.slice_columns
+        or np.ptp(steps) > _EVEN * abs(steps[0])
+        or abs(steps[0]) * (count - 2) > 180
+    ):
+        return ()
+    return (0, *np.flatnonzero(np.diff(plan.sides)).tolist(), count - 1)
 
 
 def arcs_of(plan: Plan, shares: np.ndarray) -> bytes:

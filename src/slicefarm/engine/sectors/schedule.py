@@ -36,23 +36,36 @@ class Stage(NamedTuple):
 
 
 class Schedule:
-    """For the first `samples` of some of a plan's rays, which are flattened by taps of this reach."""
+    """For the first `samples` of some of a plan's rays, which are flattened by taps of this reach.
 
-    def __init__(self, plan: Plan, rays: np.ndarray, samples: int, reach: int, ends: Sequence[int]) -> None:
+    It may be for `only` some of the patches.
+    """
+
+    def __init__(
+        self,
+        plan: Plan,
+        rays: np.ndarray,
+        samples: int,
+        reach: int,
+        ends: Sequence[int],
+        only: np.ndarray | None = None,
+    ) -> None:
         self.plan, self.ends = plan, ends
         patches, tiles = _patches(plan, rays, samples, reach), _tiles(plan, rays, samples)
-        needed = tiles.last.copy()
-        for across, down in np.argwhere(needed >= 0).tolist():
+        if only is not None:
+            patches.last[~only] = -1
+        needed = np.full_like(tiles.last, -1)
+        for across, down in np.argwhere(tiles.last >= 0).tolist():
             left = tiles.across + across * TILE - reach - patches.across
             top = tiles.down + down * TILE - reach - patches.down
             spans = (
                 slice(max(0, at // PATCH), (at + TILE + WINDOW + 2 * reach - 1) // PATCH + 1) for at in (left, top)
             )
-            needed[across, down] = patches.last[tuple(spans)].max(initial=needed[across, down])
+            needed[across, down] = patches.last[tuple(spans)].max(initial=-1)
         self.stages: list[Stage] = []
         self.pool_tiles, free, slots = 0, list[int](), np.full(needed.shape, -1, np.int32)
         for start, end in zip([0, *ends], ends, strict=False):
-            opened = (tiles.first >= start) & (tiles.first < end)
+            opened = (tiles.first >= start) & (tiles.first < end) & (needed >= start)
             reused, free = free[: (count := int(opened.sum()))], free[count:]
             slots[opened] = [*reused, *range(self.pool_tiles, self.pool_tiles + count - len(reused))]
             self.pool_tiles += count - len(reused)
@@ -71,6 +84,14 @@ def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Sch
     rays = np.flatnonzero(plan.sides != -side)
     ends = [len(plan.sides)] if samples else _ends(plan, reach)
     return Schedule(plan, rays, samples or plan.samples, reach, ends)
+
+
+@functools.lru_cache(16)
+def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], samples: int) -> Schedule:
+    """For only the patches that these rays reach, or the first `samples` of any."""
+    every = np.arange(len(plan.sides))
+    reached = _patches(plan, np.array(rays), plan.samples, reach), _patches(plan, every, samples, reach)
+    return Schedule(plan, every, plan.samples, reach, [len(every)], (reached[0].last >= 0) | (reached[1].last >= 0))
 
 
 def count_patches(runs: bytes) -> int:

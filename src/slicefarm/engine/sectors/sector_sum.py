@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine import _native
+from slicefarm.engine.bad_projections import verdicts_after
 from slicefarm.engine.flat_field import FlatField, readable
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
@@ -16,17 +17,18 @@ from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.sectors import bounds, codec
-from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of
+from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of, core_samples
 from slicefarm.engine.sectors.codec import Closing, Rings
 from slicefarm.engine.sectors.noise import Noise
-from slicefarm.engine.sectors.rings import arcs_of, rings_of
+from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of
+from slicefarm.engine.sectors.schedule import schedule_for, schedule_near
 from slicefarm.engine.summing import NONE, Summing, View
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import FIRST_LIGHT, READING
 from slicefarm.model.errors import invalid
 from slicefarm.model.phase import phase_margin
-from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import assumed_center, in_sectors, late_flats, with_found_center
+from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.sectors import assumed_center, can_shift, in_sectors, late_flats
 
 PASS_SAMPLES = 1 << 19
 """A bundle is transformed and spread in passes of about this many for each thread, which stay in the caches."""
@@ -65,6 +67,7 @@ class SectorSum(Summing):
         self._watched: Stripes | None = None
         self._ring_factors = np.ones(1, np.float32)
         self._pairs, self._paired = bounds.watched_pairs(self._settings.angles), list[np.ndarray]()
+        self._readings = np.empty((self._settings.angles if self._late_flats else 0, self._count), READING)
         self._stand_ins: list[tuple[int, np.ndarray]] = []
         self._bundles: list[Bundle] = []
         self._hopeless = np.zeros(self._count, bool)
@@ -78,9 +81,29 @@ class SectorSum(Summing):
     @property
     def is_hopeless(self) -> bool:
         """Every sum needs the exact pass, so there is no point in going on."""
-        return bool(self._hopeless.all()) or (
-            self._shifts and not in_sectors(with_found_center(self._raw, self.center))
-        )
+        return bool(self._hopeless.all()) or (self._shifts and not can_shift(self._raw, self.center))
+
+    def add(self, kind: FrameKind, frames: np.ndarray) -> None:
+        """After the last frame it does what it can without the centre, for which the search then begins."""
+        super().add(kind, frames)
+        if len(frames) and self._is_whole and self._field:
+            if self._is_late:
+                pairs = (
+                    self._retrieval.filtered(np.concatenate(self._paired))[0]
+                    if self._retrieval
+                    else np.concatenate(self._paired)
+                )
+                self._paired_lines = self._field.part(slice(self._rows)).logarithms(pairs)
+            self._factors = np.stack([self._field.gain * 0 + 1] * 2)
+            self._shares = (
+                self._follow_the_beam(self._factors) if self._late_flats else np.zeros(self._summed, np.float32)
+            )
+            if self._watched:
+                self._watched.survey(self._threads)
+
+    @property
+    def _is_whole(self) -> bool:
+        return all(count == self._raw.count(kind) for kind, count in self._given.items())
 
     def sectors(self, row: int) -> list[bytes]:
         """So far. Any thread may call this."""
@@ -170,6 +193,8 @@ class SectorSum(Summing):
                 bundle.add(first_angle + start, spectra)
                 del spectra  # The next pass gets the same memory.
         self._hopeless |= (readings["verdict"] == FIRST_LIGHT).any(axis=0)  # It condemns what is coded already.
+        if self._late_flats and not weights.size:
+            self._readings[first_angle:][: len(frames)] = readings
         return readings
 
     def _transformed(
@@ -221,7 +246,7 @@ class SectorSum(Summing):
         return self._resampler.centers(np.array([self.center], float)) if is_known else self._centers
 
     def _close(self, bundle: Bundle) -> None:
-        if self.center is None or any(count < self._raw.count(kind) for kind, count in self._given.items()):
+        if self.center is None or not self._is_whole:
             raise invalid("A slice can be closed only with all its frames, and its centre.")
         sums, rings = bundle.sums, list[Rings]()
         with self._settling:
@@ -236,16 +261,32 @@ class SectorSum(Summing):
         noise = np.sqrt(self._levels[1:, sums])
         if self._is_late:
             self._hopeless[sums] |= ~bounds.are_within(self._errors(bundle), noise)
-        if late and not self._hopeless[sums].all():
-            bundle.code_residual(spectra, mix, rings, bounds.residual_change(noise))
+        if late:
+            self._code_residual(bundle, spectra, mix, rings, noise)
         for place, row in enumerate(range(sums.start, sums.stop)):
             self._closings[row] = self._closing(bundle, row, rings[place] if rings else None)
+
+    def _code_residual(
+        self, bundle: Bundle, spectra: np.ndarray, mix: np.ndarray, rings: list[Rings], noise: np.ndarray
+    ) -> None:
+        """In most scans the rings are right except along a few rays and near the origin, which saves most work."""
+        plan, reach, seams = self._plan, bundle.flattening.reach, seams_of(self._plan)
+        is_usual = bool(seams) & self._screen.good[:, bundle.sums].all(axis=0) & bounds.are_faint(plan, spectra, noise)
+        for usual in (True, False):
+            if rows := np.flatnonzero((is_usual == usual) & ~self._hopeless[bundle.sums]).tolist():
+                schedule = (
+                    schedule_near(plan, reach, seams, core_samples(plan.samples))
+                    if usual
+                    else schedule_for(plan, reach)
+                )
+                bundle.code_residual(
+                    schedule, spectra, mix, {row: rings[row] for row in rows}, bounds.residual_change(noise)
+                )
 
     def _errors(self, bundle: Bundle) -> np.ndarray:
         sums, good = bundle.sums, self._screen.good[self._pairs, bundle.sums, None]
         rows = np.arange(sums.start, sums.stop) % self._rows
-        frames = np.concatenate([some[:, self._own.start + rows] for some in self._paired])
-        lines = FlatField(*(table[rows] for table in self._raw_field)).logarithms(frames)
+        lines = self._paired_lines[:, rows]
         errors = bounds.of_shift(self._shift_to(self.center), self._summed, lines * good, bundle.budget)
         if not self._missed.size:
             return errors
@@ -262,15 +303,11 @@ class SectorSum(Summing):
 
     def _late_lines(self) -> _Late | None:
         """What the exact pass would have done otherwise, given the closing flats and the stripes."""
-        assert self._field
         if not (self._late_flats or self._settings.remove_rings):
             return None
-        factors = np.stack([self._field.gain * 0 + 1] * 2)
-        counted, shares = self._screen.good.astype(np.float32), np.zeros(self._summed, np.float32)
+        factors, shares, counted = self._factors, self._shares, self._screen.good.astype(np.float32)
         for angle, weights in self._stand_ins:
             counted[angle] += weights
-        if self._late_flats:
-            shares = self._follow_the_beam(factors)
         factors[0] *= self._settle()
         counted *= self._plan.weights.astype(np.float32)[:, None]
         return _Late(factors, np.stack([counted, counted * shares[:, None]], axis=1), arcs_of(self._plan, shares))
@@ -297,10 +334,17 @@ class SectorSum(Summing):
             self._watched.correct(steady, change)
         for own, found in zip(factors, (steady, change.factors), strict=True):
             own *= self._retrieval.blurred(found) if self._retrieval else found
+        if not self._settings.keep_bad_frames:
+            lines = FlatField.of_gain(self._raw_field.gain * 0 + 1).logarithms(steady[None, self._own])
+            verdicts = verdicts_after(self._readings, -lines[0])
+            self._hopeless |= (verdicts != self._screen.verdicts).any(axis=0)
         if retrieval := self._retrieval:
             frames = np.concatenate(self._paired)
             exact, _ = Retrieval(self._decay, field, self._own, self._threads).filtered(frames)
-            self._missed = exact / (retrieval.filtered(frames)[0] * retrieval.blurred(steady))
+            missed = exact / (retrieval.filtered(frames)[0] * retrieval.blurred(steady))
+            missed = np.where(self._screen.good[self._pairs, : self._rows, None], missed, np.float32(1))
+            factors[0] *= (usual := 1 + sum(missed - 1) / len(missed))
+            self._missed = missed / usual
         return change.shares
 
     def _shift_to(self, center: float | None) -> float:

@@ -1,0 +1,126 @@
+"""Sectors against the exact pass: `SLICEFARM_SECTORS=1 python -m benchmarks.sectors times` or `errors`."""
+
+import argparse
+import dataclasses
+import time
+from collections.abc import Mapping
+from concurrent.futures import ProcessPoolExecutor
+from typing import Any, TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.phantoms import SAMPLES, Phantom
+from slicefarm.blobs.heap import keep_freed_memory
+from slicefarm.blobs.pictures import reduced
+from slicefarm.blobs.slices import pack_sectors, pack_slice, unpack_slice
+from slicefarm.engine import RunningSum, Threads
+from slicefarm.engine.sectors.sector_sum import SectorSum
+from slicefarm.engine.sweeps import Sums
+from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.sectors import MOST_SHIFT, in_sectors
+
+ORDINARY: dict[str, Any] = {"remove_rings": True, "closing_flats": 5}
+PHASE: dict[str, Any] = {"paganin": 80, "energy_kev": 22, "distance_mm": 70, "pixel_size_um": 2.5}
+Frames = Mapping[FrameKind, np.ndarray]
+_Sum = TypeVar("_Sum", RunningSum, SectorSum)
+_MANY_PHOTONS = 1e9
+
+
+def rms(image: np.ndarray) -> float:
+    return float(np.sqrt(np.mean(np.square(image, dtype=float))))
+
+
+def summed(kind: type[_Sum], settings: ScanSettings, frames: Frames, row: int = 0) -> _Sum:
+    summing = kind(settings, 1, Threads(1), row)
+    for name, some in frames.items():
+        summing.add(name, some[:, summing.band.start : summing.band.stop])
+    return summing
+
+
+def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: int = 0) -> np.ndarray | None:
+    """With the rounding, as shares of the photon noise: plain, and binned by 16. None if it takes the exact pass."""
+    if not (closed := summed(SectorSum, settings, frames, row).close(0)):
+        return None
+    error = closed.final.image - summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
+    bright, own = dataclasses.replace(phantom, photons=_MANY_PHOTONS).frames()["projections"], phantom.frames()
+    quiet = own.copy()
+    quiet["projections"] = ((bright - 100.0) * (phantom.photons / _MANY_PHOTONS) + 100.5).astype(settings.dtype)
+    plain = replace(settings, tolerance=0, remove_rings=False)
+    noise = summed(RunningSum, plain, own, row).slice(0) - summed(RunningSum, plain, quiet, row).slice(0)
+    return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
+
+
+def _trial(seed: int) -> tuple[str, np.ndarray | None]:
+    rng = np.random.default_rng(seed)
+    columns, has_phase = int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
+    count = int(columns * rng.uniform(0.3, 1.6))
+    phantom = Phantom(
+        list(SAMPLES)[seed % len(SAMPLES)],
+        9 if has_phase else 1,
+        columns,
+        rng.uniform(-180, 180) + np.arange(count) * 180 / count,
+        rng.uniform(-MOST_SHIFT, MOST_SHIFT) * columns,
+        10 ** rng.uniform(3, 5.5),
+        rng.choice([0, 0.7]),
+        rng.uniform(0, 0.03),
+        seed,
+    )
+    settings = phantom.settings(**ORDINARY, **PHASE if has_phase else {}, center_guess=(columns - 1) / 2)
+    name = f"{phantom.sample}, {count} x {columns}, {phantom.photons:.0f} photons, {phantom.off_middle:.1f} off"
+    return name + ", phase" * has_phase, late_error(phantom, settings, phantom.frames(), phantom.rows // 2)
+
+
+def errors(seeds: range) -> None:
+    with ProcessPoolExecutor(4) as pool:
+        trials = list(pool.map(_trial, seeds))
+    for name, error in trials:
+        print(f"{name}:", "the exact pass" if error is None else error.round(4))
+    late = np.array([error for _, error in trials if error is not None])
+    print(f"{len(late)} of {len(trials)} were corrected late. Errors over the noise, plain and binned by 16:")
+    print("median", np.median(late, axis=0).round(4), "worst", late.max(axis=0).round(4))
+
+
+def times(rows: int, repeats: int) -> None:
+    """Milliseconds of CPU for each slice of the Kestrel scan."""
+    keep_freed_memory()
+    phantom = Phantom("dense grains", 1, 2048, np.arange(3000) * 0.06, off_middle=20, photons=4000)
+    frames, threads, phantom.rows = phantom.frames(), Threads(1), rows
+    threads.memory.reserve(rows * 32_000_000, 1)
+    recipes = {"plain": {}, "ordinary": ORDINARY | {"center_guess": 1023.5}}
+    for name, exact in [(name, exact) for name in recipes for exact in (range(rows), range(0))] * repeats:
+        sums, adding_s = Sums(phantom.settings(**recipes[name]), range(rows), threads, exact=exact), 0.0
+        for kind, some in frames.items():
+            for start in range(0, len(some), 64):
+                chunk, began_s = np.repeat(some[start : start + 64], rows, axis=1), time.thread_time()
+                sums.add(kind, chunk)
+                adding_s += time.thread_time() - began_s
+        began_s = time.thread_time()
+        for row in range(rows):
+            closed = sums.close(row)
+            assert closed
+            image, slot = closed.final.image, f"slices/{row}"
+            packed = pack_slice(slot, *closed.final) if exact else pack_sectors(slot, closed.chunks, 2048, "", image)
+        closed_s = time.thread_time()
+        for _ in range(rows):
+            unpack_slice(packed.name, packed.blob, image)
+        adding, closing, reading = np.array([adding_s, closed_s - began_s, time.thread_time() - closed_s]) * 1e3 / rows
+        form, size_mb = "whole pixels" if exact else "sectors", len(packed.blob) / 1e6
+        print(f"{name}, {form}: adding {adding:.0f}, closing {closing:.0f}, reading {reading:.0f}; {size_mb:.2f} MB")
+        del sums
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["times", "errors"])
+    parser.add_argument("--rows", type=int, default=16)
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--seeds", type=int, default=55)
+    parser.add_argument("--first-seed", type=int, default=0)
+    flags = parser.parse_args()
+    if not in_sectors(Phantom().settings()):
+        parser.error("Set SLICEFARM_SECTORS=1.")
+    if flags.what == "times":
+        times(flags.rows, flags.repeats)
+    else:
+        errors(range(flags.first_seed, flags.first_seed + flags.seeds))

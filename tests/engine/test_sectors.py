@@ -1,0 +1,239 @@
+"""Slices in sectors keep the promise on rounding, and have the same bytes however they are computed."""
+
+import functools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.phantoms import SAMPLES, Phantom
+from benchmarks.sectors import ORDINARY, PHASE, late_error, rms, summed
+from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct, reconstruct_sweep
+from slicefarm.engine.footprint import Footprint
+from slicefarm.engine.rounding import allowed_change, noise_of
+from slicefarm.engine.sectors import codec
+from slicefarm.engine.sectors.sector_sum import SectorSum
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Sweep
+from slicefarm.model.sectors import in_sectors, with_found_center
+from tests.engine.scans import reader
+
+HALF = np.arange(200) * 0.9
+ORDERS = {
+    "half a turn": HALF,
+    "with its end point": np.linspace(0, 180, 201),
+    "backwards from 37": 37 - HALF,
+    "a full turn": 2 * HALF,
+    "four passes": HALF.reshape(-1, 4).T.ravel(),
+    "a wedge": HALF / 2 - 45,
+}
+
+
+@pytest.fixture(autouse=True)
+def with_sectors(monkeypatch):
+    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 512)
+
+
+@functools.cache
+def small(rows=1, **changes):
+    phantom = Phantom(**{"sample": "pin", "rows": rows, "angles_deg": HALF - 30, "photons": 3000} | changes)
+    return phantom, phantom.frames()
+
+
+def slices_of(settings, frames):
+    with Threads(1) as threads:
+        return list(reconstruct(settings, reader(frames), threads))
+
+
+def change(settings, frames, row=0):
+    """As shares of what is allowed: the RMS, and the worst pixel's."""
+    exact = summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
+    error = summed(SectorSum, settings, frames, row).close(0).final.image - exact
+    return np.array([rms(error), abs(error).max()]) / allowed_change(settings.tolerance, rms(exact), noise_of(exact))
+
+
+@pytest.mark.parametrize("sample", sorted(SAMPLES.keys() - {"grain outside", "region of a rock"}))
+@pytest.mark.parametrize("photons", [3e3, 1e9])
+def test_rounding_keeps_its_bounds(sample, photons):
+    phantom = Phantom(sample, angles_deg=HALF, photons=photons, drift=0)
+    assert (change(phantom.settings(), phantom.frames()) < [1, 8]).all()
+
+
+def test_where_the_projections_cancel_the_tolerance_is_of_what_was_coded():
+    phantom = Phantom("grain outside")
+    frames = phantom.frames()
+    exact = summed(RunningSum, phantom.settings(tolerance=0), frames).slice(0)
+    summing = summed(SectorSum, phantom.settings(), frames)
+    grain_rms = 30 / 256 * 0.03 * np.sqrt(np.pi) / 2
+    assert rms(exact) < rms(summing.close(0).final.image - exact) / 1e-4 < 1.1 * grain_rms
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_any_order_that_finishes_cells_gives_the_slice_and_leaves_little_for_the_end(order):
+    phantom = Phantom("dense grains", angles_deg=ORDERS[order])
+    settings, frames = phantom.settings(), phantom.frames()
+    assert in_sectors(settings) and (change(settings, frames) < [1, 8]).all()
+    sizes = list(map(len, summed(SectorSum, settings, frames).sectors(0)))
+    assert len(sizes) > 5 and sizes[-1] < 0.25 * sum(sizes)
+
+
+@pytest.mark.parametrize(
+    "recipe",
+    [
+        {"sharp": True, "filter": "ramlak"},
+        {"filter": "parzen"},
+        {"tolerance": 0.01},
+        {"slice_width": 603},
+        {"tilt_deg": 0.3},
+        {"remove_zingers": True},
+        {"skip_projections": (0, 70, 71)},
+        PHASE,
+    ],
+    ids=str,
+)
+def test_every_setting_gives_the_slice_of_the_exact_pass(recipe):
+    phantom, frames = small(rows=7)
+    assert (change(phantom.settings(**recipe), frames, row=3) < [1, 8]).all()
+
+
+@pytest.mark.parametrize("bad", [[0, 1, 2], [100, 101, 150], [198, 199]], ids=str)
+def test_bad_projections_are_left_out_as_in_the_exact_pass(bad):
+    phantom, frames = small()
+    frames = frames | {"projections": frames["projections"].copy()}
+    frames["projections"][bad] = frames["darks"][0]
+    assert (change(phantom.settings(), frames) < [1, 8]).all()
+    settings = phantom.settings(**ORDINARY, center_guess=255.5)
+    assert (late_error(phantom, settings, frames) < 1 / 30).all()
+    (late := summed(SectorSum, settings, frames)).close(0)
+    assert late.flaws(0) == summed(RunningSum, settings, frames).flaws(0) and late.flaws(0).left_out
+
+
+@pytest.mark.parametrize(
+    ("sample", "order", "recipe"),
+    [
+        ("rock", "with its end point", ORDINARY),
+        ("wide rock", "backwards from 37", ORDINARY),
+        ("plate first", "four passes", ORDINARY),
+        ("air", "a wedge", ORDINARY),
+        ("rock", "half a turn", ORDINARY | {"tilt_deg": 0.3}),
+        ("rock", "half a turn", ORDINARY | {"bin": 2}),
+        ("rock", "half a turn", PHASE | {"remove_rings": True}),
+    ],
+    ids=str,
+)
+def test_late_corrections_are_within_a_30th_of_the_noise_also_when_binned(sample, order, recipe):
+    phantom = Phantom(sample, 6, 512 * recipe.get("bin", 1), ORDERS[order], photons=5000)
+    settings = with_found_center(phantom.settings(**recipe, center=None), phantom.center)
+    assert (late_error(phantom, settings, phantom.frames(), row=1) < 1 / 30).all()
+
+
+def faint_flat_among_the_projections(frames):
+    """The beam tilts so much that only the halfway flat shows this frame to be a flat."""
+    tilt = np.exp(0.04 * np.linspace(-1, 1, 512))
+    frames["projections"][:] = 0.2 * frames["projections"] + 0.8 * frames["flats"][np.arange(200) % 5]
+    frames["flats"][5:] = 100 + (frames["flats"][5:] - 100.0) * tilt * tilt
+    frames["projections"][120] = frames["flats"][0]
+    frames["projections"][:] = 100 + (frames["projections"] - 100.0) * tilt
+
+
+HARD = {
+    "no noise": ({"photons": 1e9}, {}, None),
+    "a wall at the edge": ({"sample": "tube at the rim", "photons": 5e4}, {"center_guess": 272.5}, None),
+    "a far centre": ({}, {"center_guess": 200}, None),
+    "a strong drift with phase retrieval": ({"drift": 0.15, "sample": "rock"}, PHASE, None),
+    "a pixel that goes bad": ({}, {}, lambda frames: frames["flats"][5:, :, 200].fill(9000)),
+    "a frame that is condemned in hindsight": ({"drift": 0}, {}, faint_flat_among_the_projections),
+    "light only after the opening": ({}, {}, lambda frames: frames["projections"][:70].fill(100)),
+}
+
+
+@pytest.mark.parametrize("case", HARD)
+def test_what_cannot_be_corrected_late_takes_the_exact_pass(case):
+    changes, recipe, spoil = HARD[case]
+    phantom = small(**changes)[0]
+    settings, frames = phantom.settings(**ORDINARY | {"center_guess": 255.5} | recipe), phantom.frames()
+    if spoil:
+        spoil(frames)
+    assert summed(SectorSum, settings, frames).close(0) is None
+    assert slices_of(settings, frames)[0].tobytes() == summed(RunningSum, settings, frames).slice(0).tobytes()
+
+
+def test_a_dead_row_needs_no_exact_pass():
+    phantom, frames = small()
+    settings = phantom.settings(**ORDINARY, center_guess=255.5)
+    assert not summed(SectorSum, settings, {kind: 0 * some for kind, some in frames.items()}).close(0).final.image.any()
+
+
+@pytest.mark.parametrize("instruction_set", instruction_sets())
+@pytest.mark.parametrize("recipe", [{}, ORDINARY | {"center_guess": 255.5}], ids=["plain", "ordinary"])
+def test_the_bytes_do_not_depend_on_the_cpu_the_task_the_threads_or_the_order(instruction_set, recipe):
+    phantom, frames = small(rows=31)
+    settings, opening = phantom.settings(**recipe), 5 if recipe else 10
+    with Threads(3, instruction_set) as threads:
+        summing = SectorSum(replace(settings, center=None) if recipe else settings, 31, threads)
+        summing.add("darks", frames["darks"])
+        summing.add("flats", frames["flats"][:opening])
+        for chunk in np.split(frames["projections"], [1, 50, 67, 68, 131]):
+            summing.add("projections", chunk)
+            summing.preview(17)
+        summing.add("flats", frames["flats"][opening:])
+        summing.center = settings.center
+        for row in (9, 21, 27, 29, 30):  # One in a bundle of each size.
+            closed, alone = summing.close(row), _alone(settings, row)
+            assert closed.chunks == alone.chunks and closed.final.image.tobytes() == alone.final.image.tobytes()
+    image = np.empty_like(alone.final.image)
+    codec.decode(closed.chunks[:-1], codec.closing_of(closed.chunks[-1]), image, instruction_set)
+    assert image.tobytes() == alone.final.image.tobytes()
+
+
+@functools.cache
+def _alone(settings, row):
+    return summed(SectorSum, settings, small(rows=31)[1], row).close(0)
+
+
+@pytest.mark.parametrize("count", [10, 120, 200])
+def test_a_preview_about_a_stand_in_centre_is_that_of_the_exact_pass(count):
+    phantom, frames = small()
+    frames = frames | {"projections": frames["projections"][:count]}
+    exact, _ = summed(RunningSum, phantom.settings(), frames).preview(0)
+    summing = summed(SectorSum, phantom.settings(center=None), frames)
+    image, projections = summing.preview(0, phantom.center)
+    assert projections == count and rms(image - exact) < 0.01 * rms(exact)
+    with pytest.raises(Problem, match="its centre"):
+        summing.close(0)
+
+
+def test_a_sweep_has_the_bytes_of_the_ordinary_slices():
+    phantom = Phantom("pin", angles_deg=2 * HALF)
+    settings, frames, centers = phantom.settings(remove_rings=True), phantom.frames(), (256, 260.8, 270)
+    with Threads(1) as threads:
+        sweep = list(reconstruct_sweep(settings, reader(frames), threads, Sweep(row=0, centers=centers)))
+    for center, image in zip(centers, sweep, strict=True):
+        assert image.tobytes() == slices_of(replace(settings, center=center), frames)[0].tobytes()
+
+
+def test_the_recipe_alone_decides_what_is_summed_in_sectors():
+    settings, turn = Phantom(rows=2).settings, Phantom(angles_deg=2 * HALF).settings
+    golden, few = Phantom(angles_deg=np.arange(500) * 111.246), Phantom(angles_deg=HALF[::2])
+    assert all(map(in_sectors, [settings(), settings(center=None, **ORDINARY), turn()]))
+    others = [settings(tolerance=0), settings(bin=2), settings(ring_strength=3), turn(center=None), turn(center=99)]
+    assert not any(map(in_sectors, [*others, golden.settings(), few.settings(), settings(center_guess=200)]))
+
+
+def test_a_found_centre_keeps_its_guess_and_a_given_one_drops_it():
+    found = with_found_center(Phantom().settings(center=None), 260)
+    assert (found.center_guess, found.changed({"filter": "hann"}).center_guess) == (255.5, 255.5)
+    assert found.changed({"center": 260}).center_guess is None
+
+
+@pytest.mark.parametrize("order", ["half a turn", "four passes"])
+def test_the_footprint_covers_the_sums_and_their_sectors(order):
+    phantom = Phantom("air", 32, angles_deg=ORDERS[order] - 30)
+    settings = phantom.settings(**ORDINARY, center_guess=255.5)
+    with Threads(1) as threads:
+        summing = SectorSum(settings, 32, threads)
+        for kind, frames in phantom.frames().items():
+            summing.add(kind, frames)
+        summing.needs_exact_pass(0)
+        held_bytes = threads.memory.mapped_bytes / 32 + sum(map(len, summing.sectors(31)))
+    assert held_bytes < Footprint.of(settings).row_bytes

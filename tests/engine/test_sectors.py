@@ -2,6 +2,7 @@
 
 import functools
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -223,7 +224,7 @@ def test_the_recipe_alone_decides_what_is_summed_in_sectors():
 def test_a_found_centre_keeps_its_guess_and_a_given_one_drops_it():
     found = with_found_center(Phantom().settings(center=None), 260)
     assert (found.center_guess, found.changed({"filter": "hann"}).center_guess) == (255.5, 255.5)
-    assert found.changed({"center": 260}).center_guess is None
+    assert "center_guess" not in msgspec.to_builtins(found.changed({"center": 260}))
 
 
 @pytest.mark.parametrize("order", ["half a turn", "four passes"])

@@ -134,7 +134,11 @@ def drop_repeats(settings: Changes) -> None:
 
 
 def given(settings: Changes) -> dict[str, Any]:
-    return {name: value for name in SETTINGS if (value := getattr(settings, name)) is not None}
+    return {
+        name: value
+        for name in SETTINGS
+        if (value := getattr(settings, name)) is not None and value is not msgspec.UNSET
+    }
 
 
 def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, Any]:

@@ -71,6 +71,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """About the sample and the experiment. It is only recorded too."""
     blank_projections: Numbers | UnsetType = UNSET
     """Those of `skip_projections` that nobody chose, and that were added for holding only zeros."""
+    center_guess: float | UnsetType | None = UNSET  # type: ignore[assignment]
+    """None becomes unset, and so is left out of answers. Clients of 0.8.0 refuse the field."""
     keep_blanks: bool | UnsetType = UNSET
     """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
 
@@ -83,6 +85,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
         require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
         require_within("center", self.center or 0, 0, self.columns - 1)
+        if self.center_guess is None:
+            force_setattr(self, "center_guess", UNSET)
         require_within("center_guess", self.center_guess or 0, 0, self.columns - 1)
         require_within("fps", self.fps, 0.001, 1e6)
         require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)

@@ -5,6 +5,7 @@ import itertools
 import math
 import os
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.model.scan import ScanSettings
@@ -60,9 +61,9 @@ def is_corrected_late(settings: ScanSettings) -> bool:
 
 def assumed_center(settings: ScanSettings) -> float | None:
     """The centre that sectors are summed about, if that is not the true one."""
-    if settings.center is None and settings.center_guess is None:
-        return (settings.columns - 1) / 2
-    return settings.center_guess
+    if settings.center_guess is not UNSET:
+        return settings.center_guess
+    return (settings.columns - 1) / 2 if settings.center is None else None
 
 
 def with_found_center(settings: ScanSettings, center: float | None) -> ScanSettings:

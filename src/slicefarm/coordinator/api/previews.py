@@ -120,7 +120,7 @@ def _why_none(term: Term, scan: Scan) -> str:
 async def _stand_ins(term: Term, scan: Scan) -> StandIns:
     """The centre, flats and darks of the group's latest scans from such a detector, as far as this one lacks them."""
     own, references = scan.settings, dict[FrameKind, Lent]()
-    center = None if own.center_guess is None else (own.center_guess, "the scan's guess")
+    center = (own.center_guess, "the scan's guess") if own.center_guess else None
     lacking = {kind for kind in FRAME_KINDS[:2] if own.count(kind) and scan.unsaved and not _lent(scan, kind).records}
     names = await term.history.names(scan.group, "", 0, _EARLIER_SCANS) if lacking or own.center is None else ()
     loaded_by = asyncio.get_running_loop().time() + _LOADING_S

@@ -16,6 +16,7 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.processing import QUANTITIES, given
 from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+from slicefarm.model.sectors import assumed_center
 
 
 def plan_rerun(
@@ -87,7 +88,7 @@ def _center_of(rerun: Scan) -> KeptCenter | None:
     if rerun.origin and _tries_centers(rerun.origin.asked):
         return rerun.origin.before_sweep or None
     center = rerun.settings.center
-    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)), rerun.settings.center_guess)
+    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)), assumed_center(rerun.settings))
 
 
 def _tries_centers(asked: Rerun) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import random
 import secrets
@@ -14,7 +15,7 @@ from checker.history import Audit, Call, Declared, Drained, Fault, History, Rema
 from checker.judge.copies import UNSEEN, archive_matches, no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
-from checker.lab.plan import Plan, Sequel
+from checker.lab.plan import Plan, Sequel, Step
 from checker.lab.sequel import SequelRun
 from checker.workload.client import Access, Client, connect
 from checker.workload.groups import Groups
@@ -48,6 +49,11 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
             limit.reschedule(None)
             await asyncio.wait_for(_run_sequel(plan.sequel, saboteur, cluster, client), RUN_WITHIN_S)
             limit.reschedule(due_s + history.now_s() - began_s)
+        if plan.in_parts:
+            due_s, began_s = limit.when() or 0, history.now_s()
+            limit.reschedule(None)
+            await asyncio.wait_for(_run_in_parts(plan.in_parts, saboteur, cluster, client), RUN_WITHIN_S)
+            limit.reschedule(due_s + history.now_s() - began_s)
         if plan.rollback:
             async with saboteur.rollback(restart_everything=seed % 2 == 0):
                 await asyncio.gather(workload.revisit(ROLLBACK_WATCH_S), groups.revisit(ROLLBACK_WATCH_S))
@@ -74,6 +80,17 @@ async def _shelve_a_trial(cluster: Cluster, seed: int) -> None:
 async def _run_sequel(sequel: Sequel, saboteur: Saboteur, cluster: Cluster, client: Client) -> None:
     workload = Workload(client, sequel.seed, group="sequel")
     await workload.run(SequelRun(sequel, saboteur, cluster, client, workload.is_served).run)
+    await cluster.wait_for_repair(client, damaged={}, tidy=True)
+    client.history.add(await settled_audit(cluster, client))
+    client.history.entries.extend(await references(workload.reference_makers(), at_once=3))
+
+
+async def _run_in_parts(steps: list[Step], saboteur: Saboteur, cluster: Cluster, client: Client) -> None:
+    async def faults() -> None:
+        for step in steps:
+            await workload.send_in_parts(functools.partial(saboteur.take, step))
+
+    await (workload := Workload(client, steps[0].seed, group="parts")).run(faults)
     await cluster.wait_for_repair(client, damaged={}, tidy=True)
     client.history.add(await settled_audit(cluster, client))
     client.history.entries.extend(await references(workload.reference_makers(), at_once=3))

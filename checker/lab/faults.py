@@ -37,7 +37,7 @@ class Saboteur:
         await self._remember_disks()
         async with asyncio.TaskGroup() as group:
             for step in self._plan.steps:
-                group.create_task(self._take(step))
+                group.create_task(self.take(step))
 
     async def wait_until_tidy(self) -> None:
         await self._cluster.wait_for_repair(self._client, dict(self._damaged.items()), tidy=True)
@@ -76,7 +76,7 @@ class Saboteur:
                 process.signal(signal.SIGCONT)
         await asyncio.sleep(1)
 
-    async def _take(self, step: Step) -> None:
+    async def take(self, step: Step) -> None:
         await asyncio.sleep(step.at_s)
         rng = random.Random(step.seed)
         targets = await self._targets(step, rng)

@@ -1,7 +1,7 @@
 """Draws a run's layout and faults from its seed."""
 
 import random
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from checker.lab.layout import Layout, Role
 
@@ -31,7 +31,9 @@ SEQUELS = ("unheard", "foreign", "bad_sector", "flip_lines")
 """One of these may follow once all other faults have healed and the disks have been audited, so it hides none."""
 CLAIMS = ("can_lose", "ready")
 """In such a sequel, a node is stopped as soon as the cluster says in one of these ways that it can spare one."""
-KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback", *SEQUELS, *CLAIMS]
+IN_PARTS = {f"{kind}_in_parts": kind for kind in ("kill", "pause", "empty", "partition", "power")}
+"""After the sequel, each hits a wide scan of its own once some of its sectors are on the stores."""
+KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback", *SEQUELS, *CLAIMS, *IN_PARTS]
 CUTS = ("partition", "one_way", "pair")
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
@@ -73,9 +75,26 @@ class Plan:
     last_copy: bool = False
     """Once the cluster has settled, some frames are left with one sound copy, in a place that it will clear."""
     sequel: Sequel | None = None
+    in_parts: list[Step] = field(default_factory=list, repr=False)
+    """Left out of the plan's text, which seeds other choices."""
 
 
 def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
+    plan = _draw_to_the_sequel(seed, [kind for kind in kinds if kind not in IN_PARTS], etcd)
+    return replace(plan, in_parts=_draw_in_parts(seed, kinds, plan.layout))
+
+
+def _draw_in_parts(seed: int, kinds: list[str], layout: Layout) -> list[Step]:
+    rng, steps = random.Random(f"parts {seed}"), []
+    roles: tuple[Role, ...] = ("store", "worker", "coordinator")
+    for kind in (IN_PARTS[kind] for kind in kinds if kind in IN_PARTS):
+        for role in roles[: 1 if kind in ("empty", "power") else None] if layout.etcd or kind not in CUTS else ():
+            steps.append(Step(kind, role, rng.uniform(0, 2), rng.uniform(0.5, 4), rng.getrandbits(32)))
+    is_all_they_do = set(kinds) <= set(IN_PARTS)
+    return steps if is_all_they_do else rng.sample(steps, min(len(steps), rng.choice([0, 2])))
+
+
+def _draw_to_the_sequel(seed: int, kinds: list[str], etcd: bool | None) -> Plan:
     plan = _draw_faults(seed, [kind for kind in kinds if kind not in (*SEQUELS, *CLAIMS)], etcd)
     return replace(plan, sequel=_draw_sequel(seed, kinds, plan))
 

@@ -37,4 +37,4 @@ def why_impossible(kind: str) -> str | None:
     if kind == "bad_sector" and not os.access("/dev/fuse", os.W_OK):
         return "bad sectors need root and /dev/fuse"
     privileged = (*CUTS, "cut_then_kill", "slow", "full", "full_shared", "power", "unheard", "bad_sector")
-    return why_unprivileged() if kind in privileged else None
+    return why_unprivileged() if kind.removesuffix("_in_parts") in privileged else None

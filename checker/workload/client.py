@@ -128,6 +128,15 @@ class Client:
                     facts |= {"row": each.row, "token": self.token, "start_s": start_s, "end_s": self.history.now_s()}
                     self.history.add(Call(action="preview", scan=scan, url=url, status=200, **facts))
 
+    async def rows_with_parts(self, scan: str) -> set[int]:
+        """Nothing is promised of them, so this is not recorded."""
+        url = f"{random.choice(self.endpoints)}/v1/scans/{scan}/layers"
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with asyncio.timeout(TIMEOUT_S), self._http.get(url, headers=self._headers) as reply:
+                reply.raise_for_status()
+                return {part["row"] for part in (await reply.json())["layers"]}
+        return set()
+
     async def publications(self, url: str, scan: str, after: int) -> Call:
         return await self._call("publications", "GET", url, scan, f"/publications?after={after}", after=after)
 

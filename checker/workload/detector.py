@@ -6,6 +6,7 @@ original, so a frame that the cluster loses later stays lost, and the scan never
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable
 from typing import Literal
 
 from checker.history import Due, Reference
@@ -47,6 +48,17 @@ class Detector:
         self.client.history.add(self.scan.declared())
         await self._open()
         await self.stream([frame for frame in self._shuffled() if frame not in lost], untidy=True)
+
+    async def send_through(self, fault: Callable[[], Awaitable[None]]) -> None:
+        """The fault runs beside its last frames, once the stores have early parts of every row."""
+        frames, name = list(self.scan.frames), self.scan.name
+        self.client.history.add(self.scan.declared())
+        await self._open()
+        await self.stream(frames[: (first := 2 * len(frames) // 3)], untidy=False)
+        while len(await self.client.rows_with_parts(name)) < self.scan.rows:
+            await asyncio.sleep(0.1)
+        await asyncio.gather(fault(), self.stream(frames[first:], untidy=False))
+        await self.wait_for("complete")
 
     async def run_tidily(self) -> bool:
         """Asks once, and returns whether the scan was accepted."""

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 
 from checker.history import Reference
 from checker.workload.client import Client
@@ -60,6 +61,11 @@ class Workload:
                 await asyncio.gather(*(read_some(self.client, each, self._fork()) for each in self.scans))
                 return True
         return False
+
+    async def send_in_parts(self, fault: Callable[[], Awaitable[None]]) -> None:
+        """A scan that is wide enough for sectors. Half of them have no centre."""
+        scan = noisy_scan(f"{self.group}/wide-{len(self.scans)}", self._rng.getrandbits(32), (144, 4, 512), seconds=5)
+        await self._detector(replace(scan, searched=self._rng.random() < 0.5)).send_through(fault)
 
     async def revisit(self, seconds: float) -> None:
         """Reads and contests the old scans, without insisting on answers."""

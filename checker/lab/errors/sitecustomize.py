@@ -15,7 +15,11 @@ import weakref
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from slicefarm.engine.rounding import Rounded, rounded
+from slicefarm.model.messages.workers import ScanNews
+from slicefarm.model.sectors import in_sectors
 from slicefarm.worker import computing, conveyor, fetching, layering, node
 
 
@@ -40,10 +44,12 @@ _HOLD_S = 0.3
 _cuts = weakref.WeakKeyDictionary[conveyor.Job[Any], list[int]]()
 _summed_at = weakref.WeakKeyDictionary[conveyor.Job[Any], float]()
 _rows_to_return, _estimate = conveyor.Job.rows_to_return, computing.Computer.estimate
-_own_next_cut = conveyor.Conveyor.next_cut
+_own_next_cut, _updated_scan = conveyor.Conveyor.next_cut, conveyor.Conveyor._updated_scan
 
 
 def _cuts_due(job: conveyor.Job[Any]) -> int:
+    if job.in_sectors:
+        return 0
     return min(2, 3 * job.projections // job.scan.settings.angles) * (int(job.scan.id, 16) % 2)
 
 
@@ -69,7 +75,15 @@ def _any_estimate(self: computing.Computer, job: conveyor.Job[Any], row: int) ->
     return rounded(_estimate(self, job, row).image * random.uniform(0.7, 1), job.scan.settings.tolerance)
 
 
+def _with_an_early_window(self: conveyor.Conveyor[Any], news: ScanNews) -> conveyor.KnownScan | None:
+    """Behind so quick a link, no scan would be given one."""
+    if (scan := _updated_scan(self, news)) and in_sectors(scan.settings):
+        scan.windows = replace(scan.windows, early=1e5)
+    return scan
+
+
 if os.environ.get("CHECKER_LAYERS"):
+    conveyor.Conveyor._updated_scan = _with_an_early_window  # type: ignore[method-assign]
     conveyor.Conveyor.next_cut = _next_cut  # type: ignore[method-assign]
     conveyor.Job.rows_to_return = _rows_after_cuts  # type: ignore[method-assign, assignment]
     computing.Computer.estimate = _any_estimate  # type: ignore[method-assign]

@@ -31,7 +31,7 @@ _UNUSED_S = 30.0
 _CATCH_UP_BYTES = 1 << 23
 """About so much of what a peer lacks goes in one request."""
 _FREE_DISK_FACTOR = 10
-"""Slices in parts take more room than admission has set aside, so a disk that is nearly full takes none."""
+"""The leader keeps early parts out of the room that scans need, but one disk may be fuller than the others."""
 
 _Answers = dict[Split, Kept]
 
@@ -175,7 +175,7 @@ class PartService:
         return answers
 
     def _require_room(self, batch: _Batch) -> None:
-        if _FREE_DISK_FACTOR * (self._held_bytes + batch.size_bytes) > self._disk.last_free_bytes:
+        if self._held_bytes + _FREE_DISK_FACTOR * batch.size_bytes > self._disk.last_free_bytes:
             raise unavailable("This store has no room for early parts.")
 
     def _stacks(self, scan_id: str) -> Stacks:

@@ -5,6 +5,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
@@ -157,7 +158,9 @@ class Leasing:
                 self._end(worker, lease.task)
                 self.wake([worker])
         with self._notes.surviving("scheduling"):
-            self._fleet.windows = grant_windows(queue, self._fleet, self._slack)
+            reserved = reserved_in(self._catalog)
+            reserved_bytes = reserved.running_bytes + reserved.stalled_bytes
+            self._fleet.windows = grant_windows(queue, self._fleet, self._slack, reserved_bytes)
             grants = iter(schedule(queue, self._fleet, self._task_rows))
         for scan in queue:
             if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):

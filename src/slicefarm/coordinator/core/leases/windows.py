@@ -21,6 +21,8 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 _FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CUTTING_LEAD = 1.25
+_UNSEEN_S = 2.0
+"""The stores' free space may be so old."""
 _LEAST_CHUNK_ANGLES = 16
 
 
@@ -59,8 +61,8 @@ def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
     return (fetching + returning, fetching + returning) if fleet.meters.link_is_shared else (fetching, returning)
 
 
-def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack) -> dict[str, Windows]:
-    """By the scan's id. `scans` are in the order of the queue."""
+def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_bytes: float = 0) -> dict[str, Windows]:
+    """By the scan's id. `scans` are in the order of the queue. Early parts keep out of the room that is reserved."""
     waiting = defaultdict[tuple[str, int], list[float]](list)
     for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late):
         most_bytes = WINDOW_S * CORE_BYTES_PER_S * worker.report.cores
@@ -81,6 +83,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack) -> dict[str
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
     link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
     parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
+    if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rates[1]:
+        return windows
     all_s = sum(scan.settings.slices * scan.settings.packed_slice_bytes for scan in parted) / rates[1]
     cutting = [scan for scan in parted if scan.in_sectors or scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]
     for scan in cutting:

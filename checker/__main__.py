@@ -168,7 +168,7 @@ def lab(
     """One run of a campaign, which starts it in namespaces of its own."""
     plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
     with _recording(out) as history:
-        (out / "plan.txt").write_text(pprint.pformat(plan, width=160))
+        (out / "plan.txt").write_text(pprint.pformat([plan, *plan.in_parts], width=160))
         asyncio.run(run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history))
 
 

@@ -116,10 +116,12 @@ class Client:
 
     async def overview(self, url: str, scan: str) -> None:
         """Each picture that it links to is recorded as a preview, read from the first request to the last answer."""
-        start_s = self.history.now_s()
+        start_s, size = self.history.now_s(), 512 if "/wide-" in scan else 256  # A reduced slice could not be judged.
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
             async with asyncio.timeout(2 * TIMEOUT_S):
-                async with self._http.get(f"{url}/v1/scans/{scan}/overview?size=256", headers=self._headers) as reply:
+                async with self._http.get(
+                    f"{url}/v1/scans/{scan}/overview?size={size}", headers=self._headers
+                ) as reply:
                     rows = msgspec.json.decode(await reply.read(), type=Overview).rows if reply.status == 200 else []
                 for each in random.sample(rows, min(len(rows), OVERVIEW_ROWS)):
                     async with self._http.get(each.url, raise_for_status=True) as reply:

@@ -31,3 +31,9 @@ def test_faults_break_no_promise(seed, kinds, etcd, tmp_path):
     history, verdict = run_seed(seed, kinds.split(","), tmp_path / "run", etcd)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))
+
+
+def test_faults_amid_sectors_break_no_promise(tmp_path):
+    history, verdict = run_seed(1, ["kill_in_parts", "empty_in_parts"], tmp_path / "run", etcd=False)
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
+    assert [fault.kind for fault in history.all(Fault)] == ["kill"] * 3 + ["empty"]

@@ -14,7 +14,7 @@ import pytest
 from checker.lab import copies
 from checker.lab.clock import Clock
 from checker.lab.disks import Folder
-from checker.lab.plan import CLAIMS, DESTRUCTIVE, KINDS, SEQUELS, TARGETS, draw_plan
+from checker.lab.plan import CLAIMS, DESTRUCTIVE, IN_PARTS, KINDS, SEQUELS, TARGETS, draw_plan
 from checker.lab.system import PRIVATE, why_impossible
 from slicefarm.store.keeping.disk import Disk
 
@@ -218,3 +218,10 @@ def test_only_a_pack_with_marked_bytes_counts_as_undescribed(tmp_path):
     assert found() == {"index": True, "pack": True}
     (folder / "pack").write_bytes(bytes(4))
     assert found() == {"index": False, "pack": False}
+
+
+def test_faults_amid_sectors_leave_the_rest_of_each_plan_as_it_was():
+    plans = {seed: draw_plan(seed, KINDS) for seed in range(200)}
+    for seed, plan in plans.items():
+        assert repr(plan) == repr(draw_plan(seed, [kind for kind in KINDS if kind not in IN_PARTS]))
+    assert {step.kind for plan in plans.values() for step in plan.in_parts} == set(IN_PARTS.values())

@@ -1,0 +1,49 @@
+"""How the leader treats a scan that is summed, and returned, in sectors."""
+
+import pytest
+
+from slicefarm.model import sectors
+from slicefarm.model.messages.workers import Part
+from tests.coordinator.stage import HOLDERS, Stage, kestrel, worker_report
+
+ORDINARY = {"center": None, "flats": 20, "closing_flats": 10, "flats_last": True, "remove_rings": True}
+CLOSING = {f"flats/{index}" for index in range(10, 20)}
+
+
+@pytest.fixture(autouse=True)
+def _with_sectors(monkeypatch):
+    monkeypatch.setattr(sectors, "LEAST_COLUMNS", 512)
+
+
+def begun(lacking=CLOSING):
+    scan = (stage := Stage(workers=64, link_mb_s=1000)).accept("g/a", kestrel(**ORDINARY))
+    stage.save(scan, [slot for slot in scan.unsaved if slot not in lacking][:500])
+    stage.wait(0.2)
+    return stage, scan
+
+
+def test_it_computes_and_has_an_early_window_without_its_centre_and_closing_flats():
+    stage, scan = begun()
+    assert not scan.is_cold and scan.ready_angles == scan.saved_projections > 0
+    assert stage.farm.fleet.windows_of(scan).early > 0
+
+
+def test_it_does_neither_without_an_opening_flat():
+    stage, scan = begun(lacking={"flats/9"})
+    assert scan.is_cold and scan.ready_angles == stage.farm.fleet.windows_of(scan).early == 0
+
+
+def test_early_parts_keep_out_of_the_room_that_is_reserved():
+    stage, scan = begun()
+    stage.free_gb *= scan.unwritten_bytes / stage.farm.fleet.room_bytes(spare=False)
+    stage.wait(0.5)
+    assert stage.farm.fleet.windows_of(scan).early == 0
+
+
+def test_a_worker_hears_of_the_last_saved_part_of_each_new_row():
+    stage, scan = begun()
+    worker, lease = stage.farm.fleet.leases_by_scan()[scan.id][0]
+    first, last = (Part(scan.id, lease.task.start, f"d{n}", "", HOLDERS, n) for n in (1, 2))
+    worker = stage.farm.worker_reported(worker_report(worker.report.name, parts=[first, last, last]))
+    assert stage.farm.orders_for(worker).scans[0].parts == [last]
+    assert scan.parts.in_order == [first, last]

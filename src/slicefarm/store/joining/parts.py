@@ -26,7 +26,7 @@ from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.receiving.receiver import BATCH_PATH, Receiver
 from slicefarm.store.saving.copies import CopyWriter
 
-_PEER_TIMEOUT_S = 2.0
+_PEER_TIMEOUT_S, _LOOK_AGAIN_S = 2.0, 0.1
 _UNUSED_S = 30.0
 _CATCH_UP_BYTES = 1 << 23
 """About so much of what a peer lacks goes in one request."""
@@ -130,7 +130,8 @@ class PartService:
         copying = asyncio.create_task(copy())
         try:
             here = await self._write_here(batch)
-            await copying
+            while not (copying.done() or self._stores.is_down(peer)):
+                await asyncio.wait([copying], timeout=_LOOK_AGAIN_S)
         finally:
             copying.cancel()
         return {part: Kept(here[part].holders + there.get(part, Kept()).holders) for part in batch.parts}

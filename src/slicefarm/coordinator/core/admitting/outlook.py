@@ -174,11 +174,12 @@ class Outlook:
         computing_s, unevenness, adding = self._computing(settings)
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
-        in_order = 0 if scan.is_cold else scan.ready_angles / settings.angles if self.bad_data else 1
+        is_redone = self.bad_data and settings.center is None  # A centre far from the guess needs the exact pass.
+        in_order = 0 if scan.is_cold or is_redone else scan.ready_angles / settings.angles if self.bad_data else 1
         loses_sums = workers > 1 and not self.bad_data
         lost = 1 / min(tasks, workers) if loses_sums and self._luck == "lost_at_the_end" else 0
         staged = min(1, tasks / workers) * self._staging_bytes / fetched_bytes
-        held = self._added(scan)
+        held = [] if is_redone else self._added(scan)
         added = sum(held) - loses_sums * max(held, default=0)
         returned = len(scan.publications) / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.

@@ -1,0 +1,51 @@
+# Getting parts to the stores
+
+## The problem
+
+[Sectors](sectors.md) make about 20,000 parts of a Kestrel scan, where layers made 4,000. Each part cost a request and a sync on each of two stores, one after the other, and a last part cost two syncs.
+A store forgot its drafts at a restart, and refused a repeat. With layers that lost one estimate. With sectors it would lose up to 30 s of the link.
+
+## What was chosen
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| Batches | The parts of up to 64 rows are one request, one call into C and one sync. The second copy is written beside the first | A write for each draft from Python takes the interpreter's lock back each time |
+| Repeats | Every block names the digest before it. So a store splits a part into its smallest pieces, and appends those that it lacks | Numbers for parts cannot tell two workers' different sectors apart |
+| Restarts | A file of notes for each scan, which is not synced. The pack confirms each room, and the bytes are checked at their next use | Notes inside the room need a second write for each draft, and leave stray bytes behind the slice |
+| A store that lags | It answers with the last digest that it has, and the other sends the rest. A first store that lags passes the request on | Sending the joined slice at the end puts all of the copying into the tail |
+| Giving up | A slice goes whole once both stores have refused or are down | Layers also gave up after a delay. That sends a slow store many times the bytes |
+| Disk space | The leader grants early windows only while the tier has room beyond its reservations | A tenth of the free space would need 65 GB free on each of four stores for one Kestrel scan |
+
+The options that lost were judged on paper, and the gain of batches by themselves was not timed. After a loss of power the notes may be old, and the drafts then go back to an earlier part.
+
+## Where the tail goes
+
+The scan has 160 rows, 640 columns and 900 angles, and takes 30 s. Six workers of one core are capped so that it takes 64% of their time, behind 7.3 MB/s.
+The whole cluster ran on four cores of a busy machine, and each figure is from one run. A plain scan's tail was 1.6 s, and an ordinary one's 3.6 s. Layers gave 4.5 and 23 s on a quiet machine.
+
+| Seconds after an ordinary scan's last frame | What happens |
+|---|---|
+| To 0.5 | The last frames are fetched and added |
+| 0.1 to 1.9 | The centre search fetches 11 MB, and takes 0.55 s of CPU. Meanwhile the last two sectors, of 21 and 60 kB a row, fill the way back |
+| 1.9 to 3.2 | Late corrections take 0.27 s for each bundle of rows |
+| 2.3 to 3.5 | The last parts cross, with 44 kB a row |
+
+So 20 MB still cross after the last frame, which is 2.8 s of this link. That sets the tail, and the hops do not.
+
+## What failed
+
+- **Fetching ahead for the centre search.** Its worker was told 10 s early, and fetched the search's bands as their frames came. The search took 1.64 s in place of 1.85, and the tail 3.44 in place of 3.51.
+  Of its 80 frames, 36 come in the scan's last second. The code is in `experiments/fetch_ahead.patch`. It may pay behind a quick link, where it turns six round trips into one.
+- **A smaller early window in the last 1.5 s.** Requests for frames wait up to 0.25 s behind parts. But the way back is the limit, and the one run was disturbed by other work, so it showed nothing and was left out.
+
+## A wrong guess
+
+Readers who followed a scan got the early parts of exactly 16 rows, and this looked like a fault of the new drafts. It was older. A store closed its connection after every streamed answer without saying so,
+and the next request on each of the client's 16 connections failed. Other reads had hidden this by trying again.
+
+## What is left
+
+- Nothing here has run at full size, or on separate machines.
+- Admission still counts all of a scan's slices as crossing after its last frame. That is safe, but its expected tail is too long.
+- A reader's place in the list of parts does not carry over to a new leader. It may then get more of a slice at the end.
+- One process of each store handles all parts.

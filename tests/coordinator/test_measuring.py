@@ -344,7 +344,7 @@ def test_hundreds_of_tiny_scans_do_not_make_the_stores_look_slow():
 def beamlines_accepted(stage):
     """Each sends 30,000 tiny frames in three seconds."""
     with pytest.raises(Problem) as refused:
-        for number in range(40):
+        for number in range(150):
             stage.accept(f"g/{stage.farm.fleet.now_s:.0f}-{number}", settings(2, 16, 30_000, fps=10_000))
     assert refused.value.extra["resource"] == "ledger" and refused.value.extra["waiting_may_help"]
     for scan in (accepted := stage.farm.catalog.active()):
@@ -364,6 +364,7 @@ def test_admission_counts_on_no_more_records_than_a_slow_ledger_has_taken(write_
         stage.farm.clock_advanced(write_s)
         stage.farm.writes_landed(flush)
         stage.wait(0.1)
-    assert at_first > 15 and beamlines_accepted(stage) == (2 if is_limit else at_first)
+    assert at_first in (99, 100), "That is 30 s of work."
+    assert beamlines_accepted(stage) == (10 if is_limit else at_first)
     stage.wait(150)
     assert beamlines_accepted(stage) == at_first

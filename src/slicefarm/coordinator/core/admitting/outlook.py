@@ -9,7 +9,7 @@ its data packs no better than it must, and a slow detector picks up its declared
 import math
 import statistics
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
 from typing import Literal, get_args
 from weakref import WeakKeyDictionary
@@ -47,6 +47,8 @@ _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
 """A store's CPU and the ledger serve all frames alike, in no order of scans. So beside a scan that is still sending,
 frames may wait for them only so long, unless all their work takes no more than the second time."""
+_SURELY_RECORDED_S = 30.0
+"""That second time for the ledger. The promise to accept work that fits sets it."""
 
 
 class Outlook:
@@ -119,17 +121,21 @@ class Outlook:
         """The last one's tail and its frames' wait, each with its limit. With a machine lost, frames may wait."""
         forecast, deadline_s = forecast or self.forecasts(scans)[-1], scans[-1].settings.deadline_s
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
-        waiting_s = min(1e9, sum(forecast.saving_waits_s.values()))
-        unordered_s = forecast.saving_waits_s.get("stores", 0) + forecast.saving_waits_s.get("ledger", 0)
-        if self.bad_data and unordered_s > _BESIDE_OTHERS_S and self._crowds_others(scans):
+        waits_s = dict(forecast.saving_waits_s)
+        if waits_s.get("ledger") and self._work_s(scans, "ledger") <= _SURELY_RECORDED_S:
+            del waits_s["ledger"]
+        waiting_s = min(1e9, sum(waits_s.values()))
+        if self.bad_data and self._crowds_others(scans, waits_s):
             saving_s = _BESIDE_OTHERS_S
         return (forecast.tail_s, self.usable * deadline_s), (waiting_s, saving_s)
 
-    def _crowds_others(self, scans: list[Scan]) -> bool:
-        if not any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1]):
-            return False
-        supplies: tuple[Supply, ...] = "stores", "ledger"
-        return any(sum(self.demand(scan).work_of(each) for scan in scans) > _SURELY_SAVED_S for each in supplies)
+    def _crowds_others(self, scans: list[Scan], waits_s: Mapping[Resource, float]) -> bool:
+        at_stores = waits_s.get("stores", 0) > _BESIDE_OTHERS_S and self._work_s(scans, "stores") > _SURELY_SAVED_S
+        is_crowded = at_stores or waits_s.get("ledger", 0) > _BESIDE_OTHERS_S
+        return is_crowded and any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1])
+
+    def _work_s(self, scans: list[Scan], supply: Supply) -> float:
+        return sum(self.demand(scan).work_of(supply) for scan in scans)
 
     def evicted_s(self, new: Scan, queue: list[Scan], passed: Collection[Scan]) -> NDArray[np.float64]:
         """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""

@@ -61,4 +61,5 @@ Each has a test in `tests/coordinator/test_lateness.py`.
 
 **In 0.9.0** a row is overdue only once, and an upload's time limit begins anew whenever more of it has left. The simulation's test passes, but **real processes still choke**.
 Six workers behind 100 kB/s, with 32 slices of 140 kB, had 8 slices after 150 s in 0.8.0, with 58 backups and 7.0 times the work. Two runs now had 13 and 15 backups. One ended after 95 s, and the other had 14 slices
-after 150 s, with 2.2 times the work. Uploads still time out. The untested suspects are the 5 s of silence while a body sits in the relay's buffers, and hedges, which send it up to three times at once.
+after 150 s, with 2.2 times the work. Uploads still time out. Hedges seem to be the main cause, since they send each body up to three times at once:
+one run with no hedges of slices ended after 52 s, where the link needs 45. One that instead allowed a longer silence after each body took 94 s. Next to try is hedging no upload that is moving.

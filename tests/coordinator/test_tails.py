@@ -5,7 +5,7 @@ import pytest
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import Moment, SavedFrames, StoreReport
 from slicefarm.model.records import Record
-from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings
+from tests.coordinator.stage import HOLDERS, Stage, kestrel, record_frames, settings
 from tests.coordinator.terms import listed, next_term
 
 
@@ -201,3 +201,21 @@ def test_a_dry_run_gets_the_real_refusal_and_does_not_count_as_one():
     with pytest.raises(Problem) as real:
         stage.accept("g/a", kestrel())
     assert (dry.value.status, dry.value.detail, dry.value.extra) == (429, real.value.detail, real.value.extra)
+
+
+@pytest.mark.parametrize(("unreported", "loading_s", "tail_s"), [(0, 3, 4), (1, 0.5, 1), (1, 3, None)])
+async def test_a_stalled_scan_that_gets_its_last_frames_while_not_in_memory_has_a_tail(unreported, loading_s, tail_s):
+    stage = Stage(stall_after_s=1)
+    scan = stage.accept("g/a", settings(rows=2))
+    stage.wait(2)
+    stage.settle()
+    async with next_term(stage) as term:
+        stage.wait(5)
+        record_frames(stage.ledger, scan.id, {slot: Record("00", HOLDERS) for slot in scan.unsaved})
+        report_saved(stage, scan, list(scan.unsaved)[unreported:], stage.farm.unix_s, term.fence.term)
+        assert not stage.farm.catalog.in_memory(scan.id)
+        stage.wait(loading_s)
+        scan = await term.scan("g/a")
+        stage.wait(1)
+        stage.finish(scan)
+        assert (await term.status("g/a")).tail_s == pytest.approx(tail_s, abs=0.1)

@@ -174,6 +174,7 @@ class Farm:
         self.unix_s = unix_s
         for scan in self.catalog.active():
             scan.last_frame.all_known_by(unix_s)
+            self.tails.scan_taken_on(scan)
 
     def roll_called(self, roll_call: RollCall) -> None:
         self.roll_call = roll_call
@@ -197,12 +198,14 @@ class Farm:
 
     def scan_loaded(self, entry: Entry, built: Scan, is_salvaged: bool = False) -> Scan:
         """Its silence counts from now. A salvaged one is from another manifest than the one that its header names."""
+        told = entry.header.summary
         scan = self._catalog.take_in(entry, built)
         if is_salvaged:
             (self._catalog.mark_archived if entry.header.in_archive else self._catalog.recall)(scan)
             self.audits.add(scan.id, repair=True)
         scan.silent_since_s = self.fleet.now_s
         self.tails.scan_taken_on(scan)
+        self.frames.scan_loaded(scan, told.saved_frames if told else None)
         if not scan.source:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
         return scan

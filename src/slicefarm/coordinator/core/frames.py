@@ -1,6 +1,7 @@
 """Hearing of saved frames, from the stores' reports and from looks at the ledger."""
 
 import math
+from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -15,6 +16,8 @@ from slicefarm.model.records import Record
 _GATHER_REPAIRS_S = 0.5
 """A store that is cut off from the leader alone goes on taking frames."""
 
+_KEPT_REPORTS = 1000
+
 
 @dataclass
 class Frames:
@@ -26,6 +29,7 @@ class Frames:
     _unix_s: Callable[[], float]
     to_load: set[str] = field(default_factory=set)
     """The ids of scans that are not in memory and have got frames."""
+    _before_loading: deque[SavedFrames] = field(default_factory=lambda: deque(maxlen=_KEPT_REPORTS))
 
     def seen(self, scan: Scan, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
@@ -54,9 +58,24 @@ class Frames:
         if scan.unsaved:
             scan.last_frame.not_before(self._unix_s() - took_s)
 
+    def scan_loaded(self, scan: Scan, known_frames: int | None) -> None:
+        """Times the frames that a stalled scan got while it was not in memory. Until then it had `known_frames`."""
+        own = [saved for saved in self._before_loading if saved.scan_id == scan.id]
+        timed = {slot: saved.at for saved in own if saved.at and saved.at.term == self._term for slot in saved.records}
+        if timed:
+            scan.last_frame.not_before(max(at.earliest_s for at in timed.values()))
+        read = [at for slot, at in timed.items() if slot not in scan.unsaved]
+        is_all_timed = read and known_frames == scan.settings.frames - len(scan.unsaved) - len(read)
+        latest_s = max(at.latest_s for at in read) if is_all_timed else math.inf
+        scan.last_frame.all_known_by(min(latest_s, self._unix_s()))
+        for saved in own:
+            self._before_loading.remove(saved)
+            self.reported(saved)
+
     def reported(self, saved: SavedFrames) -> None:
         if not (scan := self._catalog.in_memory(saved.scan_id)):
             self.to_load.add(saved.scan_id)
+            self._before_loading.append(saved)
             return
         self.seen(scan, saved.records)
         if saved.at and saved.at.term == self._term:

@@ -48,7 +48,6 @@ class Tails:
 
     def scan_taken_on(self, scan: Scan) -> None:
         """It has been accepted, or has come into memory."""
-        scan.last_frame.all_known_by(self._clock())
         scan.archive_was_untimed = scan.reads_archive and self._archive.rate == math.inf
 
     def overdue_scans(self) -> list[str]:

@@ -112,6 +112,7 @@ class Accepting:
             raise
         scan.silent_since_s = self._fleet.now_s
         scan.last_frame.not_before(self._unix_s())
+        scan.last_frame.all_known_by(self._unix_s())
         self._tails.scan_taken_on(scan)
         for other in take_place(scan, place, self._catalog):
             self._let_pass(other, scan)

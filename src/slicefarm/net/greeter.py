@@ -12,7 +12,7 @@ from slicefarm.net.complaints import Complaints
 from slicefarm.net.pool import KEEP_IDLE_S
 
 GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
-_GREET_AGAIN_S, _WHILE_DOWN_S, _FAILING_S = 1.0, 0.2, 1.5
+_GREET_AGAIN_S, _WHILE_DOWN_S, _FAILING_S = 0.9, 0.18, 1.5
 
 
 class Greeter:
@@ -26,6 +26,8 @@ class Greeter:
         """All but those that keep failing their greetings, although they are not known to be down."""
         self._greet, self._is_down, self._complaints = greet, is_down, Complaints(logging.getLogger(__name__))
         self._answered_s: dict[str, float] = {}
+        self._phase_s = random.random()
+        """All peers are looked at in the same moment, since waking costs an idle node more than looking does."""
 
     @property
     def answering(self) -> frozenset[str]:
@@ -39,7 +41,7 @@ class Greeter:
         """Each of these, once it has answered nothing for so long."""
         async with asyncio.TaskGroup() as greetings:
             for peer in peers:
-                greetings.create_task(self._keep_greeting(peer, every_s))
+                greetings.create_task(self._keep_greeting(peer, every_s * random.uniform(0.8, 1)))
             await asyncio.Event().wait()
 
     async def _keep_greeting(self, peer: str, every_s: float) -> None:
@@ -65,4 +67,5 @@ class Greeter:
             elif began_s - (failing_since_s := min(failing_since_s, began_s)) > _FAILING_S:
                 self.reached.discard(peer)
                 self._complaints.add(f"Cannot reach {peer}", failure)
-            await asyncio.sleep((_WHILE_DOWN_S if is_down else _GREET_AGAIN_S) * random.uniform(0.8, 1))
+            round_s = _WHILE_DOWN_S if is_down else _GREET_AGAIN_S
+            await asyncio.sleep(round_s / 2 + (self._phase_s - time.monotonic()) % round_s)

@@ -19,6 +19,8 @@ from slicefarm.net.tls import identity_files, memory_file, showing
 
 _FUNCTIONS = lib.SSL_read, lib.SSL_write, lib.SSL_get_error, lib.BIO_read, lib.BIO_write, lib.ERR_clear_error
 _CIPHERS_OF_TLS_1_2 = b"@SECLEVEL=2:ECDHE+AESGCM:ECDHE+CHACHA20"
+_CIPHERS_OF_TLS_1_3 = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
+"""The quickest comes first, as in browsers."""
 _HANDSHAKE_BYTES = 1 << 17
 
 
@@ -50,6 +52,7 @@ def _new_context() -> SSL.Context:
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_min_proto_version(SSL.TLS1_2_VERSION)
     context.set_cipher_list(_CIPHERS_OF_TLS_1_2)
+    context.set_tls13_ciphersuites(_CIPHERS_OF_TLS_1_3)
     context.set_options(SSL.OP_NO_COMPRESSION | SSL.OP_NO_RENEGOTIATION | SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     return context

@@ -26,6 +26,9 @@ showed, its cause, its fix and its test.
 - [repair](repair.md): Repairing copies without dropping the wrong one.
 - [losses](losses.md): Noticing lost data, and why the archive has two copies.
 - [erasing](erasing.md): The archive's identity, lost manifests, and what is proved before a copy goes.
+- [room-for-repairs](room-for-repairs.md): Who gets the room on the stores.
+- [upkeep-planner](upkeep-planner.md): One planner in place of five finders of trouble.
+- [racks](racks.md): Membership, placement, racks, and the archive's interface.
 - [sweep-order](sweep-order.md): Why a known repair overtakes a sweep.
 - [retention](retention.md): Archiving, draining and shares.
 - [packed-reading](packed-reading.md): Sending slices packed all the way to the reader.

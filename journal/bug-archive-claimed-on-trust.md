@@ -72,7 +72,9 @@ The test is `test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone`
 |---|---|
 | A folder with the identity file, or with most of the archived scans | It has been the archive |
 | A folder inside that of `up` | `up` lays that folder out itself |
-| A folder that `up` creates directly in an ancestor of its own, other than `/` | A mount point exists before its mount, and a mount over the ancestor would hide the cluster too |
+
+A new folder beside that of `up` was exempt at first, on the wrong guess that a mount point exists before its mount. Those of ZFS and udisks do not, as a model testing from outside showed.
+It also found that the command created a missing folder, and left its file in one store's bare mount point when it then failed. It now creates no folder, and first proves with a throwaway file that the stores share it.
 
 Taking `up --archive-dir` itself for the operator's word would have changed no script, and fixed nothing: that flag stands in the unit that runs before the mount.
 Exempting an empty folder beside the nodes' `data_dir`s fails for `/srv/slicefarm/archive`, which is a likely mount point. The tests are in `tests/system/test_beginning_an_archive.py`.

@@ -205,10 +205,11 @@ class Auditor:
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
         targets, draining = self._targets(scan), set(self._farm.fleet.draining)
-        awaited = set() if not began.ended or self._farm.catalog.users_of(scan) else self._awaited(silent)
+        is_in_use = not began.ended or bool(self._farm.catalog.users_of(scan))
+        awaited = set() if is_in_use else self._awaited(silent)
         # A damaged ledger may have lost a record of a complete scan. Its blob is then no orphan.
         knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
-        running, balancing = began.phase == "active", self._farm.balancing.is_moving(scan.id)
+        running, balancing = began.phase == "active", self._farm.balancing.is_moving(scan.id) and not is_in_use
         async with self._planning:
             repairs = await asyncio.to_thread(
                 plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing

@@ -3,7 +3,7 @@
 import asyncio
 
 from tests.known_issues.expecting import open_bug, the_bug
-from tests.store.test_gate import STEP_S, Bottleneck
+from tests.store.test_gate import STEP_S, Bottleneck, reads_served
 
 
 @open_bug
@@ -32,3 +32,11 @@ async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth
     assert disk.free_at_s > disk.now_s, "The disk must be the limit."
     with the_bug():
         assert counts[0] > 1.2 * sum(counts) / 8
+
+
+@open_bug
+async def test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself():
+    served = await reads_served(late_s=0.03, is_saving=True, readers=6)
+    assert min(served) > 0
+    with the_bug():
+        assert sum(served) >= 90

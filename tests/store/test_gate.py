@@ -293,10 +293,10 @@ async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
     assert queue.tasks[staying].done()
 
 
-async def reads_served(late_s, saving_share, readers, priority=Priority.NEW_READ):
-    """By each reader in 10 s, if a read takes 20 ms. Frames are being saved for that share of every 0.1 s."""
-    now_s, tally, strain, served = 0.0, Tally(), Strain(), [0] * readers
-    gate = Gate(Urgency(), tally, strain, lambda: now_s)
+async def reads_served(late_s, is_saving, readers, priority=Priority.NEW_READ):
+    """By each reader in 10 s, if a read takes 20 ms. A store that is saving gets ten frames a second."""
+    now_s, strain, served = 0.0, Strain(), [0] * readers
+    gate = Gate(Urgency(), Tally(), strain, lambda: now_s)
     for _ in range(50):
         strain.note(late_s)
 
@@ -310,7 +310,10 @@ async def reads_served(late_s, saving_share, readers, priority=Priority.NEW_READ
 
     tasks = [asyncio.create_task(keep_reading(number)) for number in range(readers)]
     for step in range(2000):
-        now_s, tally.under_way_bytes = step * STEP_S, int(step % 20 < 20 * saving_share)
+        now_s = 100 + step * STEP_S
+        if is_saving and step % 20 == 0:
+            await gate.enter(frame := Turn(LIVE, "scan", 1000, has_arrived=True))
+            gate.leave(frame)
         gate.review()
         for _ in range(3):
             await asyncio.sleep(0)
@@ -320,21 +323,21 @@ async def reads_served(late_s, saving_share, readers, priority=Priority.NEW_READ
     return served
 
 
-async def test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself():
-    assert sum(await reads_served(late_s=0.03, saving_share=0.5, readers=6)) >= 200
+async def test_readers_do_not_wait_on_a_crowded_machine_that_has_nothing_to_save():
+    assert sum(await reads_served(late_s=0.03, is_saving=False, readers=4)) > 1900
 
 
-async def test_readers_take_little_from_a_strained_store_that_is_always_saving_and_none_of_them_starves():
-    served = await reads_served(late_s=0.03, saving_share=1, readers=20)
+async def test_readers_take_little_from_a_strained_store_that_is_saving_and_none_of_them_starves():
+    served = await reads_served(late_s=0.03, is_saving=True, readers=20)
     assert min(served) >= 2 and 0.02 * sum(served) < 1.25
 
 
 async def test_readers_do_not_wait_for_frames_on_a_store_with_time_to_spare():
-    assert sum(await reads_served(late_s=0, saving_share=1, readers=4)) > 1900
+    assert sum(await reads_served(late_s=0, is_saving=True, readers=4)) > 1900
 
 
 async def test_an_answer_that_has_begun_is_not_held_up_by_new_readers():
-    assert (await reads_served(late_s=0.03, saving_share=1, readers=20, priority=Priority.READING))[0] >= 25
+    assert (await reads_served(late_s=0.03, is_saving=True, readers=20, priority=Priority.READING))[0] >= 25
 
 
 @pytest.mark.parametrize("as_its_turn_comes", [False, True])

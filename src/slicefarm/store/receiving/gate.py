@@ -38,7 +38,10 @@ _KEPT_S = 1.0
 _LOOK_EVERY_S = 0.1
 _STEPS_AT_ONCE = 4
 _REST_A_STEP, _LONGEST_REST_S = 8, 0.5
-"""While a strained store is saving, each step is followed by a rest of so many times its length."""
+"""While a strained store has scans to save, each step is followed by a rest of so many times its length.
+
+The gaps between their frames are not free for readers, since a quota may be what makes the CPU short.
+"""
 
 
 @dataclass(slots=True, eq=False)
@@ -227,9 +230,7 @@ class Gate:
         self._admit_steps()
 
     def _admit_steps(self) -> None:
-        room = _STEPS_AT_ONCE
-        if self._strain.late_s:
-            room = not (self._queues or self._tally.under_way_bytes) or self._clock() >= self._rested_s
+        room = int(self._clock() >= self._rested_s) if self.is_short_of_cpu() else _STEPS_AT_ONCE
         while self._steps and self._stepping < room:
             del self._steps[granted := min(self._steps, key=self._steps.__getitem__)]
             self._stepping += 1

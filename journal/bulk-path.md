@@ -30,9 +30,94 @@ That is two requests, two appends on other threads, one ledger transaction, and 
 5. **The event loop stays**, with the HTTP front, the guard and the hedging. Once 3 holds, a large body costs the loop one call for each megabyte, and a thread for each connection would only add wake-ups.
 6. **One queue and one budget** decide what a busy store does next, for frames, slices and readers alike.
 
+## What each change gained
+
+`python -m benchmarks.data_path`, in core-seconds a GB, three times in turn on a quiet machine of 32 Zen 3 cores. **Those have no AVX-512**, which both the codec and the cipher need for most of their gain.
+The three sizes ran at once, on ten cores each. The host took CPU from the second round. Each row has the changes above it.
+
+| Change | 8 MB | 1 MB | 100 kB |
+|---|---|---|---|
+| 0.8.0 | 8.3, 9.8, 9.7 | 14.6, 17.1, 16.8 | 21.6, 27.0, 24.4 |
+| The wide codec | 8.2, 10.0, 8.8 | 13.9, 17.8, 16.0 | 22.7, 26.2, 22.8 |
+| Other work, such as records in blocks | 8.4, 11.4, 9.3 | 15.2, 21.4, 16.6 | 22.7, 30.5, 24.8 |
+| The sender packs and hashes | 8.1, 10.1, 8.0 | 14.5, 19.1, 15.2 | 22.0, 31.1, 22.3 |
+| The quick TLS | 7.0, 8.2, 7.4 | 12.8, 16.8, 12.8 | 21.3, 25.5, 22.5 |
+| Gathering for 30 ms | 7.5, 8.6, 7.1 | 8.1, 9.1, 7.2 | 14.2, 15.4, 13.4 |
+| Checking on the loop, and fewer wake-ups | 7.3, 7.3, 6.7 | 7.5, 7.8, 7.2 | 14.8, 14.2, 12.9 |
+
+On that processor only TLS and gathering stand clear of the noise. On four Zen 5 cores that other work kept overloaded, the result took 4.8 to 5.1, 5.2 to 5.5 and 8.2 to 11.0.
+0.8.0 took 9.2 to 14.2, 23 to 30 and 15 to 19 in turn with it. It fell behind with the two larger sizes, which made it dearer than it is on idle cores.
+One size at a time on eight of the Zen 3 cores, 0.8.0 took 8.0 to 9.4, 13.1 to 14.3 and 21.2 to 23.7, and the result 6.7 to 7.1, 6.6 to 7.4 and 12.1 to 12.7.
+With 100 large frames a second, the p99 of acknowledgements fell from between 307 and 632 ms to between 100 and 111. With 40 it rose from between 89 and 129 to between 130 and 141, for a reason that was not found. Gathering doubled it for 1 MB.
+
+**No size has met its target.** No quiet Zen 5 was at hand. [Performance](../docs/performance.md#from-a-sender-to-the-workers) has the acknowledgements.
+
+### The codec
+
+Core-seconds a GB of pixels on Zen 5, from memory, as the best of three passes:
+
+| | 0.8.0 | Portable | AVX2 | AVX-512 |
+|---|---|---|---|---|
+| Pack, with the CRC | 0.46 | 0.40 | 0.25 | 0.13 |
+| Check | 0.09 | 0.09 | 0.08 | 0.03 |
+| Unpack | 0.37 | 0.36 | 0.20 | 0.10 |
+
+Only the packing of one group differs between them, so every pixel type and width takes the wide path. A test compares all three with a packer that is written from the format's description.
+
+### TLS
+
+`python -m experiments.tls_options`, in core-seconds a GB for sending and for receiving. Zen 5 is one run on a busy machine, and Zen 3 the two undisturbed runs of three.
+
+| Option | Zen 5 | Zen 3 |
+|---|---|---|
+| No TLS | 0.21, 0.13 | 0.18 to 0.29, 0.10 to 0.13 |
+| Python's `ssl` on the loop, as in 0.8.0 | 0.81, 1.18 | 0.78 to 1.07, 1.09 to 1.26 |
+| Python's `ssl` on a blocking thread | 1.04, 1.01 | 0.98 to 1.07, 0.82 to 0.90 |
+| pyOpenSSL's public interface, on a blocking thread | 0.77, 0.73 | 1.00 to 1.25, 1.20 |
+| pyOpenSSL with a native loop over the records (**chosen**) | 0.52, 0.34 | 0.75, 0.54 to 0.76 |
+
+In the disturbed run the chosen way took 1.30 and 1.04. Linking to the system's OpenSSL would need its headers, and would keep its slow cipher. The kernel here has no TLS. rustls, wolfSSL and s2n were not tried, since `cryptography` was a dependency already.
+The price is that `net/openssl.py` uses three private attributes of pyOpenSSL and its bindings, so its major version is pinned. Its tests put Python's own TLS at the other end.
+
 ## One queue
 
 A store that was short of CPU had a second queue for readers, with two shares of its time, a count of the frames that kept their scan's timetable, and a door at which readers' connections were left unread.
 The share depended on a guess at whether a detector was being held up, which [a store cannot know](bug-readers-starve-on-a-crowded-machine.md). All of that is gone.
-Each step of a read now takes a turn at the gate. A strained store gives one such turn at a time, at once while it has nothing to save, and otherwise after a rest of eight times the last step.
+Each step of a read now takes a turn at the gate. While a strained store has scans to save, it gives one such turn at a time, and rests for eight times as long after it.
 The price is that the requests of readers who keep hanging up and calling again are parsed, as they always were under TLS.
+
+`python -m checker overload --scarce stores` allows an earlier scan to end 2 s later in the rush. All runs were on a busy machine, and those with a star ran side by side.
+
+| Readers get | The earlier scan's delay, s |
+|---|---|
+| 3% or half, as in 0.8.0 | 1.2, 1.0* |
+| A ninth of the time, and all the gaps between frames | 2.0, 3.2, 3.8* |
+| The same, and a frame's room is not kept from later scans | 8.5 |
+| A ninth of the time (**chosen**) | 1.7* |
+
+**That check still fails.** In all runs but the first, admission refused two of the three lone scans, for 0.8.0 too. Admitting only half of the stores' rate would refuse still more, so it was not built.
+Those scans come as one small plain request a frame, and that cost is unchanged. `--scarce disk` passed in its one run.
+Readers beside a detector that is slow by itself now get a few reads a second, which is still fewer than its test asks for.
+
+## Wrong guesses
+
+- The gaps between frames would be free for readers. Under a quota they come out of the same budget.
+- Admission would have made it needless to keep a frame's room for its scan. So that stays, and so do the gate's rules for slow bodies and for senders who hang up.
+- A newer OpenSSL would be enough by itself. Without the native loop it is slower than Python's on Zen 3.
+
+## At rest
+
+With 100 stores and SQLite, the stores used 4.9 cores. Greeting a large tier less often left 2.7, and looking at all peers in one waking left 2.1, in one run each.
+A cut between two of so many stores now shows after up to 20 s, and not 2. Three stores use 0.03. Each store still wakes four times a second for each of its report, its free space, its load and its connections.
+
+## What is left
+
+With 8 MB frames on Zen 5, the sender takes 0.7, fetching 0.9, the stores 2.8, and the ledger and the coordinator 0.5. Before the last change above, a third of the stores' time was in the kernel, a quarter in Python, 15% in TLS, 13% in copies and 7% in the codec.
+
+- **Receive into the ring.** Each copy of a frame is copied into the ring, and each band out of it. OpenSSL's buffers add copies that stay in the cache.
+- **Fewer requests for bands.** The benchmark makes about four for each large frame, and each passes the whole front. A stream that a store pushes would end that.
+- **Plain senders** still pay for a batch with each frame that packs to 512 kB or more, since the store gathers only smaller ones.
+- **Small frames** are written through the page cache, and every listing parses the whole index of a running scan again.
+- **A thread for each connection** was not built. A store still grows by helper processes, and each of those copies its frames to the first one.
+- **One queue** does not yet cover workers' bands, the allowances of memory or the bound on connections.
+- AVX2 has no wide CRC. One reader's rate was not measured again, and admission's costs and the manual's sizing are those of 0.8.0.

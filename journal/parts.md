@@ -30,7 +30,11 @@ The whole cluster ran on four cores of a busy machine, and each figure is from o
 | 1.9 to 3.2 | Late corrections take 0.27 s for each bundle of rows |
 | 2.3 to 3.5 | The last parts cross, with 44 kB a row |
 
-So 20 MB still cross after the last frame, which is 2.8 s of this link. That sets the tail, and the hops do not.
+So 20 MB still cross after the last frame, which is 2.8 s of this link. That sets the tail, and the hops do not. Cheaper late corrections then gave 3.1 s.
+
+With phase retrieval the way out is the limit. Each share has margins of 15 rows, and these frames pack to 0.82. The planner doubled the computing for safety, and so chose five shares, which need 36 s of the link.
+It now adds no share whose margins would lengthen the likely tail by over a second. Four shares took the tail from 12.0 to 9.5 s. They still need 32 s of the link and 29 s of their cores,
+and the search takes another 1.5 s of the link. So much less than that needs narrower margins, or frames that pack better.
 
 ## What failed
 

@@ -2,9 +2,10 @@
 
 import pytest
 
+from slicefarm.coordinator.core.costs import fewest_shares
 from slicefarm.model import sectors
 from slicefarm.model.messages.workers import Part
-from tests.coordinator.stage import HOLDERS, Stage, kestrel, worker_report
+from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings, worker_report
 
 ORDINARY = {"center": None, "flats": 20, "closing_flats": 10, "flats_last": True, "remove_rings": True}
 CLOSING = {f"flats/{index}" for index in range(10, 20)}
@@ -47,3 +48,9 @@ def test_a_worker_hears_of_the_last_saved_part_of_each_new_row():
     worker = stage.farm.worker_reported(worker_report(worker.report.name, parts=[first, last, last]))
     assert stage.farm.orders_for(worker).scans[0].parts == [last]
     assert scan.parts.in_order == [first, last]
+
+
+def test_spare_cores_are_not_bought_with_margins_that_the_link_cannot_carry():
+    optics = {"paganin": 80, "energy_kev": 22, "distance_mm": 70, "pixel_size_um": 2.5}
+    scan = Stage().accept("g/a", settings(160, 640, 900, fps=30, **optics))
+    assert fewest_shares(scan, 160, 160, worker_report("w", gups=0.512), [0] * 6, 7.3e6) == 4

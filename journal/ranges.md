@@ -58,7 +58,20 @@ One quiet machine ran each version three times, in turn, with etcd, data in memo
 | Takeovers in those six runs | 4 | 5 |
 | Scans of 2,048 rows, twelve at a time: slices a second | 5,450 to 5,940 | 9,500 to 9,800 |
 
-The leader had become the limit.
+The leader had become the limit, and over half its time went into audits. Four changes followed. An audit passes over the blobs that are in order with operations on sets, which saves most of the 43% that planning took.
+Only one audit is planned at a time. A first manifest is packed once, and skips the ledger. Slices that were stored together are judged once, which took publishing from 18% of the leader's time to 9%.
+Those shares are from profiles, and the four were timed only together, with the [cheaper reads](ledger-cost.md) of the ledger.
+
+| | 0.8.0 | With all of that |
+|---|---|---|
+| The rush: until its eight scans were complete, s | 9; 13; 14 | 6; 6; 7 |
+| The ledger's cores in its first 6 s | 14.0 to 15.0 | 1.3 to 1.7 |
+| Scans of 20,000 frames: frames a second | 12,800 to 14,500 | 46,600 to 52,400 |
+| The ledger's cores meanwhile; the leader's | 5.8 to 7.2; 0.4 to 0.5 | 1.4 to 1.7; 0.84 |
+| Takeovers in those six runs | 1 | 0 |
+| Scans of 2,048 rows: slices a second | 5,700 to 6,900 | 20,100 to 21,100 |
+
+The aims were 60,000 frames a second with the ledger on one core, and 25,000 slices. Neither is reached yet, and the leader is still the limit.
 
 ## Wrong guesses
 
@@ -74,7 +87,7 @@ since a key for one record is still read: repair uses such keys for copies that 
 
 ## Admission
 
-The ledger is now a resource of the forecast, at 100,000 frames' records a second. That is the leader's limit, which is about 5 µs for each frame as it arrives and as much for its audit.
+The ledger is now a resource of the forecast, at 60,000 frames' records a second. That is the leader's limit, since it spent 17 µs on each frame above, and 47 on each slice.
 No run has reached it. The figure falls to what is really taken while the leader's own writes are slow.
 
 ## What this settles for series

@@ -364,7 +364,7 @@ def test_admission_counts_on_no_more_records_than_a_slow_ledger_has_taken(write_
         stage.farm.clock_advanced(write_s)
         stage.farm.writes_landed(flush)
         stage.wait(0.1)
-    assert at_first in (99, 100), "That is 30 s of work."
+    assert at_first in (59, 60), "That is 30 s of work."
     assert beamlines_accepted(stage) == (10 if is_limit else at_first)
     stage.wait(150)
     assert beamlines_accepted(stage) == at_first

@@ -3,9 +3,9 @@
 from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge
 
-MOST_PER_S = 100_000.0
-"""Of frames, on a core each. See journal/ranges.md."""
-FRAMES_A_SLICE = 2.5
+MOST_PER_S = 60_000.0
+"""Of frames. That fills the leader's one core. See journal/ranges.md."""
+FRAMES_A_SLICE = 3
 """A slice's record costs the leader as much as so many frames'."""
 _LEAST_PER_S = 2000.0
 """If writes are slow with fewer, records are not the cause."""

@@ -51,7 +51,7 @@ def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: in
     return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
 
 
-def _trial(seed: int) -> tuple[str, np.ndarray | None]:
+def trial(seed: int) -> tuple[str, np.ndarray | None]:
     rng = np.random.default_rng(seed)
     columns, has_phase = int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
     count = int(columns * rng.uniform(0.3, 1.6))
@@ -73,7 +73,7 @@ def _trial(seed: int) -> tuple[str, np.ndarray | None]:
 
 def errors(seeds: range) -> None:
     with ProcessPoolExecutor(4) as pool:
-        trials = list(pool.map(_trial, seeds))
+        trials = list(pool.map(trial, seeds))
     for name, error in trials:
         print(f"{name}:", "the exact pass" if error is None else error.round(4))
     late = np.array([error for _, error in trials if error is not None])

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.phantoms import SAMPLES, Phantom
-from benchmarks.sectors import ORDINARY, PHASE, late_error, rms, summed
+from benchmarks.sectors import ORDINARY, PHASE, late_error, rms, summed, trial
 from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct, reconstruct_sweep
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import allowed_change, noise_of
@@ -157,6 +157,11 @@ def test_what_cannot_be_corrected_late_takes_the_exact_pass(case):
         spoil(frames)
     assert summed(SectorSum, settings, frames).close(0) is None
     assert slices_of(settings, frames)[0].tobytes() == summed(RunningSum, settings, frames).slice(0).tobytes()
+
+
+def test_a_plate_that_turns_edge_on_between_the_watched_views_keeps_the_bound_with_phase_retrieval():
+    name, error = trial(5189)
+    assert name.startswith("plate") and name.endswith("phase") and (error is None or (error < 1 / 30).all())
 
 
 def test_a_dead_row_needs_no_exact_pass():

@@ -60,7 +60,12 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget)
 
 
 def of_spectra(plan: Plan, spectra: np.ndarray) -> np.ndarray:
-    """If the watched lines are off by lines with these spectra, at a weight of 1."""
-    energies = budget.energies(plan, spectra[::2], spectra[1::2], len(spectra) / 2)
+    """If the watched lines are off by lines with these spectra, at a weight of 1.
+
+    A pair that stands out counts many times, since a worse view may lie beside it, as for a plate that turns edge on.
+    """
     binned = binned_power(np.arange(plan.samples) * (plan.step_cells / plan.cells))[:, None]
-    return np.sqrt([budget.total(energies), budget.total(energies * binned)])
+    energies = (budget.energies(plan, *pair, 1) for pair in spectra.reshape(-1, 2, 1, *spectra.shape[1:]))
+    pairs = np.sort([[budget.total(each), budget.total(each * binned)] for each in energies], axis=0)
+    excess = np.maximum(pairs[-1] - 2 * pairs[len(pairs) // 2], 0)
+    return np.asarray(np.sqrt(budget.total(pairs) / len(pairs) + excess / 2))

@@ -58,3 +58,73 @@ which is as much as the sectors, and about as much as the row's packed frames.
 
 `GET S/layers` lists the parts in the order in which the leader heard of them. A reader that follows the scan fetches them as they come, and keeps them in an `Assembly`. Layers are unpacked at once, and sectors wait packed.
 Once the slice is published, the reader names its last part in `Slicefarm-Base`, gets the rest, decodes all of it once, and checks the digest. Any other reader gets the joined blob, or the `.npy` that the store decodes.
+
+[parts.md](parts.md) has what was built of the last four sections.
+
+## Choices in the engine
+
+All figures are from a shared machine at a load of 50 to 100, on one core. Times are ms of CPU for a slice of the Kestrel scan, and differ by up to half between runs.
+
+**Finished cells, and not independent sectors.** Summing each range of angles by itself repeats a strip of about 32 cells at every boundary. By calculation that adds a fifth at 2,048 columns and two thirds at 640, and a full turn doubles it all. It was not built.
+
+**The step.** Most of a slice's energy is at the origin, which is finished last. So that energy is forecast from the rays' lowest samples by Parseval's theorem, and the noise from medians of a few lines.
+The forecast RMS was 0.69 to 1.00 of the true one for nine samples, and 5.5 to 7.2 for a lone grain outside the circle. The cells get at most 0.62 of the tolerance, and the pixels get what is really left.
+The final change was 0.97 to 0.99 of what is allowed, and the worst pixel 2.1 to 5.7 times that. Only samples like the grain need the eased promise. Sharing the tolerance makes whole pixels up to 3% larger.
+
+**Flattening.** 17 taps leave the window flat to 3%, which is enough for rounding, and cost 9 ms. A late centre gets 57 taps, for 0.02% and 22 ms.
+
+**The codec** gives each block of 128 numbers a width, leaves their top four bits to zstd's Huffman coder, and packs the rest raw. Unlike a Rice coder it needs no `pext`, so one source serves all instruction sets.
+
+**Closing flats and rings.** A formula in the decoder cannot be right for few angles, for bad frames, or along the scan's first and last ray. So it is only a predictor: the worker spreads the two late lines exactly, and codes the residual to a 90th of the noise.
+With 390 angles of 640 columns, the closing part then has 180 kB in place of 41, and the error stays at 0.009 of the noise. That pass cost 63 ms after the last frame. For an even, dense scan it now covers only the patches near those rays and the origin, in 12 to 15 ms.
+Finding the stripes takes 30 ms, of which all but 2 need no centre, and so run beside the search. `--gups` does not slow any of this, just as it does not slow the exact pass's extra passes.
+
+## Results
+
+`python -m benchmarks.sectors times --repeats 3` gave these, as the range of three runs in turn. The first run of sectors also builds their tables.
+
+| ms for a slice | Adding | Closing | Reading | MB |
+|---|---|---|---|---|
+| Plain, whole pixels, 16 rows | 63 to 65 | 30 to 31 | 11 to 12 | 4.21 |
+| Plain, sectors, 16 rows | 65 to 71 | 18 to 21 | 14 to 16 | 6.20 |
+| Ordinary, whole pixels, 16 rows | 206 to 210 | 27 to 30 | 8 to 14 | 4.19 |
+| Ordinary, sectors, 16 rows | 96 to 118 | 47 to 49 | 21 to 23 | 6.23 |
+| Plain, one row: whole pixels; sectors | 127 to 141; 180 to 230 | 30 to 36; 20 to 34 | | |
+
+Adding in sectors includes about 19 ms of flattening and coding. Spreading takes 26 ms, against 15 for its inner loop alone on that machine. Prefetching the windows' corners took it from 35 to 26, and prefetching lines took the 57 taps from 34 to 22.
+
+On a scaled cluster, with 900 angles of 160 x 640 in 30 s, six capped workers and a link of 7.3 MB/s, all on four cores, one run gave these tails. The figures for 0.8.0 were not measured in turn with it.
+
+| Seconds | 0.8.0 | Sectors | Target |
+|---|---|---|---|
+| Plain | 4.5 | 1.6 | 2 |
+| Ordinary | 23 | 3.1 | 3 |
+| With phase retrieval | 28 | 12.0 | 6 |
+
+## Wrong guesses
+
+- **Late rings seemed off by 0.12 of the noise when binned.** That was the exact pass's own error: the cells at the origin are so large that they swallow each small term of a correction. With sectors on, wide scans sum those terms apart, and the difference is 0.011.
+  The late core had the same fault, until its small terms went first.
+- **A late centre's error is mostly not the window's.** The ramp filter is exact only about the assumed centre, so a line's outermost columns wrap into the opposite rim. A tube's wall there gave 0.56 of the noise. Each row now estimates that from 32 pairs of lines.
+- **Closing flats are not linear under phase retrieval.** A drift of 2% left 0.14 of the noise. The mean of what is missed now joins the steady line, and the rest is estimated. That estimate missed a plate that turned edge on between two watched views (0.047 against 0.028), so a view that stands out now counts many times.
+  Basing the exact pass on the opening flats would end the difference, but only by making the reference worse, so it was not done.
+- **Cutting at quantiles of the patches** left 18% of the bytes for the end of a scan from -30 degrees, at 640 columns. Cutting by time leaves 7 to 12%.
+
+## What making them the default still needs
+
+`SLICEFARM_SECTORS=1` turns them on. With it, `tests/system/test_sectors.py` and `test_parts.py` pass, with a store paused, killed or restarted, a lost worker and a new leader. These are left:
+
+1. **Mend the one known breach of the bound.** Of about 1,000 made-up scans, seed 30217 differs by 0.065 of the noise, and by 0.089 when binned. It takes both rings and closing flats, and either alone gives 0.009.
+   The likely cause is a column at one of ring removal's thresholds, which the late sums' last bits decide otherwise. That was not confirmed. If so, let the exact pass of wide scans also watch its stripes with the opening flats, and correct them afterwards.
+2. **Run the checker's campaigns on scans in sectors**, and the Kestrel scan at full size, in turn with 0.8.0. Neither the first look nor a reader's time was measured.
+3. **Flip it.** Set `LEAST_COLUMNS` to 512, keep only `fourier-8` in `probe.py`, and drop the tests' patches of the switch. `tests/worker/test_cuts.py` then needs a scan that is not in sectors.
+   The changelog must say to let wide scans finish first, and that a found centre needs its `center_guess` to give the same bytes. The whole suite has not run with it.
+
+These would make more scans quick:
+
+- **Phase retrieval with closing flats** takes the exact pass in nine of ten made-up scans. The bound comes before the target.
+- **The ordinary tail** is the search, then closing, then 44 kB a row on the link. A core of 96 samples in place of 128 should save 11 kB at 640 columns. Its errors were alike, but its tail was not measured.
+- Full turns without a centre, half acquisitions, flats that all come last, and ring strengths over 1 still take the exact pass. So layers stay for now.
+- A row that needs the exact pass begins it only once its task's other rows are returned, even if that was plain from the start, as for a full turn beside a slit.
+- The scheduler does not know that tasks of 16 rows are cheapest, and `Speed` has the exact pass's costs.
+- Watching stripes corrects each line a second time, for 15 ms. `sector_sum.py` holds both the summing and the late corrections, and should be split.

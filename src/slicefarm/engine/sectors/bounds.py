@@ -65,7 +65,7 @@ def of_spectra(plan: Plan, spectra: np.ndarray) -> np.ndarray:
     A pair that stands out counts many times, since a worse view may lie beside it, as for a plate that turns edge on.
     """
     binned = binned_power(np.arange(plan.samples) * (plan.step_cells / plan.cells))[:, None]
-    energies = (budget.energies(plan, *pair, 1) for pair in spectra.reshape(-1, 2, 1, *spectra.shape[1:]))
+    energies = (budget.energies(plan, a, b, 1) for a, b in spectra.reshape(-1, 2, 1, *spectra.shape[1:]))
     pairs = np.sort([[budget.total(each), budget.total(each * binned)] for each in energies], axis=0)
     excess = np.maximum(pairs[-1] - 2 * pairs[len(pairs) // 2], 0)
     return np.asarray(np.sqrt(budget.total(pairs) / len(pairs) + excess / 2))

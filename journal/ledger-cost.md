@@ -36,6 +36,18 @@ The slack is 2 ms. After each wake-up, Go's monitor thread sleeps in steps of 20
 
 Polling less does not slow a restart, since a member without a seat asks for a *fresh* status, which puts the others back to four looks a second. So does a member that is not heard, or 3 s without a commit.
 
+## All together
+
+These ran in turn with 0.8.0. The scan has 3,000 frames of 512 x 32 at 400 a second, four stores and TLS, so it has the quarter scan's records without its pixels. Its gain also includes the records in ranges and the sender's batches.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| An idle cluster with three stores, cores | 0.72, 0.80, 0.76 | 0.33, 0.33, 0.36 |
+| The ledger's part of that | 0.58, 0.64, 0.61 | 0.19, 0.18, 0.20 |
+| The ledger's core-seconds for the scan | 12.8, 10.6, 11.7 | 4.5, 4.8, 4.7 |
+
+The target of 0.25 cores at rest is missed. The other roles use 0.13, and the ledger is near its floor. What is left is a slower beat for an idle leader, at about 13 ms a beat, and etcd's heartbeat. Both would narrow the margin before a takeover.
+
 ## Why a read without a confirmation is as safe
 
 A confirmed call gave three things. A read keeps each.

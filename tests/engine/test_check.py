@@ -12,9 +12,10 @@ from slicefarm import engine
 from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
 from slicefarm.model.flaws import total_flaws
 from slicefarm.model.recipe import Flaws, Origin, Rerun
+from slicefarm.model.report import checked_rows
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import Choices, open_scan
-from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from slicefarm.sources.synthetic import SyntheticScan, as_half_acquisition, synthetic_settings
 
 SCAN = random_scan(0)
 
@@ -431,3 +432,20 @@ def test_gaps_that_flash_between_dense_fins_are_no_jump(fins, step_deg):
     chords = 0.3 / fins / np.maximum(long, thin) * np.clip((long + thin - away) / (2 * np.minimum(long, thin)), 0, 1)
     found = report(scan.but(spoil=lambda _: np.exp(-8 * chords.sum(axis=0))))
     assert not any("jumps" in finding.detail for finding in found.findings)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_half_acquisition_gets_its_centre_soon_after_half_a_turn_and_is_not_blamed_meanwhile(seed):
+    source = SyntheticScan(as_half_acquisition(synthetic_settings(24, 256, 600)), seed)
+    declared = replace(source.settings, center=None)
+
+    def check(row, projections):
+        sinogram = Sinogram(declared)
+        for kind, count in (("darks", declared.darks), ("flats", declared.flats), ("projections", projections)):
+            sinogram.add(kind, source.read_band(kind, range(count), range(row, row + 1)))
+        return examine(sinogram, row)
+
+    for projections in (301, 343):
+        found = report_of([check(row, projections) for row in checked_rows(24)], declared)
+        assert found.findings == []
+    assert found.center == pytest.approx(source.settings.center, abs=0.5)

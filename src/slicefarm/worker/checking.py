@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check import Sinogram, examine
-from slicefarm.engine.check.sinogram import half_turn
+from slicefarm.engine.check.sinogram import milestones
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.worker.conveyor import Job
@@ -44,7 +44,7 @@ class _Watch:
         self.projections = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
-        self._half_turn = half_turn(settings.chosen.angles_deg) if rows else 0
+        self._milestones = milestones(settings.chosen) if rows else []
         self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
@@ -56,10 +56,10 @@ class _Watch:
         return not self._to_come
 
     def is_due(self, now_s: float) -> bool:
-        """Whether enough has come for another early answer. Half a turn always is."""
+        """Whether enough has come for another early answer. A milestone, such as half a turn, always is."""
         quiet = now_s - self.fed_at_s > _QUIET_S
         enough = 1 if quiet else math.ceil(_LEAST_GROWTH * self._settings.angles)
-        return self.projections >= self.told + enough or self.told < self._half_turn <= self.projections
+        return any(self.told < count <= self.projections for count in (self.told + enough, *self._milestones))
 
     def feed(self, frames: Mapping[int, Pixels]) -> None:
         """Frames come in any order, and are passed on by position."""

@@ -125,6 +125,8 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     is_mirrored = views.has_mirrored_details(_LEAST_OVERLAP) if is_plain else None
     if is_mirrored is False and not (symptoms or by_mirror or by_turning):
         symptoms["unmirrored"] = 1
+    if center is None and settings.is_full_turn and sinogram.projections < settings.angles:
+        symptoms.pop("unmirrored", None)  # Further directions may yet show an overlap near an edge.
     if still:  # It is weighed and mirrored with the sample, but cannot bend the path of the centre of mass.
         symptoms.pop("stretch", None)
         by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None

@@ -13,6 +13,8 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 
 MOST_BINS = 256
 _MOST_FLATS = 10
+_SEEKING_MARKS_DEG = 180, 205, 250
+"""One direction is often too few to find the narrow overlap of a half acquisition."""
 
 
 class Sinogram:
@@ -30,10 +32,9 @@ class Sinogram:
         """Columns to a bin."""
         self.projections = 0
         self._opposites = [
-            _opposites(angles_deg, settings.columns)
-            for angles_deg in (settings.angles_deg, settings.angles_deg[: half_turn(settings.angles_deg) or None])
+            _opposites(settings.angles_deg[:count], settings.columns) for count in (None, *milestones(settings)[::-1])
         ]
-        """Those of the whole scan, and those of its first half turn."""
+        """Those of the whole scan, and then those of ever shorter beginnings of it."""
         self.full_lines: dict[int, np.ndarray] = {}
         """ln T of every column, for the projections that `opposites` need."""
         self._wanted = {frame for some in self._opposites for choice in some for frame in choice.frames}
@@ -61,8 +62,8 @@ class Sinogram:
 
     @property
     def opposites(self) -> list[Opposites]:
-        whole, early = self._opposites
-        return whole if all(max(choice.frames) < self.projections for choice in whole) else early
+        come = (some for some in self._opposites if all(max(choice.frames) < self.projections for choice in some))
+        return next(come, self._opposites[-1])
 
     @property
     def lines(self) -> np.ndarray:
@@ -92,10 +93,11 @@ class Sinogram:
         return field
 
 
-@functools.lru_cache(maxsize=16)
-def half_turn(angles_deg: tuple[float, ...]) -> int:
-    """How many projections it takes to get opposite the first, or 0 if the scan does not."""
-    return next((index + 1 for index, angle in enumerate(angles_deg) if abs(angle - angles_deg[0]) >= 180), 0)
+def milestones(settings: ScanSettings) -> list[int]:
+    """The numbers of projections at which a scan has new opposite views to show its axis, in rising order."""
+    turned_deg = np.abs(np.subtract(settings.angles_deg, settings.angles_deg[0]))
+    marks_deg = _SEEKING_MARKS_DEG if settings.center is None and settings.is_full_turn else (180,)
+    return [int(np.argmax(turned_deg >= mark)) + 1 for mark in marks_deg if turned_deg.max() >= mark]
 
 
 def binned(lines: np.ndarray, size: int) -> np.ndarray:

@@ -5,6 +5,7 @@ import re
 
 import numpy as np
 import psutil
+import pytest
 from playwright.sync_api import expect
 
 from tests.system.farm import scan_path
@@ -15,7 +16,7 @@ from tests.system.test_refusals import BEYOND_ANY_DISK, refused_for_lack_of_work
 from tests.system.test_reruns import rerun
 from tests.waiting import eventually
 from tests.web.test_list import issue_token
-from tests.web.test_scan import SLOW, assert_shows
+from tests.web.test_scan import SLOW, assert_shows, slice_view
 
 HALF_AN_ANSWER = """() => {
   const real = fetch;
@@ -77,6 +78,37 @@ def test_the_list_does_not_show_a_lost_scan_in_green(start_farm, visitor):
     expect(visitor.part("slices")).to_have_text("0 of 10")
 
 
+@pytest.mark.parametrize(
+    ("lost", "strip"),
+    [
+        (("projections.", "slices."), "RRRRRRRRRR"),
+        (("projections.3.", "slices.2.", "slices.7."), "GGRGGGGRGG"),
+        (("projections.", "slices.2."), "BBBBBBBBBB"),
+    ],
+)
+def test_the_strip_shows_no_lost_row_in_green(start_farm, visitor, lost, strip):
+    """A letter is a row's strongest channel, which is blue for grey."""
+    settled(farm := start_farm(), scan := random_scan())
+    for copy in copies_of(farm, scan, lost):
+        copy.unlink()
+    visitor.open(farm, scan.name)
+    expect(visitor.part("state")).to_have_text("complete, with losses")
+    channels = ["RGB".index(letter) for letter in strip]
+    eventually(lambda: visitor.pixels(visitor.part("finalRows"))[0, :, :3].argmax(axis=1).tolist() == channels)
+
+
+def test_a_tap_shows_the_value_of_its_pixel(farm, visitor):
+    farm.run(scan := random_scan(rows=1))
+    page = visitor.open(farm, scan.name)
+    expect(visitor.part("sliceTitle")).to_have_text("Row 0, final")
+    box, screen = slice_view(visitor).bounding_box(), page.context.new_cdp_session(page)
+    for kind, fingers in (("touchStart", [{"x": box["x"] + 301, "y": box["y"] + 207}]), ("touchEnd", [])):
+        screen.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": fingers})
+    x, y = (int(at / box["width"] * len(scan.reference[0])) for at in (301, 207))
+    expect(visitor.part("probe")).to_contain_text(f"x {x}, y {y}: ")
+    assert float(visitor.part("probe").inner_text().split()[-1]) == pytest.approx(scan.reference[0][y, x], rel=1e-3)
+
+
 def test_a_listed_refusal_says_whether_waiting_helps(start_farm, visitor):
     _, problem = refused_for_lack_of_workers(farm := start_farm(workers=1))
     refusals = visitor.open(farm).get_by_label("Refused scans")
@@ -84,7 +116,8 @@ def test_a_listed_refusal_says_whether_waiting_helps(start_farm, visitor):
     expect(refusals).to_contain_text(f"Waiting may help: try again {problem['retry_after_s']} s after that time.")
 
 
-def test_the_next_to_sign_in_starts_at_the_newest_scans(start_farm, visitor):
+@pytest.mark.parametrize("goes_back", [False, True])
+def test_the_next_to_sign_in_starts_at_the_newest_scans(start_farm, visitor, goes_back):
     farm = start_farm()
     group, token = issue_token(farm)
     for name in [f"{group}/mine", *(f"other/{number}" for number in range(50))]:
@@ -93,10 +126,15 @@ def test_the_next_to_sign_in_starts_at_the_newest_scans(start_farm, visitor):
     page = visitor.open(farm)
     page.get_by_role("button", name="Older").click()
     expect(page.get_by_role("rowheader")).to_have_count(1)
+    if goes_back:
+        page.get_by_role("rowheader").get_by_role("link").click()
+        expect(visitor.part("facts")).to_be_visible()
     page.get_by_role("button", name="Sign out").click()
     page.get_by_label("Token").fill(token)
     page.keyboard.press("Enter")
     expect(visitor.part("who")).to_have_text(group)
+    if goes_back:
+        page.go_back()
     expect(page.get_by_role("row", name="mine")).to_be_visible()
 
 

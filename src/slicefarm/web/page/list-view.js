@@ -10,10 +10,11 @@ const PAGE_SCANS = 50;
 const MARGIN_SCANS = 25;
 const REFRESH_MS = 1000;
 
-export function showList({ api, main, signal, query }) {
+/** A place in the list holds only for the `visit` in which it was kept, which lasts until signing out. */
+export function showList({ api, main, signal, query }, visit) {
   const ui = fromTemplate("list");
   // An older page starts at the scan named `first`. Newer scans come and go, so `skip` only says where to look for it.
-  let { skip = 0, first, scrolled } = history.state ?? {};
+  let { skip = 0, first, scrolled } = history.state?.visit === visit ? history.state : {};
   let turns = 0;
   ui.match.value = query.get("match") ?? "";
 
@@ -40,7 +41,7 @@ export function showList({ api, main, signal, query }) {
 
   /** Back and a reload find the place again. */
   function keepPlace(address) {
-    history.replaceState({ skip, first, scrolled: scrollY }, "", address);
+    history.replaceState({ visit, skip, first, scrolled: scrollY }, "", address);
   }
   function turnTo(place, address) {
     [skip, first, scrolled] = [Math.max(0, place), null, 0];

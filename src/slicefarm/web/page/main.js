@@ -10,6 +10,7 @@ import { showScan } from "./scan-view.js";
 import { showVerdict } from "./verdict.js";
 
 const TOKEN_KEY = "slicefarm-token";
+const VISIT_KEY = "slicefarm-visit";
 const NOT_VALID = "That token is not valid for this cluster. It may be mistyped or revoked.";
 
 const page = refsOf(document.body);
@@ -50,7 +51,7 @@ function signOut(reason = "") {
   sessionStorage.removeItem(TOKEN_KEY);
   session.abort();
   api = null;
-  history.replaceState(null, ""); // The next to sign in has another list.
+  sessionStorage.setItem(VISIT_KEY, Math.random()); // The next to sign in has another list, so the history's places are void.
   page.clusterLink.hidden = true;
   setText(page.who, "");
   setMessage(page.offline, "");
@@ -89,7 +90,7 @@ function route(reason = "") {
   page.clusterLink.ariaCurrent = section === "cluster" ? "page" : null;
   page.scansLink.ariaCurrent = section === "cluster" ? null : "page";
   if (section === "cluster") showCluster(context);
-  else if (section !== "scans") showList(context);
+  else if (section !== "scans") showList(context, sessionStorage.getItem(VISIT_KEY));
   else if (scanNamedBy(rest)) showScan(context, scanNamedBy(rest));
   else showNotice(page.main, "No such scan", "This address does not name a scan.");
   page.main.focus({ preventScroll: true });

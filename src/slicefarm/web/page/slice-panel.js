@@ -14,7 +14,7 @@ const BUSY_PREVIEW_SIZE = 512;
 const LEAST_REST_MS = 50;
 const SETTLE_MS = 200;
 const NEW_PREVIEW_HASTE = 3;
-const FINAL_COLOUR = "#3fbf7f";
+const ROW_COLOURS = { readable: "#3fbf7f", absent: "#e5484d", unknown: "#8793a3" };
 
 /** Sends "row" when the user turns to another. */
 export class SlicePanel extends EventTarget {
@@ -86,8 +86,11 @@ export class SlicePanel extends EventTarget {
   scanChanged() {
     const canvas = this.#ui.finalRows;
     canvas.width = this.#watch.status.rows;
-    const pen = Object.assign(canvas.getContext("2d"), { fillStyle: FINAL_COLOUR });
-    for (let row = 0; row < canvas.width; row++) if (this.#watch.isFinal(row)) pen.fillRect(row, 0, 1, 1);
+    const [pen, stateOf] = [canvas.getContext("2d"), finalRowStates(this.#watch.status)];
+    for (let row = 0; row < canvas.width; row++) {
+      pen.fillStyle = ROW_COLOURS[stateOf(row)];
+      if (this.#watch.isFinal(row)) pen.fillRect(row, 0, 1, 1);
+    }
     this.#loop.nudge();
   }
 
@@ -194,4 +197,15 @@ export class SlicePanel extends EventTarget {
     setText(ui.resolution, reduction > 1 ? `reduced ${reduction}×` : "full resolution");
     setText(ui.partialDetail, `${count(picture.projections)} of ${count(recipe.settings.angles_deg.length)} projections`);
   }
+}
+
+/** A status names only some of the slices that are lost or out of reach. While others have no name, any row may be one. */
+function finalRowStates({ lost, unreachable, final_slices }) {
+  const absences = [lost, unreachable].filter(Boolean);
+  const named = new Set(absences.flatMap(({ some }) => some).filter((slot) => slot.startsWith("slices/")));
+  const absent = absences.reduce((sum, { slices }) => sum + slices, 0);
+  return (row) => {
+    if (absent && (absent >= final_slices || named.has(`slices/${row}`))) return "absent";
+    return absent > named.size ? "unknown" : "readable";
+  };
 }

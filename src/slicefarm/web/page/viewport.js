@@ -122,6 +122,8 @@ export class Viewport extends EventTarget {
       if (event.button) return;
       pressed = { event, place: this.#placeOf(event) };
       canvas.setPointerCapture(event.pointerId);
+      this.#pointer = { offsetX: event.offsetX, offsetY: event.offsetY };
+      this.#probe();
     });
     canvas.addEventListener("pointermove", (event) => {
       const { x, y } = this.#placeOf(event);
@@ -135,7 +137,8 @@ export class Viewport extends EventTarget {
       }
     });
     canvas.addEventListener("lostpointercapture", () => (pressed = null));
-    canvas.addEventListener("pointerleave", () => {
+    canvas.addEventListener("pointerleave", (event) => {
+      if (event.pointerType !== "mouse") return; // A finger leaves as it lifts, before its value can be read.
       this.#pointer = null;
       this.#probe();
     });

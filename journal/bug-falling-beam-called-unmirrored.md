@@ -13,4 +13,4 @@ The test is `test_a_beam_that_falls_excuses_a_wide_sample_that_mirrors_slightly_
 **Also open.** 3 of 25 wide laminates get a false `motion`, and some of their rows are `unmirrored`. An attempt asked that the shifts explain some of the change between views. They leave 99% of it in those three,
 and at most 84% in shaken grainy samples. But they leave up to 97% in laminates that truly shake, so it would hide those, and was dropped.
 
-**Tests.** `test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored` and `test_a_sound_wide_laminate_has_no_finding` in `tests/known_issues/test_science.py` are expected to fail.
+**Tests.** `test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored` in `tests/known_issues/test_science.py` is expected to fail. The laminates [were mended later](false-findings.md).

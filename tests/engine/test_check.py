@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from experiments.checks.awkward import AWKWARD, dense_in_a_swaying_beam, porous
+from experiments.checks.mixups import Case
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
 from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
@@ -449,3 +450,30 @@ def test_a_half_acquisition_gets_its_centre_soon_after_half_a_turn_and_is_not_bl
         found = report_of([check(row, projections) for row in checked_rows(24)], declared)
         assert found.findings == []
     assert found.center == pytest.approx(source.settings.center, abs=0.5)
+
+
+def test_a_sound_wide_laminate_has_no_finding():
+    found = report(AWKWARD["wide plates"](random_scan(223)))
+    assert codes(found) == []
+
+
+def test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed():
+    found = report(dense_in_a_swaying_beam(random_scan(2)).but(rows=6))
+    assert "wrong_angles" not in codes(found)
+
+
+def test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly():
+    tiny = random_scan(28).but(size=0.02, off_axis=2.2)
+    beam = np.where(np.arange(len(tiny.angles)) < 40, 1, 0.5)[:, None]
+    refusal = Case.of(tiny.but(spoil=lambda transmission: transmission * beam)).refusal()
+    assert not refusal
+
+
+def test_a_wide_laminate_that_shakes_is_still_told_so():
+    scan = AWKWARD["wide plates"](random_scan(223))
+    columns, shifts = np.arange(scan.columns), np.random.default_rng(0).normal(0, 2, len(scan.angles))
+
+    def shaken(lines):
+        return np.stack([np.interp(columns + shift, columns, line) for shift, line in zip(shifts, lines, strict=True)])
+
+    assert codes(report(scan.but(spoil=shaken))) == ["motion"]

@@ -8,11 +8,8 @@ from tests.known_issues.rows import Plain
 OPEN_BUGS = {
     "The report can mislead": [
         Plain("test_science.py::test_half_a_turn_of_a_wide_laminate_or_noisy_array_gets_its_centre"),
-        Plain("test_science.py::test_a_sound_wide_laminate_has_no_finding"),
         Plain("test_science.py::test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
-        Plain("test_science.py::test_interlaced_angles_of_a_round_sample_in_a_swaying_beam_are_not_blamed"),
-        Plain("test_science.py::test_a_beam_that_drops_does_not_make_a_sample_swing_into_view_suddenly"),
     ],
     "Accepted scans can be late": [
         Plain(

@@ -31,6 +31,10 @@ _DENSE, _PATCHY = 2, 8
 their noise so many times what the finest detail shows."""
 _LEAST_IN_A_TURN, _MOST_TURNS = 32, 64
 _JUMP_WINDOW, _MISSED_OUTLIERS = 7, 0.1
+_TOGETHER = 0.15
+"""The least correlation between the directions in which the two halves of a shaken picture move."""
+_AIR, _LEAST_AIR = 0.1, 5
+"""Air never has more than this share of the largest p. It takes so many coarse bins of it to show the beam."""
 _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
 """So many patterns that stand still are put down to the beam, and a change must match a move by so many bins."""
 
@@ -123,6 +127,15 @@ class Views:
         shift = np.clip(-along / np.maximum(steep, 1e-12), -2, 2)
         return Steps(earlier, later, degrees[close], whole, shift, whole + 2 * shift * along + shift * shift * steep)
 
+    def change_in_air(self, steps: Steps) -> float:
+        """How much neighbours differ where the sample never comes, which is the beam's doing. 0 if there is no air."""
+        darkest = self.lines.max(axis=0)
+        air = np.flatnonzero(darkest < _AIR * darkest.max())
+        if len(air) < _LEAST_AIR:
+            return 0
+        change = (self.lines[steps.later] - self.lines[steps.earlier])[:, air]
+        return float(np.linalg.lstsq(np.vander(air, 2), change.T)[1].mean()) / (len(air) - 2)
+
     def turns_differ(self, steps: Steps) -> bool:
         """Whether neighbours from different turns differ more than their distance explains, going by a single turn."""
         if not (within := [own for turn in self.turns if (own := self.steps(turn))]):
@@ -189,6 +202,14 @@ class Views:
             return None
         return bool(self.mirror_misfits([self.opposite], least_overlap)[0] < 1.5 * usual + self.variation / 20)
 
+    def halves_shift_together(self, steps: Steps) -> bool:
+        """A stage that shakes moves the whole picture. Noise and layers seen aslant give each half its own shifts."""
+        change = self.lines[steps.later] - self.lines[steps.earlier]
+        slope = np.gradient(self.lines[steps.later] + self.lines[steps.earlier], axis=1)
+        halves = np.array_split(levelled(change) * levelled(slope), 2, axis=1)
+        left, right = (np.sign(np.diff(half.sum(axis=1))) for half in halves)
+        return bool((left * right).mean() > _TOGETHER)
+
     def of_dimming(self, other: int) -> float:
         """The difference from the first view that other stripes may make, if the beam's strength has changed too."""
         return float((self.lines[other].mean() - self.lines[0].mean()) / 8) ** 2
@@ -210,7 +231,7 @@ class Views:
         ramp = (u - overlap @ u[:, None] / count) * overlap
         for drift in (overlap / np.sqrt(count), ramp / np.linalg.norm(ramp, axis=1, keepdims=True)):
             squares -= (lines @ drift.T - (mirrored * drift).sum(axis=1)) ** 2
-        return np.asarray((squares / count.T).min(axis=1))
+        return _least_between(squares / count.T)
 
 
 def starved_views(angles_deg: np.ndarray, lines: np.ndarray) -> Views | None:
@@ -261,6 +282,14 @@ def _fine_noise(lines: np.ndarray, beam: float) -> float:
     fine, depth = np.diff(np.diff(lines, axis=0), 3) ** 2 / 20, lines[1:, 1:-2]
     weights = (depth > _DENSE) * np.where(depth > math.log(max(beam, 1)), _PATCHY, 1)
     return float(max(np.median(fine) / 0.455, (fine * weights).mean()))
+
+
+def _least_between(misfits: np.ndarray) -> np.ndarray:
+    """The floor of the parabola through each row's least value. A sharp view misfits even between two axes tried."""
+    least, at = misfits.min(axis=1), misfits.argmin(axis=1)
+    beside = np.pad(misfits, ((0, 0), (1, 1)), "reflect")
+    before, after = (beside[np.arange(len(at)), at + step] for step in (0, 2))
+    return np.asarray(np.maximum(0, least - (before - after) ** 2 / (8 * (before + after - 2 * least) + 1e-30)))
 
 
 def _variation(lines: np.ndarray) -> float:

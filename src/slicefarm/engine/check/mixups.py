@@ -158,6 +158,8 @@ def _opening_like_flats(
         showing = _behind_a_plain_sample(views, lit if is_brief else lit | dim, clear)
         if showing.sum() < _LEAST_SHOWING * len(views):
             return none, none
+    elif (beam := _beam_beside_the_sample(views, showing, math.sqrt(plain))) is not None:
+        views, levels, clear = views - beam[:, None], levels - beam, 0.0
     shaded = np.quantile(levels[showing], 0.1)
     dark = levels > (clear + shaded) / 2 if is_plain or 2 * dim[showing].sum() > showing.sum() else none
     empty &= levels < (clear + shaded) / 2  # From some sides, a sample may be as even as the beam.
@@ -165,6 +167,12 @@ def _opening_like_flats(
     inner = np.abs(views - clear)[:, views.shape[1] // 6 : -(views.shape[1] // 6)].mean(axis=1)
     is_sudden = (empty[:-2] & (inner[2:] > np.median(inner[showing]) / 2) & ~empty[2:]).any()
     return (empty, dark) if is_sudden and _has_few_runs(empty[:opening]) else (none, none)
+
+
+def _beam_beside_the_sample(views: np.ndarray, showing: np.ndarray, level_within: float) -> np.ndarray | None:
+    """Each view's p in air, if the views that show the sample are mostly air, which is bright and level."""
+    brightest, middle = np.quantile(views, [0.1, 0.5], axis=1)
+    return middle if np.quantile((middle - brightest)[showing], 0.75) < level_within else None
 
 
 def _behind_a_plain_sample(views: np.ndarray, lit: np.ndarray, clear: float) -> np.ndarray:

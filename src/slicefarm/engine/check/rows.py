@@ -80,7 +80,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
     views = Views(angles, lines, sinogram.flat_lines, outliers, sinogram.beam)
     if not views.varies and (starved := starved_views(angles, raw[used])):  # Wrong angles make false outliers.
-        of_order = _judge_views(sinogram, starved, used, arc_deg(planned.tolist()), is_wide=False)
+        of_order = _judge_views(sinogram, starved, used, arc_deg(planned.tolist()), is_wide=False, has_air=False)
         if of_order.keys() & {"short_arc", "disorder"}:
             return replace(plain, has_sample=True, varies=True, symptoms=of_order, blocked=runs)
     jump = starved_jump(angles, raw[used])
@@ -107,7 +107,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         symptoms = _judge_edges(moments, far_side)
     is_wide, least = not contained and _is_wide(lines, far_side), None
     if views.varies:
-        of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()), is_wide)
+        of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()), is_wide, has_air=not is_wide)
         if "scale" in symptoms:  # With the wrong scale, one turn looks like several that differ.
             of_views.pop("turns", None)
         if "stretch" in of_views and moments and contained:  # A plate's edge or a pin's tip mirrors badly.
@@ -350,7 +350,9 @@ def _is_wide(lines: np.ndarray, only_side: int | None) -> bool:
     return bool(((depth > max(0.02, 0.2 * np.median(parts.max(axis=1)))) & (first_step > uneven / 4)).any())
 
 
-def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float, is_wide: bool) -> Symptoms:
+def _judge_views(
+    sinogram: Sinogram, views: Views, used: np.ndarray, arc: float, is_wide: bool, has_air: bool
+) -> Symptoms:
     bins = views.lines.shape[1]
     if arc < _SHORT_ARC_DEG and views.variation > views.sharpness * (bins / 2 * math.radians(arc)) ** 2 / 6:
         return {"short_arc": arc}
@@ -359,7 +361,8 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float,
         if views.turns_differ(steps):
             return {"turns": len(views.turns)}
         jumps = views.jumps(steps)
-        if steps.shape.mean() > 0.35 * views.variation + views.noise or len(jumps) > 5:
+        noise = max(views.noise, views.change_in_air(steps) if has_air else 0)
+        if steps.shape.mean() > 0.35 * views.variation + noise or len(jumps) > 5:
             return {"disorder": 1}
         size = views.bin * sinogram.bin
         if len(jumps := np.r_[jumps, steps.later[views.jolts(steps) * size > _LEAST_JOLT]]):
@@ -368,7 +371,7 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float,
         jitter = float(min(changes.std(), np.quantile(np.abs(changes), 0.75))) / math.sqrt(6)
         turning = bins / 2 * math.radians(views.step_deg)
         if jitter > max(0.7 / size, turning / 4, 4 * math.sqrt(views.noise / views.usual_sharpness / bins)):
-            symptoms["shifts"] = jitter * size
+            symptoms |= {"shifts": jitter * size} if not is_wide or views.halves_shift_together(steps) else {}
     aslant = is_aslant(sinogram.settings.tilt_deg, sinogram.settings.columns)
     return symptoms | _judge_opposites(views, arc, "jump" in symptoms, aslant, is_wide)
 

@@ -1,0 +1,30 @@
+# False findings of sound scans
+
+The report blamed five kinds of sound scan, and the search missed the centre of two. Earlier fixes had widened a limit, which
+[hid true findings](bug-falling-beam-hid-a-moving-sample.md). So each attempt here measures the cause in the frames, and was kept only if it lost no true finding.
+
+Each change was switched off and on by itself, on the same scans, with new seeds from 9100 on. The phantoms are those of `experiments/checks`.
+
+| Change | Sound scans blamed, before and after | Faulty scans named, before and after |
+|---|---|---|
+| Where the views are mostly air, divide out the beam's level before asking whether the sample came suddenly | 16 and 6 of 30 that swing into view after the beam drops | 170 and 170 of 180 with leading flats |
+| Count the change between neighbours in the air beside the sample as noise | 8 and 5 of 50 dense rods in a swaying beam | 82 and 82 of 100 starved ones in the wrong order |
+| Call a wide sample shaken only if both halves of the picture shift together | 2 and 0 of 20 wide laminates, for `motion` | 55 and 55 of 60 shaken ones, a third of them laminates |
+| Take the least misfit of a mirror image from a parabola through the axes tried | 1 and 0 of 20 wide laminates, for `unmirrored` | 61 and 61 of 80 with a tilt, a wrong scale or a rise |
+
+The reports of the tooth and the pin are the same as in 0.8.0, whole, in 696 bands, and with ten wrong lists of angles.
+
+**A wrong guess** was that dividing out the beam's level would mend them all. The tests of agreement already ignore a line's level and slope. What misleads them is the beam's stripes.
+The laminate's misfit had nothing to do with the beam. Its views edge on are so sharp that the gap between two tried axes left a tenth of the variation.
+
+## What failed
+
+- The first measure of the air lost 5 of 21 refusals of starved, shuffled scans. The second look at those works on light and not on its logarithm, so it took the sample for the air. That look now does without it.
+- For a wide, porous sample in a falling beam, `unmirrored` was dropped if the fine details mirrored as well as neighbouring views match, since stripes are broad.
+  That cut the false findings from 6 to 2 of 30. But 2 of 10 warnings of a tilt of half a degree went too, with either of two limits, so it was not kept.
+  The beam may have caused those two as well: of 20 such scans, 6 are named in a steady beam, and 8 in a falling one.
+
+## What is left
+
+The porous sample is still blamed, and so are the rods and swinging samples that the table counts. Nothing new was tried for flats in a beam that has settled,
+whose frames [can be those of a faulty scan](bug-sound-flats-refused-as-mixed-up.md).

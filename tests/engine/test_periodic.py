@@ -88,3 +88,8 @@ def test_a_few_views_name_a_peak_that_beats_their_choice_but_do_not_take_it(monk
 @pytest.mark.parametrize(("sample", "view"), [("fibres", "half turn in view"), ("rock", "wide half turn")])
 def test_where_only_one_fits_there_is_no_doubt_and_a_wrong_centre_is_put_right(sample, view):
     assert outcomes_of(sample, view, 1) == ["right", "put right"]
+
+
+def test_half_a_turn_of_a_noisy_array_gets_its_centre_although_another_is_nearly_as_sharp():
+    made = random_scan(SAMPLES["fibres"], "wide half turn", 2)
+    assert find_center(made.settings, made.read_band).center == pytest.approx(made.center, abs=1)

@@ -40,8 +40,9 @@ def sharpest(angles_deg: Sequence[float], lines: np.ndarray, center: float) -> f
     best: float = min(steps, key=spread)
     for finer in (1, 0.5, 0.25):
         best = min((best, best - finer, best + finer), key=spread)
-    others = [spread(step) for step in steps if abs(step - best) > _VALLEY]
-    is_plain = abs(best) > _STEP and spread(best) < _PLAINLY * min([*others, spread(0)])
+    others = sorted(spread(step) for step in steps if abs(step - best) > _VALLEY)
+    blurred = others[len(others) // 4 :]  # An array is nearly as sharp about a few other centres.
+    is_plain = abs(best) > _STEP and spread(best) < _PLAINLY * min([*blurred, spread(0)])
     return center + best * size if is_plain else None
 
 

@@ -13,12 +13,27 @@ Each change was switched off and on by itself, on the same scans, with new seeds
 | Take the least misfit of a mirror image from a parabola through the axes tried | 1 and 0 of 20 wide laminates, for `unmirrored` | 61 and 61 of 80 with a tilt, a wrong scale or a rise |
 
 The reports of the tooth and the pin are the same as in 0.8.0, whole, in 696 bands, and with ten wrong lists of angles.
+So are the findings of 240 good and faulty phantoms of 80 kinds (seeds 9300 to 9302).
 
 **A wrong guess** was that dividing out the beam's level would mend them all. The tests of agreement already ignore a line's level and slope. What misleads them is the beam's stripes.
 The laminate's misfit had nothing to do with the beam. Its views edge on are so sharp that the gap between two tried axes left a tenth of the variation.
 
+## The centre of a noisy array
+
+The sharpest slice was the right one, but it had to beat every other centre by 8%, and an array is nearly as sharp about a few. It must now beat only the first guess and three quarters of the others.
+Wrong centres fell from 6 to 3 of 60 arrays, and no right one was lost there or in 60 wound cylinders (seeds from 9200, on which the rule was chosen). In 76 further scans, from 9400 on, none changed between right and wrong.
+
+## A half acquisition that still runs
+
+Until nearly its end, the check had one pair of opposite views, which often misses a narrow overlap. The rows that missed it were called `unmirrored`, and that finding also withheld the centre that the others had found.
+Now it waits for the axis or the last frame, and the check looks again at 205 and 250 degrees. The simulator's scan has its centre at half a turn, and had it at its end.
+Of 20 random ones (seeds from 9500), 14 have it at 270 degrees, where 11 did, and none has a wrong one. The others' previews keep the detector's middle until the scan is nearly over.
+
 ## What failed
 
+- With 16 early directions in place of 4, the simulator's half acquisition lost its early centre.
+- Taking any centre that plainly beats the first guess spoiled 7 of 58 right centres of wound cylinders. Asking that it beat its own neighbours mended no array.
+- Trying all centres, even when the first guess is sharper than its neighbours, mended none of 8 wrong centres in 48 laminates.
 - The first measure of the air lost 5 of 21 refusals of starved, shuffled scans. The second look at those works on light and not on its logarithm, so it took the sample for the air. That look now does without it.
 - For a wide, porous sample in a falling beam, `unmirrored` was dropped if the fine details mirrored as well as neighbouring views match, since stripes are broad.
   That cut the false findings from 6 to 2 of 30. But 2 of 10 warnings of a tilt of half a degree went too, with either of two limits, so it was not kept.
@@ -26,5 +41,5 @@ The laminate's misfit had nothing to do with the beam. Its views edge on are so 
 
 ## What is left
 
-The porous sample is still blamed, and so are the rods and swinging samples that the table counts. Nothing new was tried for flats in a beam that has settled,
+A laminate can still get a wrong centre, with a doubt. The porous sample is still blamed, and so are the rods and swinging samples that the table counts. Nothing new was tried for flats in a beam that has settled,
 whose frames [can be those of a faulty scan](bug-sound-flats-refused-as-mixed-up.md).

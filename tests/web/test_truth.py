@@ -3,13 +3,16 @@
 import io
 import re
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
 from playwright.sync_api import expect
 
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.sources.synthetic import SyntheticScan, as_half_acquisition, synthetic_settings
 from tests.system.farm import scan_path
-from tests.system.scans import random_scan
+from tests.system.scans import Scan, random_scan
 from tests.system.test_half_acquisition import half_acquisition
 from tests.system.test_loss import copies_of, settled
 from tests.system.test_refusals import BEYOND_ANY_DISK, refused_for_lack_of_workers
@@ -54,6 +57,17 @@ def test_a_half_acquisitions_partial_slice_is_shown_whole(farm, visitor):
     visitor.open(farm, scan.name)
     expect(visitor.part("partialDetail")).to_have_text("159 of 160 projections")
     assert_shows(visitor, image)
+
+
+def test_a_groups_first_half_acquisition_is_shown_about_its_own_centre_while_it_runs(farm, visitor):
+    source = SyntheticScan(settings := as_half_acquisition(synthetic_settings(24, 256, 600)))
+    frames = {kind: source.read_band(kind, range(settings.count(kind)), range(24)) for kind in FRAME_KINDS}
+    farm.open(scan := Scan("first/running", msgspec.to_builtins(settings) | SLOW | {"center": None}, frames))
+    farm.send(scan, scan.slots[:-200])
+    visitor.open(farm, scan.name)
+    expect(visitor.part("assumed")).to_contain_text("what the frames so far show")
+    report = farm.get(f"{scan_path(scan.name)}/report").json()
+    assert (report["findings"], report["center"]) == ([], pytest.approx(settings.center, abs=0.5))
 
 
 def test_the_row_and_the_contrast_stay_when_a_half_acquisition_widens(farm, visitor):

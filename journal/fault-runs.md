@@ -213,3 +213,39 @@ had always put all values in one task. The band now comes from the settings on b
 On 49c6fdc, 198 passed again. Seed 78 broke `archive_matches` and seed 89 `reruns_admitted`. Their machines were removed before the histories had been
 copied, and two more runs of each passed, so both are open. A property test then found that phase retrieval raised an error in a task whose rows have unlike plans,
 as on a tilted axis near the detector's edge. That is fixed in f716851, after these runs.
+
+## Towards 0.9.0: a separate record of clients' requests
+
+A model that wrote none of the changes ran a harness that shares no code with `checker/`. It records every request and answer while nodes fail, and then judges the record.
+The cluster had three etcd members, two coordinators, four stores and four workers, each in its own network namespace, with TLS and an archive.
+Nodes were killed, stopped, paused, cut off, drained, and given empty or old disks. Slices were compared with those of `reconstruct`.
+From the second run on, the Python client sent two scans in five, and read the wider volumes while they ran. The judge caught all 26 faults that were planted in copies of that run's record.
+
+| Commit | Run | Faults | Scans and re-runs asked for | Cases judged | Result |
+|---|---|---|---|---|---|
+| 2621e134 | Overlapping faults, a link of 12 MB/s | 29 | 279 | 156,886 | Two scans had no tail |
+| f54c9513 | The same, with sectors | 27 | 185 | 123,529 | No breach |
+| 2ad4f194 | More scans in sectors and layers, at 6 MB/s | 31 | 147 | 139,895 | One status listed no missing frames |
+| ba142046 | One fault at a time | 7 | 336 | 180,105 | No breach |
+| 6c6b8660 | As the first, but shorter | 25 | 114 | 78,246 | No breach |
+
+No run lost a frame, gave a wrong byte, or took back a slice. The two scans without a tail had stalled and left the leader's memory before their last frames came, with no takeover. That is fixed in d802012b.
+The one status was asked for just after all four stores had been killed. It warned that its manifest was out of reach, as the manual says it will. The harness does not know that exception.
+
+| Promises | How far they were judged |
+|---|---|
+| Frames, slices, scans, centres and re-runs, archiving and draining, tokens and lists, and what the disks hold afterwards | In every run |
+| A takeover in 3 s, reads in 5 s, and health in 4 s | They held in the run of single faults, but in only 3, 16 and 7 cases |
+| Deadlines, quick refusals and the rest of overload; shares; a whole day | Not judged. The cluster had four cores, which other work used too. Requests that timed out during overlapping faults cannot be put down to either cause |
+| A ledger that goes backwards; power cuts; full or damaged disks; wrong clocks; racks | Not tried in these runs |
+
+### Breaks that were tried one by one
+
+| Attempt | Result |
+|---|---|
+| 0.8.0 was killed with running, stalled and cancelled scans. Three senders then raced for each slot, through the upgrade and kills of members and coordinators | Each slot kept one winner, in 2,745 requests |
+| One node of each role ran the other release, both ways | Nothing was lost. But the commands of 0.8.0 could not read a recipe, for which 86b85e2e leaves out the new field. Its `health` could not read the resource `ledger` |
+| A trial's ledger and coordinator stayed in, after running with scratch stores | The real stores erased a scan. Fixed in ff819ccd, with [limits](wrong-ledger-disks.md) |
+| The first node of a cold start died, or lost its folder | All stores were locked out, which 0.8.0 did not do. Fixed in ff819ccd |
+| Reads that bypassed etcd's log | A paused etcd before 3.5.28 can answer those from an old copy. That was found by reading, and not reproduced. They go through the log again since 19e60bea |
+| 96 small files, against the slices of the same frames with their true angles | The first of three equally long TIFF parts passed for the whole scan, which 7d606453 addresses. Some sound lists with a 0 out of step needed `--trust-angles` |

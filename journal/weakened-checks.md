@@ -154,7 +154,7 @@ A model that did not write them read every change to the tests from e22635a to 1
 
 ## Checks and promises that 0.9.0 changes
 
-A model that wrote none of these changes made the verdicts below. It compared the checker, the promises and the tests of 0.8.0 (bfdf9f4) with those of c83d85c7.
+A model that wrote none of these changes made the verdicts below. It compared the checker, the promises and the tests of 0.8.0 (bfdf9f4) with those of ba142046.
 It read in full the changes to the checker and to the tests that are named here. For the other tests outside `tests/sources`, it read each assertion that was changed or removed.
 It matched deleted tests to their successors mostly by name, and read only some of the 90 or so that tested the bridges' deleted rules of timing and brightness.
 
@@ -174,7 +174,7 @@ All of these pass again in their strict form, so none hid a bug.
 
 | Change | Verdict |
 |---|---|
-| `fitting_work_accepted` has the limit of 6 s where the ledger is short | **Narrower in words.** 0.8.0 promised 30 s there, and kept that only by accepting scans whose frames it could not record. The checker's 6 s was always for "where saving is what is short", and a record is part of saving. Its code is unchanged. None of its runs makes the ledger short, so the new case is not checked from outside |
+| `fitting_work_accepted` had the limit of 6 s where the ledger is short | That was narrower than the 30 s of 0.8.0, and has been taken back. No run of the checker makes the ledger short, so that case is not checked from outside |
 | `tail_s` may be null, or up to 1 s short if a store dies before it reports | **Narrower**, and the manual says so. The old figures could be wrong by minutes. The new tests forbid any figure that is not known, under three wall clocks |
 | The first re-run from a slow archive has no deadline | It was a known miss, and is still listed as one. It no longer raises the alarm, so the bug was restated and not fixed |
 
@@ -183,6 +183,7 @@ All of these pass again in their strict form, so none hid a bug.
 | Change | Verdict |
 |---|---|
 | `checker/` and `tests/checker` | No rule, limit, seed or workload changed. The lab begins its archive, and one connector moved into the checker |
+| The checker's faults amid sectors | They are drawn from a generator of their own, and come after a seed's sequel. Its campaign now sets `SLICEFARM_SECTORS` for every seed. That changes only wide scans, but those are then never tried with the default setting |
 | `test_rollback.py` | A trial's ledger now refuses each node by name, in place of the lasting alarm. Every call must fail until that refusal comes, so nothing is served in either case. Four tests were added |
 | `tests/system/test_layers.py` | It counts the last layers that came, where it counted the bases that were used. The bound and the comparison of bytes are the same |
 | `tests/system/test_tails.py` | It is unchanged |

@@ -14,7 +14,7 @@ A plan had checked once that a target had room for one blob, and then sent it up
 | Each store keeps the same share of its free space for running scans, and never more than one copy of them | The accepted scan finishes while the store is away |
 | Copies that stand in for a silent store's, and moves, stop at 90% | New scans are accepted during the outage |
 | A surplus copy leaves the fullest store | After the return, the four stores were at 85, 88, 80 and 79% in one run, and at 75, 83, 89 and 84% in another |
-| Ended scans move from fuller stores to emptier ones, from a gap of ten points down to six | It covers what the last cannot: a disk that comes back empty, an undone drain, and a new store |
+| Ended scans move from fuller stores to emptier ones, from a gap of ten points down to six | It covers what the last cannot: a disk that comes back empty, an undone drain, and a new store. Four idle stores of 300 MB, in memory, went from 6, 60, 62 and 57% to 42, 45, 50 and 50% in 6 s |
 
 Room for pairs is now what is certain however writers pair the stores: half of all but the emptiest domain, or the second emptiest if that is more.
 The old formula assumed the best pairing. For 4, 4, 4, 10 and 100 units free it promised 22, of which 11 are certain.

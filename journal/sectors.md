@@ -93,13 +93,13 @@ Finding the stripes takes 30 ms, of which all but 2 need no centre, and so run b
 
 Adding in sectors includes about 19 ms of flattening and coding. Spreading takes 26 ms, against 15 for its inner loop alone on that machine. Prefetching the windows' corners took it from 35 to 26, and prefetching lines took the 57 taps from 34 to 22.
 
-On a scaled cluster, with 900 angles of 160 x 640 in 30 s, six capped workers and a link of 7.3 MB/s, all on four cores, one run gave these tails. The figures for 0.8.0 were not measured in turn with it.
+On a scaled cluster, with 900 angles of 160 x 640 in 30 s, six capped workers and a link of 7.3 MB/s, all on four cores, two runs gave these tails. The second had [a better plan of the tasks](parts.md), and that entry has what limits each. The figures for 0.8.0 were not measured in turn with it.
 
 | Seconds | 0.8.0 | Sectors | Target |
 |---|---|---|---|
-| Plain | 4.5 | 1.6 | 2 |
-| Ordinary | 23 | 3.1 | 3 |
-| With phase retrieval | 28 | 12.0 | 6 |
+| Plain | 4.5 | 1.6, 1.7 | 2 |
+| Ordinary | 23 | 3.1, 3.4 | 3 |
+| With phase retrieval | 28 | 12.0, 8.9 | 6 |
 
 ## Wrong guesses
 
@@ -115,7 +115,7 @@ On a scaled cluster, with 900 angles of 160 x 640 in 30 s, six capped workers an
 `SLICEFARM_SECTORS=1` turns them on. With it, `tests/system/test_sectors.py` and `test_parts.py` pass, with a store paused, killed or restarted, a lost worker and a new leader. These are left:
 
 1. **Mend the one known breach of the bound.** Of about 1,000 made-up scans, seed 30217 differs by 0.065 of the noise, and by 0.089 when binned. It takes both rings and closing flats, and either alone gives 0.009.
-   The likely cause is a column at one of ring removal's thresholds, which the late sums' last bits decide otherwise. That was not confirmed. If so, let the exact pass of wide scans also watch its stripes with the opening flats, and correct them afterwards.
+   Two columns that mirror each other are at the threshold between a stripe and a real ring, and the late sums' last bits decide them otherwise. All other factors agree to 2e-6. To mend it, let the exact pass of wide scans also watch its stripes with the opening flats, and correct them afterwards.
 2. **Run the checker's campaigns on scans in sectors**, and the Kestrel scan at full size, in turn with 0.8.0. Neither the first look nor a reader's time was measured.
 3. **Flip it.** Set `LEAST_COLUMNS` to 512, keep only `fourier-8` in `probe.py`, and drop the tests' patches of the switch. `tests/worker/test_cuts.py` then needs a scan that is not in sectors.
    The changelog must say to let wide scans finish first, and that a found centre needs its `center_guess` to give the same bytes. The whole suite has not run with it.

@@ -228,6 +228,7 @@ From the second run on, the Python client sent two scans in five, and read the w
 | 2ad4f194 | More scans in sectors and layers, at 6 MB/s | 31 | 147 | 139,895 | One status listed no missing frames |
 | ba142046 | One fault at a time | 7 | 336 | 180,105 | No breach |
 | 6c6b8660 | As the first, but shorter | 25 | 114 | 78,246 | No breach |
+| 07148049 | The same | 18 | 144 | 77,559 | No breach |
 
 No run lost a frame, gave a wrong byte, or took back a slice. The two scans without a tail had stalled and left the leader's memory before their last frames came, with no takeover. That is fixed in d802012b.
 The one status was asked for just after all four stores had been killed. It warned that its manifest was out of reach, as the manual says it will. The harness does not know that exception.
@@ -248,4 +249,4 @@ The one status was asked for just after all four stores had been killed. It warn
 | A trial's ledger and coordinator stayed in, after running with scratch stores | The real stores erased a scan. Fixed in ff819ccd, with [limits](wrong-ledger-disks.md) |
 | The first node of a cold start died, or lost its folder | All stores were locked out, which 0.8.0 did not do. Fixed in ff819ccd |
 | Reads that bypassed etcd's log | A paused etcd before 3.5.28 can answer those from an old copy. That was found by reading, and not reproduced. They go through the log again since 19e60bea |
-| 96 small files, against the slices of the same frames with their true angles | The first of three equally long TIFF parts passed for the whole scan, which 7d606453 addresses. Some sound lists with a 0 out of step needed `--trust-angles` |
+| 96 small files, against the slices of the same frames with their true angles | The first of three equally long TIFF parts passed for the whole scan, and two sound lists of angles were refused. Both are fixed. A list that ends in a repeated 0 still needs `--trust-angles` |

@@ -31,7 +31,7 @@ from slicefarm.client.access import operator_access
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import compacted_values
-from slicefarm.coordinator.core.upkeep.repair import layout_of
+from slicefarm.coordinator.core.upkeep.layouts import layout_of
 from slicefarm.coordinator.core.writes import FORMAT_MARK
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.local.plan import LocalPlan
@@ -87,7 +87,7 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
         else:
             digest, batch = pack_manifest(compacted_values(scan))
             held = summary_of([batch.label, *(original.name for original in originals)])
-            layout = layout_of(dict.fromkeys(_HOLDERS, held), {s.name: s for s in cluster.config.stores}, ended=True)
+            layout = layout_of(dict.fromkeys(_HOLDERS, held), cluster.config.membership, ended=True)
             header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS), layout=layout)
             for store in _HOLDERS:
                 (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)

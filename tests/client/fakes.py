@@ -36,7 +36,7 @@ class FakeNode:
 
     def __init__(self, answer):
         self.answer, self.script, self.url = answer, [], None
-        self.requests, self.bodies = [], {}
+        self.requests, self.bodies, self.settings = [], {}, SETTINGS
         self.running = asyncio.Event()
         self.running.set()
 
@@ -54,7 +54,7 @@ class FakeNode:
             bodies = [body]
             if "Content-Encoding" in request.headers:
                 slots = [f"{stem.rpartition('/')[2]}/{index}" for index in last.split(",")]
-                bodies = map(pixels_of, Layout(SETTINGS, len(slots), request.headers).packed(slots, body))
+                bodies = map(pixels_of, Layout(self.settings, len(slots), request.headers).packed(slots, body))
             self.bodies |= {f"{stem}/{index}": each for index, each in zip(last.split(","), bodies, strict=False)}
         return response
 

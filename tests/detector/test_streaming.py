@@ -25,7 +25,9 @@ FRAMES = {f"/v1/scans/g/s/{kind}/{i}": read_frame(SOURCE, kind, i).tobytes() for
 
 @pytest.fixture
 async def store(fakes):
-    return await fakes.store()
+    store = await fakes.store()
+    store.settings = SOURCE.settings
+    return store
 
 
 @pytest.fixture

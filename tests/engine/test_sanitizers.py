@@ -24,7 +24,7 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     package = shutil.copytree(
         Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")
     )
-    for part in ("blobs", "engine"):
+    for part in ("blobs", "net", "engine"):
         module, sources = package / part / "_native.abi3.so", (package / part / "native").glob("*.c")
         include = f"-I{sysconfig.get_path('include')}"
         subprocess.run(["gcc", *FLAGS, SANITIZERS, include, *sources, "-o", module], check=True)

@@ -9,6 +9,7 @@ from tests.waiting import eventually
 
 def test_a_cluster_that_is_ready_has_been_measured(start_farm):
     resources = start_farm(workers=2, worker_cores=2, capacities=None).cluster()["resources"]
+    del resources["ledger"]  # No probe measures it, but only a rush of records.
     assert [name for name, resource in resources.items() if not resource["measured"]] in ([], ["stores"])
 
 

@@ -213,7 +213,9 @@ class Summing(abc.ABC):
         if self._field is None:
             unused = (self._settings.closing_flats or 0) if self._late_flats else 0
             field, self._band_change, self._verdicts, self._saturated, flats = self._calibration(unused)
-            self._band_field = field
+            band_field = field
+            if self._late_flats:
+                self._band_field = field
             self._zingers = Zingers(field) if self._settings.remove_zingers else None
             if self._decay:
                 self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
@@ -221,7 +223,7 @@ class Summing(abc.ABC):
             if change := self._band_change:
                 factors = self._retrieval.blurred(change.factors) if self._retrieval else change.factors
                 self._change = BeamChange.of(np.repeat(factors, len(self._centers), axis=0), change.shares)
-            self._screen = Screen(self._settings, self._arrange(self._views(field.lit()), flats, self._band_field))
+            self._screen = Screen(self._settings, self._arrange(self._views(field.lit()), flats, band_field))
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
             self._exposures = self._exposures if unused else {}
         frames = self._zingers.removed(frames) if self._zingers else frames

@@ -4,7 +4,7 @@ import { fromTemplate, setText } from "./dom.js";
 import { runs, sentence } from "./numbers.js";
 
 const MOST_IN_A_LIST = 100_000;
-const SETTINGS = (await (await fetch("page/settings.json")).json()).filter(({ name }) => !name.startsWith("center"));
+const SETTINGS = (await (await fetch("page/settings.json")).json()).filter(({ name }) => name !== "center");
 
 const shown = (value) => (Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
 

@@ -130,6 +130,15 @@ async def test_drafts_outlast_restarts(stores):
     assert len(stores.sent) == 2 * len(LAYERS)
 
 
+async def test_notes_whose_pack_is_gone_are_no_fault_of_the_disk(stores):
+    await stores.send("/layers", FIRST)
+    shutil.rmtree(stores.pack("s0").parent)  # As when its scan is erased just before a restart.
+    stores.restart("s0")
+    assert not stores.disks["s0"].complaints.recent
+    await stores.send("/layers", SECOND)
+    await assert_joins(stores)
+
+
 async def test_old_notes_claim_no_room_that_has_become_a_slice_and_leave_no_stray_bytes(stores, caplog):
     await stores.send("/layers", FIRST)
     old = (notes := stores.folder / "s0" / "drafts" / SCAN).read_bytes()

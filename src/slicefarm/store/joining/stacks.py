@@ -82,11 +82,8 @@ class Stacks:
         return sum(stack.draft.size for row in list(self._rows.values()) for stack in row if not stack.joined_as)
 
     def recover(self) -> None:
-        """It must come before any other use of the scan's pack."""
-        with (
-            self._disk.complaints.noting("Cannot find drafts again", OSError),
-            contextlib.suppress(msgspec.DecodeError),
-        ):
+        """It must come before any other use of the scan's pack. That may be gone, and drafts only save time."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
             texts = filter(None, map(lines.unsigned, self._notes.read_bytes().split(b"\n")))
             notes = {note.room: note for note in (msgspec.json.decode(text, type=_Note) for text in texts)}
             sizes = {room: _size(note.pieces) for room, note in notes.items()}

@@ -110,6 +110,22 @@ Readers beside a detector that is slow by itself now get a few reads a second, w
 With 100 stores and SQLite, the stores used 4.9 cores. Greeting a large tier less often left 2.7, and looking at all peers in one waking left 2.1, in one run each.
 A cut between two of so many stores now shows after up to 20 s, and not 2. Three stores use 0.03. Each store still wakes four times a second for each of its report, its free space, its load and its connections.
 
+## The quarter scan
+
+0.8.0 and 9680cc2 took turns on 32 virtual cores without AVX-512, with sectors off. The second has this bulk path, [ranges](ranges.md) and [the cheaper ledger](ledger-cost.md).
+The host was noisy: the cores waited for it for 48 to 215 s in a run. Only the two runs with 48 s are a fair pair.
+
+| Run | Waited, s | Workers | Stores | Ledger | Coordinators | All core-seconds | Acknowledgement p99, s | Tail, s | In hand, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.8.0 | 215 | 207 | 192 | 41 | 5 | 445 | 11.3 | 17.8 | 20.7 |
+| New | 48 | 134 | 71 | 13 | 3 | 221 | 0.47 | 4.7 | 7.6 |
+| 0.8.0 | 176 | 145 | 116 | 28 | 4 | 294 | 2.8 | 10.0 | 12.7 |
+| New | 168 | 138 | 73 | 14 | 4 | 229 | 0.75 | 6.4 | 9.2 |
+| 0.8.0 | 48 | 135 | 102 | 24 | 3 | 264 | 1.3 | 4.6 | 8.6 |
+| New | 69 | 142 | 78 | 15 | 3 | 237 | 0.61 | 6.0 | 8.0 |
+
+The target is 90. The workers are unchanged and now take three fifths, and the tail has not moved. So they come next.
+
 ## What is left
 
 With 8 MB frames on Zen 5, the sender takes 0.7, fetching 0.9, the stores 2.8, and the ledger and the coordinator 0.5. Before the last change above, a third of the stores' time was in the kernel, a quarter in Python, 15% in TLS, 13% in copies and 7% in the codec.

@@ -53,3 +53,8 @@ and the next request on each of the client's 16 connections failed. Other reads 
 - Admission still counts all of a scan's slices as crossing after its last frame. That is safe, but its expected tail is too long.
 - A reader's place in the list of parts does not carry over to a new leader. It may then get more of a slice at the end.
 - One process of each store handles all parts.
+
+## Notes that outlast their pack
+
+The fault run with bad sectors once ended with a store that reported trouble for over a minute. It had restarted with the notes of a scan's drafts, but without that scan's pack, and took the missing file for a fault of its disk.
+Drafts only save time, so any error in finding them again now just leaves the row without one.

@@ -1,12 +1,13 @@
 """A member with another configuration counts as one member down, and one that cannot do its job is no spare."""
 
 import asyncio
+import contextlib
+import http.server
+import threading
 
 import msgspec
 import psutil
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.launcher import Launcher
@@ -34,13 +35,31 @@ async def test_a_member_on_another_peer_port_says_so_and_the_others_serve(etcd, 
     assert not any("Traceback" in etcd.log(member) for member in ALL)
 
 
-async def test_no_cluster_is_founded_with_a_member_of_an_earlier_release(tmp_path):
-    async def blank_disk(_):
-        return message_response({"disk": {}, "etcd_version": [3, 4, 17]})
+@contextlib.contextmanager
+def earlier_member(port):
+    """It has a blank disk. An asyncio server would leak a connection that comes just as it closes."""
 
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            body = message_response({"disk": {}, "etcd_version": [3, 4, 17]}).body
+            self.send_response(200 if self.path.partition("?")[0] == "/status" else 404)
+            self.send_header("Content-Length", len(body))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+async def test_no_cluster_is_founded_with_a_member_of_an_earlier_release(tmp_path):
     with running_rig(tmp_path, 3, start=False) as rig:
-        (app := web.Application()).router.add_post("/status", blank_disk)
-        async with TestServer(app, port=rig.config.ledgers[0].port):
+        with earlier_member(rig.config.ledgers[0].port):
             rig.start(1, 2)
             await rig.says(1, "ledger-0 runs slicefarm 0.8.0 or earlier")
             assert not (await rig.status(1)).cluster

@@ -134,7 +134,11 @@ export class Api extends EventTarget {
         signal: AbortSignal.any([signal, timeout.signal]),
       });
       waitAnew();
-      if (reply.ok) return await read(await whole(reply));
+      if (reply.ok) {
+        const answer = await read(await whole(reply));
+        signal.throwIfAborted(); // An abort does not stop the parsing, and a view that was left must not draw.
+        return answer;
+      }
       if (reply.status === 401 && !reply.redirected && !options.headers) this.dispatchEvent(new Event("unauthorized"));
       if (reply.headers.get("Content-Type")?.includes("problem+json")) throw new Problem(await reply.json());
       const detail = `The answer was an error (${reply.status}). The coordinator's log may say why.`;

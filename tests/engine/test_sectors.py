@@ -11,6 +11,7 @@ from benchmarks.phantoms import SAMPLES, Phantom
 from benchmarks.sectors import ORDINARY, PHASE, late_error, rms, summed, trial
 from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct, reconstruct_sweep
 from slicefarm.engine.footprint import Footprint
+from slicefarm.engine.rings import Stripes
 from slicefarm.engine.rounding import allowed_change, noise_of
 from slicefarm.engine.sectors import codec
 from slicefarm.engine.sectors.sector_sum import SectorSum
@@ -144,6 +145,11 @@ HARD = {
     "a strong drift with phase retrieval": ({"drift": 0.15, "sample": "rock"}, PHASE, None),
     "a pixel that goes bad": ({}, {}, lambda frames: frames["flats"][5:, :, 200].fill(9000)),
     "a frame that is condemned in hindsight": ({"drift": 0}, {}, faint_flat_among_the_projections),
+    "a marker that may be an overflow": (
+        {"photons": 52e3},
+        {},
+        lambda frames: frames["projections"][90, :, 200:300].fill(65535),
+    ),
     "light only after the opening": ({}, {}, lambda frames: frames["projections"][:70].fill(100)),
 }
 
@@ -162,6 +168,23 @@ def test_what_cannot_be_corrected_late_takes_the_exact_pass(case):
 def test_a_plate_that_turns_edge_on_between_the_watched_views_keeps_the_bound_with_phase_retrieval():
     name, error = trial(5189)
     assert name.startswith("plate") and name.endswith("phase") and (error is None or (error < 1 / 30).all())
+
+
+def test_a_stripe_at_the_threshold_keeps_the_bound():
+    assert (trial(30217)[1] < 1 / 30).all()
+
+
+@pytest.mark.parametrize("recipe", [{}, PHASE, {"remove_zingers": True}], ids=str)
+def test_both_ways_find_their_stripes_in_the_very_same_numbers(recipe, monkeypatch):
+    found, factors = [], Stripes.factors
+    monkeypatch.setattr(Stripes, "factors", lambda *given: found.append(factors(*given)) or found[-1])
+    phantom = small(rows=7)[0]
+    frames = phantom.frames()
+    frames["projections"][::3, :, 5::17] += np.arange(300, 600, 10, np.uint16)  # Zingers about their threshold.
+    for kind in (SectorSum, RunningSum):
+        summing = summed(kind, phantom.settings(**ORDINARY, **recipe), frames, 3)
+        summing.close(0) if kind is SectorSum else summing.slice(0)
+    assert found[0].tobytes() == found[1].tobytes()
 
 
 def test_a_dead_row_needs_no_exact_pass():

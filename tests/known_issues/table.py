@@ -36,7 +36,4 @@ OPEN_BUGS = {
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],
-    "A slice in sectors can differ from the exact pass by more than a 30th of the noise": [
-        Plain("test_late_corrections.py::test_late_rings_with_closing_flats_keep_the_bound"),
-    ],
 }

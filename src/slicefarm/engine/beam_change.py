@@ -42,3 +42,15 @@ def halfway(
     shares = (np.array(settings.used("projections")) + 0.5) / settings.angles - 0.5
     factors = np.where(usable, first / last, 1).astype(np.float32)
     return field._replace(gain=gain), BeamChange.of(factors, shares.astype(np.float32))
+
+
+def with_gains_of(opening: FlatField, field: FlatField) -> FlatField:
+    """It is the opening field itself, unless the other has other bad pixels, darks or ceilings."""
+    bad = np.isnan(field.gain)
+    gain = np.where(bad | np.isnan(opening.gain), field.gain, opening.gain)
+    return FlatField(np.where(bad, opening.dark, field.dark), gain, field.ceiling)
+
+
+def steady_factors(field: FlatField, opening: FlatField) -> np.ndarray:
+    """What turns the opening field's transmissions into this one's."""
+    return np.asarray(np.nan_to_num(field.gain / opening.gain, nan=1))

@@ -30,6 +30,8 @@ SLIT_WITHIN, LEAST_SLIT_COLUMNS = 0.1, 12
 STUCK_FLATS, STUCK_COUNTS = 5, 8
 """So many equal flats are no accident where the row's other pixels vary by so many counts."""
 NEARLY_FULL, WIDEST_GAP = 0.9, 0.25
+MAX_OVERFLOW = 1.25
+"""As in native/correct.h."""
 
 
 class FlatField(NamedTuple):
@@ -50,6 +52,10 @@ class FlatField(NamedTuple):
         lines = np.empty(frames.shape, np.float32)
         _native.correct(instruction_sets()[0], readable(frames), *self, lines)
         return lines
+
+    def overflows(self) -> np.ndarray:
+        """Where a count at the ceiling is taken for the open beam, and not for a marker."""
+        return np.asarray((self.ceiling - self.dark) * self.gain <= MAX_OVERFLOW)
 
     def part(self, rows: slice) -> "FlatField":
         return FlatField(*(table[rows] for table in self))

@@ -10,7 +10,7 @@ import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.bad_projections import Screen
-from slicefarm.engine.beam_change import BeamChange, halfway
+from slicefarm.engine.beam_change import BeamChange, halfway, steady_factors, with_gains_of
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.engine.full_turn import is_one_sided
 from slicefarm.engine.paganin import Retrieval
@@ -21,6 +21,7 @@ from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
+from slicefarm.model import sectors
 from slicefarm.model.errors import invalid
 from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.recipe import Flaws
@@ -75,6 +76,9 @@ class Summing(abc.ABC):
         self._band_change: BeamChange | None = None
         self._change: BeamChange | None = None
         """The first is that of the frames' rows, and this that of the sums."""
+        self._steady = NONE
+        """Wide scans decide what is a stripe or a zinger by their opening flats, and then multiply the stripes' sums by
+        this. Sectors must, and the exact pass does too, so that no last bit can make the two decide otherwise."""
         self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
@@ -213,10 +217,11 @@ class Summing(abc.ABC):
         if self._field is None:
             unused = (self._settings.closing_flats or 0) if self._late_flats else 0
             field, self._band_change, self._verdicts, self._saturated, flats = self._calibration(unused)
-            band_field = field
-            if self._late_flats:
-                self._band_field = field
-            self._zingers = Zingers(field) if self._settings.remove_zingers else None
+            band_field = self._deciding = field
+            if self._band_change and self._settings.columns >= sectors.LEAST_COLUMNS:
+                self._deciding = with_gains_of(self._calibration(self._settings.closing_flats or 0).field, field)
+                self._steady = steady_factors(field, self._deciding)
+            self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
             if self._decay:
                 self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
                 field = self._retrieval.field
@@ -236,9 +241,10 @@ class Summing(abc.ABC):
         screen, opening = self._screen, self._screen.opening_lacks
         ceiling = self._retrieval.ceiling if self._retrieval else field.ceiling[: self._rows]
         clipped = clipped_pixels(self._summed, frames[:, self._own], ceiling)
+        change = None if self._steady.size else self._band_change
         if self._stripes and self._retrieval:  # The filter would blur them. Margins have no verdicts.
             every = np.ones((self._summed + len(frames), frames.shape[1]), bool)
-            self._stripes.watch(frames, self._retrieval.raw_field, every, self._band_change)
+            self._stripes.watch(frames, self._deciding, every, change)
         raw = frames
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, NONE)
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
@@ -254,8 +260,10 @@ class Summing(abc.ABC):
                 self._clear()
                 self._spread(frames, 0, field, good)
         if self._stripes and not self._retrieval:
-            self._stripes.watch(frames, field.part(slice(self._rows)), screen.good[:, : self._rows], self._band_change)
+            self._stripes.watch(frames, self._deciding, screen.good[:, : self._rows], change)
         if self._stripes and not self._stripes.wanted:
+            if self._band_change and not change:
+                self._stripes.correct(self._steady, self._band_change)
             field, self._stripes = self._cancel(self._stripes, field), None
         self._stretch_added(field)
         return field

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from slicefarm.engine import _native
 from slicefarm.engine.bad_projections import verdicts_after
+from slicefarm.engine.beam_change import steady_factors
 from slicefarm.engine.flat_field import FlatField, readable
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
@@ -32,6 +33,8 @@ from slicefarm.model.sectors import assumed_center, can_shift, in_sectors, late_
 
 PASS_SAMPLES = 1 << 19
 """A bundle is transformed and spread in passes of about this many for each thread, which stay in the caches."""
+_NEARLY = 0.98, 1.02
+"""Of the beam's change. A verdict must hold for both, so that it does not hang on the last bits."""
 _PREVIEW_STEP = 1e-5
 """Of the open cells' RMS."""
 
@@ -63,6 +66,8 @@ class SectorSum(Summing):
         self._is_late = self._shifts or bool(self._late_flats) or settings.remove_rings
         self._missed = NONE
         """Factors by which the watched pairs are off, since phase retrieval does not commute with a gain."""
+        self._highest = np.zeros(1, np.uint8)
+        """Each pixel's count in any projection."""
         self._noise, self._levels = Noise(), NONE
         self._watched: Stripes | None = None
         self._ring_factors = np.ones(1, np.float32)
@@ -214,6 +219,8 @@ class SectorSum(Summing):
 
     def _watch(self, raw: np.ndarray, frames: np.ndarray, field: FlatField) -> None:
         self._noise.watch(self._summed, raw[:, self._own], self._raw_field)
+        if self._late_flats:
+            self._highest = np.fmax(self._highest, np.fmax.reduce(raw))
         if self._is_late:
             self._paired.append(raw[[k for k in (self._pairs - self._summed).tolist() if 0 <= k < len(raw)]])
 
@@ -322,22 +329,24 @@ class SectorSum(Summing):
     @np.errstate(all="ignore")
     def _follow_the_beam(self, factors: np.ndarray) -> np.ndarray:
         """Multiplies the factors by what the closing flats show, and returns the shares of the changing one."""
-        assumed, (field, change, self._verdicts, self._saturated, _) = self._band_field, self._calibration(0)
+        assumed, (field, change, self._verdicts, self._saturated, _) = self._deciding, self._calibration(0)
         assert change
         # Other bad pixels, darks or ceilings change lines in ways that are not linear.
         differs = (np.isnan(field.gain) != np.isnan(assumed.gain)) | (field.ceiling != assumed.ceiling)
         differs |= (field.dark != assumed.dark) & ~np.isnan(field.gain)
+        differs |= (field.overflows() != assumed.overflows()) & (self._highest >= field.ceiling)
         margin, rows = phase_margin(self._decay), range(self._own.start, self._own.stop)
         self._hopeless |= [differs[max(0, row - margin) : row + margin + 1].any() for row in rows] * len(self._centers)
-        steady = np.nan_to_num(field.gain / assumed.gain, nan=1)
+        steady = steady_factors(field, assumed)
         if self._watched:
             self._watched.correct(steady, change)
         for own, found in zip(factors, (steady, change.factors), strict=True):
             own *= self._retrieval.blurred(found) if self._retrieval else found
         if not self._settings.keep_bad_frames:
             lines = FlatField.of_gain(self._raw_field.gain * 0 + 1).logarithms(steady[None, self._own])
-            verdicts = verdicts_after(self._readings, -lines[0])
-            self._hopeless |= (verdicts != self._screen.verdicts).any(axis=0)
+            for share in _NEARLY:
+                verdicts = verdicts_after(self._readings, -share * lines[0])
+                self._hopeless |= (verdicts != self._screen.verdicts).any(axis=0)
         if retrieval := self._retrieval:
             frames = np.concatenate(self._paired)
             exact, _ = Retrieval(self._decay, field, self._own, self._threads).filtered(frames)

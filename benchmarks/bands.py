@@ -34,8 +34,8 @@ from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.serving.bands import BAND_THREADS, BandService
 from slicefarm.store.threads import Threads
-from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher
+from slicefarm.worker.known_scan import KnownScan
 
 _SCAN_ID = "5c"
 _LANES = 3

@@ -34,8 +34,8 @@ from slicefarm.model.records import HEADERS_PREFIX
 from slicefarm.net.calls import node_session
 from slicefarm.net.event_loop import run_loop
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher
+from slicefarm.worker.known_scan import KnownScan
 
 _SCAN, _FETCHERS = "bench/path", 2
 _DISTINCT_BYTES = 128 << 20

@@ -12,7 +12,8 @@ from slicefarm.cli import main
 from slicefarm.engine.estimates import FIRST_LAYER, first_cut
 from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.speed import CORE_BYTES_PER_S
-from slicefarm.worker.conveyor import Conveyor, Job
+from slicefarm.worker.conveyor import Conveyor
+from slicefarm.worker.job import Job
 
 _SECOND_LAYER, _PACE, _END_S, _LEAST_GAIN = 0.35, 0.75, 0.9, 0.1
 _cut_once = WeakKeyDictionary[Job[Any], dict[int, int]]()

@@ -28,8 +28,8 @@ from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.serving.bands import BandService
 from slicefarm.store.threads import Threads
-from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher
+from slicefarm.worker.known_scan import KnownScan
 from tests.coordinator.stage import config, settings
 
 SETTINGS = settings(rows=11, columns=50, angles=20)

@@ -13,7 +13,8 @@ from slicefarm.engine.check import check_scan
 from slicefarm.model.messages.work import Task
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.worker.checking import Checker
-from slicefarm.worker.conveyor import Job, KnownScan
+from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 from tests.bands import cut_band
 
 MADE = Made(rows=8, columns=64, angles=np.arange(90) * 2.0)

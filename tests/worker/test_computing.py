@@ -11,7 +11,9 @@ from slicefarm.blobs.bands import pack_frame
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Usage
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import ComputeChunk, Job, KnownScan
+from slicefarm.worker.conveyor import ComputeChunk
+from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 from tests.bands import cut_band
 from tests.coordinator.stage import settings
 

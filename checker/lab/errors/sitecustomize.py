@@ -21,6 +21,8 @@ from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.model.messages.workers import ScanNews
 from slicefarm.model.sectors import in_sectors
 from slicefarm.worker import computing, conveyor, fetching, layering, node
+from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 
 
 def _break(owner: object, name: str, step: str) -> None:
@@ -41,19 +43,19 @@ def _break(owner: object, name: str, step: str) -> None:
 
 
 _HOLD_S = 0.3
-_cuts = weakref.WeakKeyDictionary[conveyor.Job[Any], list[int]]()
-_summed_at = weakref.WeakKeyDictionary[conveyor.Job[Any], float]()
-_rows_to_return, _estimate = conveyor.Job.rows_to_return, computing.Computer.estimate
+_cuts = weakref.WeakKeyDictionary[Job[Any], list[int]]()
+_summed_at = weakref.WeakKeyDictionary[Job[Any], float]()
+_rows_to_return, _estimate = Job.rows_to_return, computing.Computer.estimate
 _own_next_cut, _updated_scan = conveyor.Conveyor.next_cut, conveyor.Conveyor._updated_scan
 
 
-def _cuts_due(job: conveyor.Job[Any]) -> int:
+def _cuts_due(job: Job[Any]) -> int:
     if job.in_sectors:
         return 0
     return min(2, 3 * job.projections // job.scan.settings.angles) * (int(job.scan.id, 16) % 2)
 
 
-def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[conveyor.Job[Any], int] | None:
+def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[Job[Any], int] | None:
     for job in self.jobs.values():
         for row in set(job.task.rows) - job.cutting - job.started_rows:
             if _cuts.setdefault(job, []).count(row) < _cuts_due(job):
@@ -64,18 +66,18 @@ def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[conveyor.Job[An
     return _own_next_cut(self, cores)
 
 
-def _rows_after_cuts(job: conveyor.Job[Any]) -> list[int]:
+def _rows_after_cuts(job: Job[Any]) -> list[int]:
     """Most jobs are summed at once, so their rows wait a moment for the cuts."""
     if (rows := _rows_to_return(job)) and time.monotonic() < _summed_at.setdefault(job, time.monotonic()) + _HOLD_S:
         return [row for row in rows if _cuts.get(job, []).count(row) >= _cuts_due(job) and row not in job.cutting]
     return rows
 
 
-def _any_estimate(self: computing.Computer, job: conveyor.Job[Any], row: int) -> Rounded:
+def _any_estimate(self: computing.Computer, job: Job[Any], row: int) -> Rounded:
     return rounded(_estimate(self, job, row).image * random.uniform(0.7, 1), job.scan.settings.tolerance)
 
 
-def _with_an_early_window(self: conveyor.Conveyor[Any], news: ScanNews) -> conveyor.KnownScan | None:
+def _with_an_early_window(self: conveyor.Conveyor[Any], news: ScanNews) -> KnownScan | None:
     """Behind so quick a link, no scan would be given one."""
     if (scan := _updated_scan(self, news)) and in_sectors(scan.settings):
         scan.windows = replace(scan.windows, early=1e5)
@@ -85,7 +87,7 @@ def _with_an_early_window(self: conveyor.Conveyor[Any], news: ScanNews) -> conve
 if os.environ.get("CHECKER_LAYERS"):
     conveyor.Conveyor._updated_scan = _with_an_early_window  # type: ignore[method-assign]
     conveyor.Conveyor.next_cut = _next_cut  # type: ignore[method-assign]
-    conveyor.Job.rows_to_return = _rows_after_cuts  # type: ignore[method-assign, assignment]
+    Job.rows_to_return = _rows_after_cuts  # type: ignore[method-assign, assignment]
     computing.Computer.estimate = _any_estimate  # type: ignore[method-assign]
     layering._POOR_SHARE = math.inf
 _break(fetching.Fetcher, "fetch", "fetch")

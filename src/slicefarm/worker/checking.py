@@ -20,8 +20,8 @@ from slicefarm.engine.check import Sinogram, examine
 from slicefarm.engine.check.sinogram import milestones
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS
-from slicefarm.worker.conveyor import Job
 from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.job import Job
 
 log = logging.getLogger(__name__)
 

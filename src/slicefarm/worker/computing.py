@@ -23,8 +23,9 @@ from slicefarm.model.messages.workers import Usage
 from slicefarm.model.recipe import Flaws, detector_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
-from slicefarm.worker.conveyor import ComputeChunk, Job
+from slicefarm.worker.conveyor import ComputeChunk
 from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.job import Job
 from slicefarm.worker.witness import Witness
 
 T = TypeVar("T")

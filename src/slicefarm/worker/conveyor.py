@@ -4,289 +4,42 @@ Frames may be fetched in any order, but are computed in one fixed order, which i
 everywhere. Each stage serves the most urgent job that it can, so a job that waits for frames holds no core.
 """
 
-import functools
 import heapq
 import itertools
 import math
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-from msgspec.structs import replace
-
-from slicefarm.blobs.batches import slices_per_batch
 from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import FIRST_LAYER, LAST_PART, first_cut
-from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.messages.work import Progress, Task
-from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, StandIns, Windows, WorkerOrders
-from slicefarm.model.recipe import Origin, Sweep, detector_of
-from slicefarm.model.records import Record, inputs_digest
-from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
-from slicefarm.model.sectors import in_sectors, is_corrected_late, late_flats, with_found_center
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
+from slicefarm.model.scan import FRAME_PACKING, FrameKind
+from slicefarm.model.sectors import is_corrected_late, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
-from slicefarm.worker.paces import Pace
+from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
+from slicefarm.worker.known_scan import KnownScan
 
 Pixels = TypeVar("Pixels")
 
 MOST_SENDS = 8
 RETRY_S = 0.2
-_CHUNK_BYTES, _LONGEST_CHUNK_WAIT_S = 1 << 23, 1.0
-"""About so much is fetched and added at a time, unless the detector takes longer than this over it."""
-_CHUNKS_AHEAD = 3
+_CHUNK_BYTES = 1 << 23
+"""About so much is fetched and added at a time."""
 _CHUNKS_IN_STAGING = 8
 """About so many are held whether there is room or not, so those of a tall band have fewer frames."""
-_LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
+_MOST_CHUNK_ANGLES = 512
 _LEAST_BANDS_A_STORE = 4
 """A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 _NEARLY_IDLE, _CALIBRATING_S = 0.1, 2.0
-_ROWS_A_LOT, _ROWS_A_JOIN = 8, 4
-"""The rows of a lot send their sectors to the same stores. A batch of last parts waits for all its rows."""
 _CUTS_END_S = 0.9
 """So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
 _CUTTING_PACE = 0.68
 """Of the granted rate. A row that is cut early sends a little more at the end, but one that is not cut sends all."""
-
-
-class KnownScan:
-    def __init__(self, scan_id: str, settings: ScanSettings, origin: Origin | None = None) -> None:
-        self.id, self.settings, self.origin = scan_id, settings, origin
-        self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
-        """By position. With `owner_id`, they say where the stores keep each frame."""
-        self.frames: dict[int, Record] = {}
-        self.declared, self._blanks, self._has_new_blanks = settings, set[int](), False
-        self.cursor = ("", 0)
-        self.published: set[int] = set()
-        self.awaited: set[int] = set()
-        self.awaited_earlier: set[int] = set()
-        """Under earlier leaders. A new one hears of a reader only when it asks again."""
-        self.to_preview: dict[int, int] = {}
-        self.stand_ins: StandIns | None = None
-        self.sketching_bytes_per_s = math.inf
-        self.to_search, self.search_tries = False, 0
-        self.centers_by_value: tuple[float, ...] = ()
-        self.from_archive, self.windows = False, Windows()
-        self.fetching_pace, self.returning_pace = Pace(), Pace()
-
-    @property
-    def sweep(self) -> Sweep | None:
-        return self.origin.asked.sweep if self.origin else None
-
-    @property
-    def paces(self) -> tuple[float, float]:
-        return self.fetching_pace.each_s, self.returning_pace.each_s
-
-    @property
-    def all_rows(self) -> Task:
-        return Task(self.id, 0, self.settings.slices)
-
-    @property
-    def work(self) -> tuple[str, int]:
-        """For the witness."""
-        return self.id, self.settings.slices
-
-    @property
-    def left_s(self) -> float:
-        """Until its last frame, at the declared rate."""
-        return (self.settings.frames - len(self.frames)) / self.settings.fps
-
-    @functools.cached_property
-    def inputs(self) -> str:
-        """Once every frame is known."""
-        return inputs_digest(self.frames[position] for position in range(self.settings.frames))
-
-    def take_frames(self, frames: list[tuple[int, Record]]) -> bool:
-        """Whether more frames of zeros are skipped now. That waits for the end of a run of them, to happen seldom."""
-        self.frames.update(frames)
-        zeros = blank_digest((self.origin or self.settings).rows, self.settings.row_bytes)
-        if blanks := {position for position, record in frames if record.digest == zeros} - self._blanks:
-            self._blanks, self._has_new_blanks = self._blanks | blanks, True
-        is_whole = len(self.frames) == self.settings.frames
-        if not self._has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
-            return False
-        before = self.settings
-        self.settings = skipping_blanks(with_found_center(self.declared, before.center), self._blanks)
-        self._has_new_blanks = False
-        return self.settings != before
-
-    def owner_id(self, position: int) -> str:
-        """Of the scan whose frame this is."""
-        is_lent = self.origin and self.origin.lender_id and position < self.settings.position("projections", 0)
-        return self.id if not self.origin else self.origin.lender_id if is_lent else self.origin.scan_id
-
-    @property
-    def detector(self) -> ScanSettings:
-        return detector_of(self.settings, self.origin)
-
-    def whole_slices(self, task: Task) -> range:
-        return self.origin.whole_slices(self.settings, task.rows) if self.origin else task.rows
-
-    def band(self, task: Task) -> range:
-        """The detector's rows that are fetched for it."""
-        return self.detector.with_margins(self.whole_slices(task))
-
-    def frame_order(self, closes_late: bool) -> list[tuple[FrameKind, int]]:
-        """Each frame's kind and position, as a sum takes them."""
-        kinds = [kind for kind in FRAME_KINDS for _ in range(self.settings.count(kind))]
-        frames, first = [(kind, position) for position, kind in enumerate(kinds)], len(kinds) - self.settings.angles
-        early = first - closes_late * late_flats(self.settings)
-        return frames[:early] + frames[first:] + frames[early:first]
-
-
-@dataclass(eq=False)
-class Job(Generic[Pixels]):
-    """A leased task on its way through the worker."""
-
-    task: Task
-    scan: KnownScan
-    chunk_angles: int
-    unfetched: list[int]
-    """A heap of the positions that are saved and not yet asked for."""
-    least_angles: int = _LEAST_CHUNK_ANGLES
-    inherited: Sequence[Part] = ()
-    """The last parts that other workers had saved of its rows."""
-    fetching: set[int] = field(default_factory=set)
-    staged: dict[int, Pixels] = field(default_factory=dict)
-    position: int = 0
-    """So many frames of its `order` are in the running sum."""
-    computing: int = 0
-    """How many frames from there on have been handed out to be added."""
-    fetched_at_s: float = float("-inf")
-    rests_until_s: float = 0
-    failing_s: float = 0
-    """The time that its transfers have spent in vain since one last succeeded."""
-    transferred_at_s: float = float("-inf")
-    fetching_since_s: float = 0
-    started_rows: set[int] = field(default_factory=set)
-    """Rows whose return has begun."""
-    told_rows: set[int] = field(default_factory=set)
-    """Those of them whose results are ready for the coordinator, or have gone to it."""
-    cut_rows: set[int] = field(default_factory=set)
-    cutting: set[int] = field(default_factory=set)
-    """Rows that have early parts, and rows with one on its way to the stores."""
-    kept: dict[int, Pixels] = field(default_factory=dict)
-    """Frames that are summed in sectors, in case the exact pass needs them. They give way to any that are staged."""
-    unclosed_rows: set[int] = field(default_factory=set)
-    """Rows that its sums have turned out not to give."""
-    exact_rows: frozenset[int] = frozenset()
-    """If there are any, it is summing only these, in the exact pass."""
-
-    def __post_init__(self) -> None:
-        self.choose_method()
-
-    def choose_method(self) -> None:
-        """By what is known now. Once a frame is added, the choice stays."""
-        self.settings = self.scan.settings
-        self.in_sectors = in_sectors(self.scan.settings) and not self.exact_rows
-        self.order = self.scan.frame_order(self.in_sectors and not self.scan.sweep)
-
-    def coming(self, count: int) -> list[int]:
-        """The positions of the next frames to be added."""
-        return [position for _, position in self.order[self.position : self.position + count]]
-
-    def begin_again(self) -> None:
-        """For the unclosed rows. Those of an exact pass had been returned and were lost, and so need sectors."""
-        self.started_rows -= self.unclosed_rows
-        self.exact_rows, self.unclosed_rows = frozenset(() if self.exact_rows else self.unclosed_rows), set()
-        self.position, self.staged, self.kept = 0, self.kept, {}
-        self.unfetched = sorted(self.scan.frames.keys() - self.staged.keys())
-        self.choose_method()
-
-    @property
-    def first_slice(self) -> int:
-        """Its number in the whole volume."""
-        return self.scan.whole_slices(self.task).start
-
-    @functools.cached_property
-    def band(self) -> range:
-        return self.scan.band(self.task)
-
-    @property
-    def computable(self) -> bool:
-        """Without a centre it can only be staged, unless it is summed in sectors."""
-        return self.scan.settings.center is not None or (self.in_sectors and not self.scan.sweep)
-
-    @property
-    def projections(self) -> int:
-        (kind, position), settings = self.order[self.position - 1], self.scan.settings
-        if self.position and kind == "projections":
-            return position + 1 - settings.position(kind, 0)
-        return settings.angles if 0 < self.position != position + 1 else 0
-
-    @property
-    def progress(self) -> Progress:
-        return Progress(self.task, self.projections, self.position + len(self.staged), self.failing_s)
-
-    def progress_at(self, now_s: float) -> Progress:
-        """The stores keep a fetch waiting for its turn, but nothing goes before one from the archive."""
-        waited_s = now_s - max(self.fetching_since_s, self.transferred_at_s)
-        return replace(self.progress, hanging_s=waited_s if self.fetching and self.scan.from_archive else 0)
-
-    @property
-    def summed(self) -> bool:
-        return self.position == self.scan.settings.frames and self.scan.settings.center is not None
-
-    @property
-    def band_bytes(self) -> int:
-        return len(self.band) * self.scan.settings.row_bytes
-
-    @property
-    def fetch_angles(self) -> int:
-        """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks."""
-        fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
-        return int(min(self.chunk_angles, max(self.least_angles, fitting)))
-
-    def transfer_ended(self, began_s: float, now_s: float, in_vain: bool) -> None:
-        """Transfers overlap. A short rest between two failures counts too, but no long wait for a turn."""
-        since_s = max(began_s - _LONGEST_CHUNK_WAIT_S * bool(self.failing_s), self.transferred_at_s)
-        self.failing_s, self.transferred_at_s = self.failing_s + max(0, now_s - since_s) if in_vain else 0, now_s
-
-    def rows_to_return(self) -> list[int]:
-        rows = self.task.rows if self.summed else ()
-        return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
-
-    def lot_of(self, row: int) -> int:
-        return (row - self.task.start) // _ROWS_A_LOT
-
-    def fill_batch(self, first: int) -> list[int]:
-        """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
-        awaited, lot = self.scan.awaited, self.lot_of(first)
-        alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
-        if first not in self.cut_rows:
-            room = 0 if self.in_sectors else slices_per_batch(self.scan.settings.slice_bytes) - 1
-            alike = (row for row in alike if row not in self.cut_rows)
-        else:
-            room = self.in_sectors * (_ROWS_A_JOIN - 1)
-            alike = (row for row in self.cut_rows.intersection(alike) - self.cutting if self.lot_of(row) == lot)
-        others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
-        self.started_rows.update([first, *others])
-        return [first, *others]
-
-    def has_a_chunk(self, now_s: float) -> bool:
-        """Towards the scan's end it waits ever less for a whole one, since what is left then is part of the tail.
-
-        It hardly waits for the first projections, which give the first preview.
-        """
-        left_s = self.scan.left_s if self.projections or self.staged else min(self.scan.left_s, HEARTBEAT_S)
-        waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
-        return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / 2)
-
-    @property
-    def is_behind(self) -> bool:
-        """More frames are ready to be added than come at once."""
-        return len(self.staged) > (_CHUNKS_AHEAD + 1) * self.chunk_angles and self.is_next_in(self.staged)
-
-    def is_next_in(self, positions: Container[int]) -> bool:
-        return any(position in positions for position in self.coming(1))
-
-    def lined_up(self, most: int) -> int:
-        """How many frames from the next one on are staged or on their way, without a gap."""
-        coming = (p in self.staged or p in self.fetching for p in self.coming(most))
-        return sum(itertools.takewhile(bool, coming))
 
 
 @dataclass(frozen=True)
@@ -325,7 +78,7 @@ class Return(Generic[Pixels]):
 
 class Conveyor(Generic[Pixels]):
     def __init__(self, settings: WorkerSettings, stores: int = 1) -> None:
-        self._settings, self._least_angles = settings, max(_LEAST_CHUNK_ANGLES, _LEAST_BANDS_A_STORE * stores)
+        self._settings, self._least_angles = settings, max(LEAST_CHUNK_ANGLES, _LEAST_BANDS_A_STORE * stores)
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
@@ -369,7 +122,7 @@ class Conveyor(Generic[Pixels]):
         The archive may be slow, so its frames have lanes and a window of their own. Failing jobs share one lane.
         """
         depth = self._settings.prefetch_chunks
-        ahead = _CHUNKS_AHEAD if depth is None else depth
+        ahead = CHUNKS_AHEAD if depth is None else depth
         room = depth is None and self._room_bytes() > 0
         chunks_lined_up = 0.0
         for job in (lane_mates := [job for job in self.jobs.values() if job.scan.from_archive == from_archive]):
@@ -602,7 +355,7 @@ class Conveyor(Generic[Pixels]):
     def _new_job(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
-        by_size = max(min(_LEAST_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
+        by_size = max(min(LEAST_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, by_size)
         inherited = [part for part in parts if part.row in task.rows]
         return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles, inherited)

@@ -19,8 +19,8 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import slot
 from slicefarm.model.sectors import SECTORS_FACTOR
-from slicefarm.worker.conveyor import Job
 from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.job import Job
 from slicefarm.worker.pairs import Pair, Pairs
 
 _MOST_BYTES = 1 << 22

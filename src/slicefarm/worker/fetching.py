@@ -17,7 +17,7 @@ from slicefarm.model.records import blob_name
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.pool import SILENCE_S
-from slicefarm.worker.conveyor import KnownScan
+from slicefarm.worker.known_scan import KnownScan
 
 log = logging.getLogger(__name__)
 

@@ -18,8 +18,8 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import slot
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import Job
 from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.job import Job
 from slicefarm.worker.pairs import Pairs
 
 _POOR_SHARE = 0.9

@@ -38,9 +38,10 @@ from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import take_call
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk, Job, Return
+from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk, Return
 from slicefarm.worker.courier import Courier
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.job import Job
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.own_test import OwnTest

@@ -36,8 +36,10 @@ from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import Conveyor, Job, KnownScan
+from slicefarm.worker.conveyor import Conveyor
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.memory import Room
 from slicefarm.worker.returning import Returner
 

@@ -11,8 +11,8 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import FrameKind
-from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.known_scan import KnownScan
 
 _RETRY_S = 0.2
 _TRIES = 10

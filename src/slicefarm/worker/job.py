@@ -1,0 +1,178 @@
+"""How far a worker is with one task. Pure."""
+
+import functools
+import heapq
+import itertools
+from collections.abc import Container, Sequence
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from msgspec.structs import replace
+
+from slicefarm.blobs.batches import slices_per_batch
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.work import Progress, Task
+from slicefarm.model.messages.workers import Part
+from slicefarm.model.scan import FRAME_PACKING
+from slicefarm.model.sectors import in_sectors
+from slicefarm.worker.known_scan import KnownScan
+
+Pixels = TypeVar("Pixels")
+
+LEAST_CHUNK_ANGLES, CHUNKS_AHEAD = 16, 3
+_LONGEST_CHUNK_WAIT_S = 1.0
+"""A chunk is fetched though it is not full, once the detector has taken so long over it."""
+_ROWS_A_LOT, _ROWS_A_JOIN = 8, 4
+"""The rows of a lot send their sectors to the same stores. A batch of last parts waits for all its rows."""
+
+
+@dataclass(eq=False)
+class Job(Generic[Pixels]):
+    """A leased task on its way through the worker."""
+
+    task: Task
+    scan: KnownScan
+    chunk_angles: int
+    unfetched: list[int]
+    """A heap of the positions that are saved and not yet asked for."""
+    least_angles: int = LEAST_CHUNK_ANGLES
+    inherited: Sequence[Part] = ()
+    """The last parts that other workers had saved of its rows."""
+    fetching: set[int] = field(default_factory=set)
+    staged: dict[int, Pixels] = field(default_factory=dict)
+    position: int = 0
+    """So many frames of its `order` are in the running sum."""
+    computing: int = 0
+    """How many frames from there on have been handed out to be added."""
+    fetched_at_s: float = float("-inf")
+    rests_until_s: float = 0
+    failing_s: float = 0
+    """The time that its transfers have spent in vain since one last succeeded."""
+    transferred_at_s: float = float("-inf")
+    fetching_since_s: float = 0
+    started_rows: set[int] = field(default_factory=set)
+    """Rows whose return has begun."""
+    told_rows: set[int] = field(default_factory=set)
+    """Those of them whose results are ready for the coordinator, or have gone to it."""
+    cut_rows: set[int] = field(default_factory=set)
+    cutting: set[int] = field(default_factory=set)
+    """Rows that have early parts, and rows with one on its way to the stores."""
+    kept: dict[int, Pixels] = field(default_factory=dict)
+    """Frames that are summed in sectors, in case the exact pass needs them. They give way to any that are staged."""
+    unclosed_rows: set[int] = field(default_factory=set)
+    """Rows that its sums have turned out not to give."""
+    exact_rows: frozenset[int] = frozenset()
+    """If there are any, it is summing only these, in the exact pass."""
+
+    def __post_init__(self) -> None:
+        self.choose_method()
+
+    def choose_method(self) -> None:
+        """By what is known now. Once a frame is added, the choice stays."""
+        self.settings = self.scan.settings
+        self.in_sectors = in_sectors(self.scan.settings) and not self.exact_rows
+        self.order = self.scan.frame_order(self.in_sectors and not self.scan.sweep)
+
+    def coming(self, count: int) -> list[int]:
+        """The positions of the next frames to be added."""
+        return [position for _, position in self.order[self.position : self.position + count]]
+
+    def begin_again(self) -> None:
+        """For the unclosed rows. Those of an exact pass had been returned and were lost, and so need sectors."""
+        self.started_rows -= self.unclosed_rows
+        self.exact_rows, self.unclosed_rows = frozenset(() if self.exact_rows else self.unclosed_rows), set()
+        self.position, self.staged, self.kept = 0, self.kept, {}
+        self.unfetched = sorted(self.scan.frames.keys() - self.staged.keys())
+        self.choose_method()
+
+    @property
+    def first_slice(self) -> int:
+        """Its number in the whole volume."""
+        return self.scan.whole_slices(self.task).start
+
+    @functools.cached_property
+    def band(self) -> range:
+        return self.scan.band(self.task)
+
+    @property
+    def computable(self) -> bool:
+        """Without a centre it can only be staged, unless it is summed in sectors."""
+        return self.scan.settings.center is not None or (self.in_sectors and not self.scan.sweep)
+
+    @property
+    def projections(self) -> int:
+        (kind, position), settings = self.order[self.position - 1], self.scan.settings
+        if self.position and kind == "projections":
+            return position + 1 - settings.position(kind, 0)
+        return settings.angles if 0 < self.position != position + 1 else 0
+
+    @property
+    def progress(self) -> Progress:
+        return Progress(self.task, self.projections, self.position + len(self.staged), self.failing_s)
+
+    def progress_at(self, now_s: float) -> Progress:
+        """The stores keep a fetch waiting for its turn, but nothing goes before one from the archive."""
+        waited_s = now_s - max(self.fetching_since_s, self.transferred_at_s)
+        return replace(self.progress, hanging_s=waited_s if self.fetching and self.scan.from_archive else 0)
+
+    @property
+    def summed(self) -> bool:
+        return self.position == self.scan.settings.frames and self.scan.settings.center is not None
+
+    @property
+    def band_bytes(self) -> int:
+        return len(self.band) * self.scan.settings.row_bytes
+
+    @property
+    def fetch_angles(self) -> int:
+        """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks."""
+        fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
+        return int(min(self.chunk_angles, max(self.least_angles, fitting)))
+
+    def transfer_ended(self, began_s: float, now_s: float, in_vain: bool) -> None:
+        """Transfers overlap. A short rest between two failures counts too, but no long wait for a turn."""
+        since_s = max(began_s - _LONGEST_CHUNK_WAIT_S * bool(self.failing_s), self.transferred_at_s)
+        self.failing_s, self.transferred_at_s = self.failing_s + max(0, now_s - since_s) if in_vain else 0, now_s
+
+    def rows_to_return(self) -> list[int]:
+        rows = self.task.rows if self.summed else ()
+        return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
+
+    def lot_of(self, row: int) -> int:
+        return (row - self.task.start) // _ROWS_A_LOT
+
+    def fill_batch(self, first: int) -> list[int]:
+        """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
+        awaited, lot = self.scan.awaited, self.lot_of(first)
+        alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
+        if first not in self.cut_rows:
+            room = 0 if self.in_sectors else slices_per_batch(self.scan.settings.slice_bytes) - 1
+            alike = (row for row in alike if row not in self.cut_rows)
+        else:
+            room = self.in_sectors * (_ROWS_A_JOIN - 1)
+            alike = (row for row in self.cut_rows.intersection(alike) - self.cutting if self.lot_of(row) == lot)
+        others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
+        self.started_rows.update([first, *others])
+        return [first, *others]
+
+    def has_a_chunk(self, now_s: float) -> bool:
+        """Towards the scan's end it waits ever less for a whole one, since what is left then is part of the tail.
+
+        It hardly waits for the first projections, which give the first preview.
+        """
+        left_s = self.scan.left_s if self.projections or self.staged else min(self.scan.left_s, HEARTBEAT_S)
+        waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
+        return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / 2)
+
+    @property
+    def is_behind(self) -> bool:
+        """More frames are ready to be added than come at once."""
+        return len(self.staged) > (CHUNKS_AHEAD + 1) * self.chunk_angles and self.is_next_in(self.staged)
+
+    def is_next_in(self, positions: Container[int]) -> bool:
+        return any(position in positions for position in self.coming(1))
+
+    def lined_up(self, most: int) -> int:
+        """How many frames from the next one on are staged or on their way, without a gap."""
+        coming = (p in self.staged or p in self.fetching for p in self.coming(most))
+        return sum(itertools.takewhile(bool, coming))

@@ -1,0 +1,98 @@
+"""What a worker has been told of a scan. Pure."""
+
+import functools
+import math
+
+from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import StandIns, Windows
+from slicefarm.model.recipe import Origin, Sweep, detector_of
+from slicefarm.model.records import Record, inputs_digest
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.sectors import late_flats, with_found_center
+from slicefarm.worker.paces import Pace
+
+
+class KnownScan:
+    def __init__(self, scan_id: str, settings: ScanSettings, origin: Origin | None = None) -> None:
+        self.id, self.settings, self.origin = scan_id, settings, origin
+        self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
+        """By position. With `owner_id`, they say where the stores keep each frame."""
+        self.frames: dict[int, Record] = {}
+        self.declared, self._blanks, self._has_new_blanks = settings, set[int](), False
+        self.cursor = ("", 0)
+        self.published: set[int] = set()
+        self.awaited: set[int] = set()
+        self.awaited_earlier: set[int] = set()
+        """Under earlier leaders. A new one hears of a reader only when it asks again."""
+        self.to_preview: dict[int, int] = {}
+        self.stand_ins: StandIns | None = None
+        self.sketching_bytes_per_s = math.inf
+        self.to_search, self.search_tries = False, 0
+        self.centers_by_value: tuple[float, ...] = ()
+        self.from_archive, self.windows = False, Windows()
+        self.fetching_pace, self.returning_pace = Pace(), Pace()
+
+    @property
+    def sweep(self) -> Sweep | None:
+        return self.origin.asked.sweep if self.origin else None
+
+    @property
+    def paces(self) -> tuple[float, float]:
+        return self.fetching_pace.each_s, self.returning_pace.each_s
+
+    @property
+    def all_rows(self) -> Task:
+        return Task(self.id, 0, self.settings.slices)
+
+    @property
+    def work(self) -> tuple[str, int]:
+        """For the witness."""
+        return self.id, self.settings.slices
+
+    @property
+    def left_s(self) -> float:
+        """Until its last frame, at the declared rate."""
+        return (self.settings.frames - len(self.frames)) / self.settings.fps
+
+    @functools.cached_property
+    def inputs(self) -> str:
+        """Once every frame is known."""
+        return inputs_digest(self.frames[position] for position in range(self.settings.frames))
+
+    def take_frames(self, frames: list[tuple[int, Record]]) -> bool:
+        """Whether more frames of zeros are skipped now. That waits for the end of a run of them, to happen seldom."""
+        self.frames.update(frames)
+        zeros = blank_digest((self.origin or self.settings).rows, self.settings.row_bytes)
+        if blanks := {position for position, record in frames if record.digest == zeros} - self._blanks:
+            self._blanks, self._has_new_blanks = self._blanks | blanks, True
+        is_whole = len(self.frames) == self.settings.frames
+        if not self._has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
+            return False
+        before = self.settings
+        self.settings = skipping_blanks(with_found_center(self.declared, before.center), self._blanks)
+        self._has_new_blanks = False
+        return self.settings != before
+
+    def owner_id(self, position: int) -> str:
+        """Of the scan whose frame this is."""
+        is_lent = self.origin and self.origin.lender_id and position < self.settings.position("projections", 0)
+        return self.id if not self.origin else self.origin.lender_id if is_lent else self.origin.scan_id
+
+    @property
+    def detector(self) -> ScanSettings:
+        return detector_of(self.settings, self.origin)
+
+    def whole_slices(self, task: Task) -> range:
+        return self.origin.whole_slices(self.settings, task.rows) if self.origin else task.rows
+
+    def band(self, task: Task) -> range:
+        """The detector's rows that are fetched for it."""
+        return self.detector.with_margins(self.whole_slices(task))
+
+    def frame_order(self, closes_late: bool) -> list[tuple[FrameKind, int]]:
+        """Each frame's kind and position, as a sum takes them."""
+        kinds = [kind for kind in FRAME_KINDS for _ in range(self.settings.count(kind))]
+        frames, first = [(kind, position) for position, kind in enumerate(kinds)], len(kinds) - self.settings.angles
+        early = first - closes_late * late_flats(self.settings)
+        return frames[:early] + frames[first:] + frames[early:first]

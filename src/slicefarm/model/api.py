@@ -78,6 +78,15 @@ class ScanStatus(msgspec.Struct, frozen=True):
     unreachable: Absent | None = None
     """What has its only copies on stores that are down, or in an archive that cannot be read."""
     metadata: ScanMetadata = {}
+    volumes: int | None = None
+    """How many a series has, or until it is finished the most that it can have. None for an ordinary scan."""
+    final_volumes: int | None = None
+    latest_volume: int | None = None
+    """The highest that is final."""
+    projections: int | None = None
+    """How many a series has, once it is finished."""
+    volume: int | None = None
+    """Its number, in the status of one volume of a series."""
 
 
 class Refusal(msgspec.Struct, frozen=True):

@@ -160,6 +160,11 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     """`GROUP/NAME` of a scan whose flats and darks take the place of the original's."""
     metadata: ScanMetadata | UnsetType = UNSET
     """Its keys are added to the original's, or replace them."""
+    window: int | None = None
+    stride: int | None = None
+    first_projection: int | None = None
+    volumes: int | None = None
+    """These four choose other windows of a series. Another window alone is its own stride too."""
 
     def __post_init__(self) -> None:
         drop_repeats(self)
@@ -167,6 +172,13 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         for name in (*QUANTITIES, "center_guess", "deadline_s"):  # JSON would make these null, which changes nothing.
             if isinstance(value := getattr(self, name), numbers.Real) and not math.isfinite(value):
                 raise invalid(f"{name} is {value}, but must be a finite number.")
+
+    @property
+    def windows(self) -> dict[str, int]:
+        """Those of the four that it changes."""
+        asked = {name: getattr(self, name) for name in ("window", "stride", "first_projection", "volumes")}
+        asked["stride"] = self.window if self.stride is None else self.stride
+        return {name: value for name, value in asked.items() if value is not None}
 
     def require_one_sweep(self) -> None:
         """Of a single request. After `then`, a sweep may stand in front of an earlier value."""
@@ -185,7 +197,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         if self.remove_rings is False and not self.ring_strength and later.remove_rings:
             recipe["ring_strength"] = 1.0  # The original's was dropped, but leaving it out would bring it back.
         return Rerun(
-            **merged(recipe, given(later)),
+            **merged(recipe | self.windows, given(later) | later.windows),
             row_range=row_range if sweep else row_range or self.row_range,
             sweep=sweep,
             incomplete=self.incomplete or later.incomplete,

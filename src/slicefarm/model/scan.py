@@ -21,6 +21,7 @@ from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.wedges import arc_deg, missing_wedges
+from slicefarm.model.windowing import Windowing
 
 FrameKind = Literal["darks", "flats", "projections"]
 PixelType = Literal["uint8", "uint16", "uint32", "float32"]
@@ -29,6 +30,9 @@ FRAME_KINDS: tuple[FrameKind, ...] = get_args(FrameKind)
 PIXEL_BYTES: dict[PixelType, int] = {"uint8": 1, "uint16": 2, "uint32": 4, "float32": 4}
 
 MAX_ANGLES = 30_000
+"""In one volume."""
+MAX_PROJECTIONS = 100_000_000
+"""In a series."""
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
 USUAL_DEADLINE_S = 60.0
@@ -43,6 +47,10 @@ FRAME_PACKING = 0.7
 BLOCK_ROWS = 8
 """The search for a centre averages blocks of this many rows."""
 
+_SERIES_NEEDS = ("angle_start_deg", "angle_step_deg", "max_projections", "window")
+_SERIES_FIELDS = (*_SERIES_NEEDS, "stride", "first_projection", "volumes")
+_NOT_IN_A_SERIES = ("skip_projections", "pick_projections", "closing_flats")
+
 
 class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """What a detector declares before it sends frames: the body of `PUT /v1/scans/{group}/{name}`.
@@ -52,7 +60,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     rows: int
     columns: int
-    angles_deg: tuple[float, ...]
+    angles_deg: tuple[float, ...] = ()
+    """One for each projection. A series has none."""
     flats: int
     darks: int = 0
     dtype: PixelType = "uint16"
@@ -76,11 +85,26 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     keep_blanks: bool | UnsetType = UNSET
     """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
 
+    angle_start_deg: float | UnsetType = UNSET
+    angle_step_deg: float | UnsetType = UNSET
+    max_projections: int | UnsetType = UNSET
+    window: int | UnsetType = UNSET
+    """These four make it a *series*, with a volume for each window of so many projections."""
+    stride: int | UnsetType = UNSET
+    """From the start of one window to that of the next. It defaults to the window."""
+    first_projection: int | UnsetType = UNSET
+    """Of volume 0."""
+    volumes: int | UnsetType = UNSET
+    """Make no more than so many."""
+
     def __post_init__(self) -> None:
         self._take_python_values()
         force_setattr(self, "metadata", checked(self.metadata))
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)
+        if any(getattr(self, name) is not UNSET for name in _SERIES_FIELDS):
+            self._check_series()
+            return
         require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
         require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
         require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
@@ -130,6 +154,61 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.dtype not in PIXEL_BYTES:
             raise invalid(f"dtype is {self.dtype!r}, but must be one of {', '.join(PIXEL_BYTES)}.")
 
+    def _check_series(self) -> None:
+        if lacking := [name for name in _SERIES_NEEDS if getattr(self, name) is UNSET]:
+            raise invalid(f"A series needs {', '.join(_SERIES_NEEDS)}. This one lacks {', '.join(lacking)}.")
+        if self.angles_deg:
+            raise invalid("Give either angles_deg, for one volume, or angle_step_deg and the rest, for a series.")
+        if self.turn is not None or any(getattr(self, name) for name in _NOT_IN_A_SERIES):
+            raise invalid(f"A series takes none of turn, {', '.join(_NOT_IN_A_SERIES)}.")
+        require_within("angle_start_deg", self.angle_start_deg or 0, -1e5, 1e5)
+        require_within("The size of angle_step_deg", abs(self.angle_step_deg or 0), 1e-6, 360)
+        require_within("max_projections", self.max_projections or 0, 1, MAX_PROJECTIONS)
+        require_within("window", self.window or 0, 1, min(MAX_ANGLES, self.angles))
+        if self.stride is UNSET:
+            force_setattr(self, "stride", self.window)
+        require_within("stride", self.stride or 0, 1, MAX_PROJECTIONS)
+        require_within("first_projection", self.first_projection or 0, 0, self.angles - (self.window or 0))
+        require_within("volumes", 1 if self.volumes is UNSET else self.volumes, 1, MAX_PROJECTIONS)
+        force_setattr(self, "first_projection", self.first_projection or UNSET)
+        for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats"):  # That checks and tidies the rest.
+            force_setattr(self, name, getattr(self.first_volume, name))
+
+    @property
+    def is_series(self) -> bool:
+        return self.window is not UNSET
+
+    @functools.cached_property
+    def windowing(self) -> Windowing:
+        """With all the volumes that there are if every projection comes."""
+        window = self.window or self.angles
+        every = Windowing(window, self.stride or window, self.volumes or MAX_PROJECTIONS, self.first_projection or 0)
+        return every.within(self.angles)
+
+    def volume(self, number: int) -> "ScanSettings":
+        """The ordinary scan of that volume's projections, which has the same slices. It is its own volume 0.
+
+        Whole turns are left out of the angles, so they keep their precision, and volumes can share the engine's tables.
+        """
+        if not number or not self.is_series:
+            return self.first_volume
+        return _at_angle(self.first_volume, self._start_deg(number), self.angle_step_deg or 0)
+
+    @property
+    def first_volume(self) -> "ScanSettings":
+        return self._first_volume if self.is_series else self
+
+    @functools.cached_property
+    def _first_volume(self) -> "ScanSettings":
+        """No volume is summed before the centre is known, so no guess shows in its bytes."""
+        angles = _even_angles(self._start_deg(0), self.angle_step_deg or 0, self.window or 0)
+        guess = self.center_guess if self.center is None else UNSET
+        return replace(self, angles_deg=angles, center_guess=guess, **dict.fromkeys(_SERIES_FIELDS, UNSET))
+
+    def _start_deg(self, volume: int) -> float:
+        turned_deg = self.windowing.projections_of(volume).start * (self.angle_step_deg or 0)
+        return (self.angle_start_deg or 0) + math.fmod(round(math.fmod(turned_deg, 360), 7), 360)
+
     def _check_selection(self) -> None:
         lists = [(f"skip_{kind}", kind) for kind in FRAME_KINDS]
         for field, kind in [*lists, ("pick_projections", FRAME_KINDS[-1])]:
@@ -166,6 +245,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def chosen(self) -> "ScanSettings":
         """The scan of only the frames that are used. It has the same slices, unless flats are interpolated."""
+        if self.is_series:
+            return self.first_volume.chosen
         unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
         if not any(unused.values()):
             return self
@@ -239,7 +320,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @property
     def angles(self) -> int:
-        return len(self.angles_deg)
+        """How many projections there are. Of a series, the most that may come."""
+        return self.max_projections or len(self.angles_deg)
 
     @functools.cached_property
     def wedges(self) -> list[tuple[float, float]]:
@@ -270,6 +352,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def is_full_turn(self) -> bool:
         """Blank projections count, since they are skipped as they come and must not change a slice's width."""
+        if self.is_series:
+            return self.first_volume.is_full_turn
         picked = [
             *self.used("projections"),
             *set(self._picked("projections")).intersection(self.blank_projections or ()),
@@ -313,6 +397,16 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
 
 
+def _even_angles(start_deg: float, step_deg: float, count: int) -> tuple[float, ...]:
+    return tuple(start_deg + index * step_deg for index in range(count))
+
+
+def _at_angle(first: ScanSettings, start_deg: float, step_deg: float) -> ScanSettings:
+    if start_deg == first.angles_deg[0]:
+        return first
+    return replace(first, angles_deg=_even_angles(start_deg, step_deg, first.angles)).as_wide_as(first)
+
+
 def stored_turn(angles_deg: Sequence[float], turn: int | None, angles_are_new: bool) -> dict[str, Any]:
     """The changes that keep a stored scan's projections, if a pause makes its `turn` mean others today."""
     if turn is None or _plain_turn(angles_deg, turn):
@@ -353,6 +447,11 @@ def scan_name(group: str, name: str) -> str:
                 "characters, with no slash or backslash and no dot at the start."
             )
     return f"{group}/{name}"
+
+
+def volume_name(series: str, volume: int | Literal["latest"]) -> str:
+    """The client takes this in place of a scan's name, wherever it reads slices, previews or a status."""
+    return f"{series}/volumes/{volume}"
 
 
 def group_of(name: str) -> str:

@@ -24,7 +24,7 @@ _REFERENCE = "#/components/schemas/{name}"
 _SETTINGS_LIMITS = {
     "rows": {"minimum": 1, "maximum": scan.MAX_SIDE},
     "columns": {"minimum": 2, "maximum": scan.MAX_SIDE},
-    "angles_deg": {"minItems": 1, "maxItems": scan.MAX_ANGLES},
+    "angles_deg": {"maxItems": scan.MAX_ANGLES},
     "flats": {"minimum": 0, "maximum": scan.MAX_REFERENCE_FRAMES},
     "darks": {"minimum": 0, "maximum": scan.MAX_REFERENCE_FRAMES},
     "deadline_s": {"minimum": 1, "maximum": scan.MAX_DEADLINE_S},

@@ -92,6 +92,8 @@ class Accepting:
             self._notes.add("scan_overtaken", text, scan=moved[0].name)
 
     def _admit(self, scan: Scan, dry_run: bool = False) -> Place:
+        if scan.declared.is_series or (scan.origin and scan.origin.asked.windows):
+            raise Problem(422, "invalid", "This release cannot take a series yet. Send one scan for each volume.")
         if not self._staffing.admitting:
             raise unavailable("This coordinator has just taken over.")
         stored_bytes, unix_s = self._catalog.stored_bytes(), scan.header.accepted_at or 0

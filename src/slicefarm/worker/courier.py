@@ -8,11 +8,11 @@ import asyncio
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.batches import MOST_BLOBS
-from slicefarm.blobs.parts import KIND, NO_DRAFT
+from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.slices import Packed, pack_sectors
 from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.model.errors import Problem
@@ -25,7 +25,8 @@ from slicefarm.worker.pairs import Pair, Pairs
 
 _MOST_BYTES = 1 << 22
 """A parcel takes no further row once it has so many."""
-_REST_S = 1.0
+_REST_S, _MOST_TRIES = 1.0, 3
+"""After so many, a row whose stores are down begins again with others."""
 
 
 @dataclass
@@ -34,6 +35,7 @@ class _Row:
     pair: Pair = ()
     is_inherited: bool = False
     """Another worker saved its last part, and this one has yet to see that its own sectors are the same."""
+    tries_in_vain: int = 0
 
     @property
     def count(self) -> int:
@@ -97,15 +99,18 @@ class Courier:
         parts = [_pack(job, number, parcel.sectors[number], row.base) for number, row in rows.items()]
         try:
             answers = await self._pairs.put(job.scan.id, parts, parcel.pair)
-        except Problem as problem:
-            answers = [()] * len(parts) if problem.code == NO_DRAFT else []
+        except Problem:
+            answers = []
+            for row in rows.values():
+                row.tries_in_vain += self._pairs.have_a_choice
+        if not any(answers):
             sending.pairs.clear()
             await asyncio.sleep(_REST_S)
         for (number, row), part, holders in zip(rows.items(), parts, answers, strict=False):
             count = row.count + len(parcel.sectors[number])
             if holders:
                 saved.append(Part(job.scan.id, number, part.digest, row.base, holders, count))
-                row.saved, row.pair = [*row.saved, saved[-1]], parcel.pair
+                row.saved, row.pair, row.tries_in_vain = [*row.saved, saved[-1]], parcel.pair, 0
                 job.cut_rows.add(number)
             else:
                 self._begin_again(job, number)
@@ -120,7 +125,7 @@ class Courier:
         """
         sending = self._jobs.get(job)
         row = sending.rows.pop(number, None) if sending else None
-        row = _Row(row.saved, row.pair, row.is_inherited) if row else _Row()  # A parcel may still change the original.
+        row = replace(row) if row else _Row()  # A parcel may still change the original.
         rest = closed.chunks[row.count :]
         if not (rest and self._is_of_use(job, number, row, closed.chunks)):
             return None
@@ -168,10 +173,12 @@ class Courier:
         return len(pair) == 2 and not any(map(self._pairs.is_down, pair))
 
     def _is_of_use(self, job: Job[Pixels], number: int, row: _Row, sectors: Sequence[bytes]) -> bool:
-        """Whether a running store has these very sectors, as far as they are saved."""
+        """Whether a store that is not given up has these very sectors, as far as they are saved."""
         if row.is_inherited and _pack(job, number, sectors[: row.count], "").digest == row.base:
             row.is_inherited = False
-        return bool(row.saved) and not row.is_inherited and not all(map(self._pairs.is_down, row.saved[-1].holders))
+        if not row.saved or row.is_inherited:
+            return False
+        return row.tries_in_vain < _MOST_TRIES or not all(map(self._pairs.is_down, row.saved[-1].holders))
 
     def _begin_again(self, job: Job[Pixels], number: int) -> _Row:
         job.cut_rows.discard(number)

@@ -57,6 +57,8 @@ class Layering:
         try:
             (holders,) = await self._pairs.put(job.scan.id, [layer], holders)
         except Problem:
+            holders = ()
+        if not holders:
             return None
         rows[row] = _Sent((*below, layer), holders)
         return Part(job.scan.id, row, layer.digest, below[-1].digest if below else "", holders)
@@ -64,7 +66,6 @@ class Layering:
     def last_layer(self, job: Job[Pixels], row: int, final: Rounded) -> tuple[Packed, tuple[str, ...]] | None:
         """With the stores that have the earlier ones. If None, the slice must go whole. Any thread may call this."""
         below, holders = self._sent.get(job, {}).pop(row, _Sent())
-        holders = tuple(store for store in holders if not self._pairs.is_down(store))
         layer = _pack(row, final, below) if holders else None
         return (layer, holders) if layer and len(layer.blob) <= _POOR_SHARE * len(below[0].blob) else None
 

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.parts import NO_DRAFT
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed
 from slicefarm.model.errors import Problem
@@ -16,9 +17,8 @@ Pair = tuple[str, ...]
 
 _CROWDED = 1.25
 _FIRST_GUESS_BYTES_PER_S = 1e6
-_LOOK_AGAIN_S = 0.1
-_WHOLE = ""
-"""Stands after a row's two stores, for giving up on them."""
+_RESTS_S = 0.2, 0.4, 0.8, 1.6
+"""Between the tries to join a slice. After the last, it goes whole."""
 _Put = Callable[..., Awaitable[list[Pair]]]
 
 
@@ -35,45 +35,52 @@ class Pairs:
         offers = [Offer(s, cost=stores.crowding(s) > _CROWDED) for s in running]
         return (*keeping, *place(stores.members, 2 - len(keeping), offers, beside=keeping))
 
+    @property
+    def have_a_choice(self) -> bool:
+        """Whether any two stores run. Until they do, giving up a row's parts gains nothing."""
+        return sum(not self.is_down(store) for store in self._stores.members.in_zone("tier")) >= 2
+
     async def put(self, scan_id: str, parts: Sequence[Packed], pair: Pair) -> list[Pair]:
-        """Returns the stores that keep each early part, or raises a 503."""
-
-        async def put(store: str) -> list[Pair]:
-            return await self._put(self._stores.put_parts, store, pair, scan_id, parts, Priority.EARLY)
-
-        return (await self._early.ask(self._in_turn(pair), put, _size(parts))).popitem()[1]
+        """Returns the stores that keep each early part, which are none if both lack its draft. Or it raises a 503."""
+        return await self._ask(self._early, self._stores.put_parts, scan_id, parts, pair, Priority.EARLY)
 
     async def join(self, scan_id: str, parts: Sequence[Packed], pair: Pair, priority: Priority) -> list[Record] | None:
-        """Has final slices synced on two machines by sending their last parts. If None, they must go whole."""
-        hopeful = set(pair)
+        """Has final slices synced on two machines by sending their last parts. If None, they must go whole.
 
-        async def join(store: str) -> list[Pair]:
-            """A store that is merely slow is waited for, since whole slices would add to its work."""
-            while store == _WHOLE:
-                if all(map(self.is_down, hopeful)):
-                    return [()]
-                await asyncio.sleep(_LOOK_AGAIN_S)
+        A store that is slow or restarting is waited for, since whole slices would add to its work.
+        """
+        rests_s = list(_RESTS_S)
+        while True:
             try:
-                return await self._put(self._stores.join_parts, store, pair, scan_id, parts, priority)
-            finally:
-                hopeful.discard(store)
+                holders = await self._ask(self._last, self._stores.join_parts, scan_id, parts, pair, priority)
+                return list(map(Record, (part.digest for part in parts), holders)) if all(holders) else None
+            except Problem as problem:
+                if problem.status != 503 or not rests_s:
+                    return None
+            await asyncio.sleep(rests_s.pop(0) if self.have_a_choice else rests_s[0])
 
-        try:
-            _, holders = (await self._last.ask([*self._in_turn(pair), _WHOLE], join, _size(parts))).popitem()
-        except Problem:  # The same parts would be refused again.
-            return None
-        return [Record(part.digest, two) for part, two in zip(parts, holders, strict=True)] if all(holders) else None
-
-    def _in_turn(self, pair: Pair) -> list[str]:
-        return sorted(pair, key=lambda store: (self.is_down(store), self._stores.crowding(store)))
-
-    async def _put(
-        self, put: _Put, store: str, pair: Pair, scan_id: str, parts: Sequence[Packed], priority: Priority
+    async def _ask(
+        self, hedger: Hedger, put: _Put, scan_id: str, parts: Sequence[Packed], pair: Pair, priority: Priority
     ) -> list[Pair]:
-        peer = next((peer for peer in pair if peer != store), "")
-        holders = await put(store, peer, scan_id, {part.name: part.blob for part in parts}, priority)
-        self._usage.returned_bytes += _size(parts)
-        return holders
+        """A store that is said to be down is asked too, though last. That news is old once it has restarted."""
+        without_drafts, blobs = set[str](), {part.name: part.blob for part in parts}
+
+        async def attempt(store: str) -> list[Pair]:
+            try:
+                holders = await put(store, next((peer for peer in pair if peer != store), ""), scan_id, blobs, priority)
+            except Problem as problem:
+                without_drafts.update([store] * (problem.code == NO_DRAFT))
+                raise
+            self._usage.returned_bytes += _size(parts)
+            return holders
+
+        in_turn = sorted(pair, key=lambda store: (self.is_down(store), self._stores.crowding(store)))
+        try:
+            return (await hedger.ask(in_turn, attempt, _size(parts))).popitem()[1]
+        except Problem:
+            if without_drafts < set(pair):
+                raise
+            return [()] * len(parts)
 
 
 def _size(parts: Sequence[Packed]) -> int:

@@ -111,7 +111,7 @@ class PartService:
                 raise
             answers = {}
         rest = replace(batch, parts=[part for part in batch.parts if not answers.get(part, Kept()).holders])
-        if rest.parts and may_pass and not self._stores.is_down(peer):
+        if rest.parts and may_pass:
             query = f"?peer={self._name}&passed=1"
             passed = await self._stores.send_parts(batch.route, peer, batch.scan_id, rest.blobs, query)
             answers.update(zip(rest.parts, passed, strict=True))

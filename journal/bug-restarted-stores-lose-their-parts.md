@@ -1,0 +1,13 @@
+# Slices went whole though their stores had the early parts
+
+After all three stores were restarted, a test once found only 20 of 24 rows in layers. The slices were right, but had crossed the link twice.
+
+Stores take frames as soon as they listen, and the leader updates its list of silent stores only at its next tick. So the orders that bring a scan's last frame can still call every store down.
+A worker dropped a row's parts if both holders were on that list, without asking either. Two workers pack four rows before their next orders come, which fits the count.
+The failure did not come again in 24 runs on overloaded cores, so this cause is from reading the code.
+
+Three neighbours had the same weakness. One refused connection to each store made a slice go whole. One store's "no draft" made a row begin again while the other was only restarting.
+And a store that lacked a draft did not ask a peer that it thought down.
+
+The list now only says whom to ask first. Parts are given up once both stores say that they lack them, or after 3 s of failed tries. That time counts only while two stores run, since a whole slice needs two as well.
+`tests/worker/test_pairs.py` has the worker's cases.

@@ -81,4 +81,18 @@ After these fixes, a model wrote some 65 more cases, with `nxtomo`, `ndstorage`,
 
 Another model then found that `r.tif` was read alone beside equally long parts `r_1.tif` and `r_2.tif`, with slices 105% off. With `--angle-range` that is now refused.
 
-Two are left as they are. One numbered part of a split stack is read alone if the user names it. And two stacks that were appended to one TIFF file are read in a row, since a writer that appends in blocks leaves the same file.
+## A range over a part, or over two scans
+
+Two cases were left at first: one numbered part of a split stack, and two stacks that were appended to one TIFF. Each has a sound twin, in a folder of numbered scans and in a writer that appends in blocks.
+The hope was that the frames would contradict the stretched angles. Of 16 such files, of two samples over half and whole turns, the check refused 13. The other three gave wrong slices with exit status 0.
+
+What a range lacks is a count, so `--planned N` now gives it one. Asking for it always would have been simplest, but would refuse every ordinary stack. It is asked for on any of four signs:
+
+| Sign | Catches |
+|---|---|
+| A name such as `part2`, `file002` or `data_000002` | A part that was copied alone |
+| A stack of the same frame size under the next or the last number or letter, if the earlier is not the shorter | A part among the others |
+| A first description with another number of images than the file has | Stacks that were appended, and parts that describe the whole |
+| A lasting jump in the middle row, five times the steps around it | Stacks that were joined by a writer that describes nothing |
+
+The signs only refuse, so a false one costs a flag. A part that was renamed and moved away from the others has none of them. It is, byte for byte, a whole scan with fewer projections.

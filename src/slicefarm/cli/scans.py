@@ -69,6 +69,9 @@ def _file_flags(
             _ANGLES, "Use even angles, in degrees, from the file's first projection to its last.", metavar="FIRST LAST"
         ),
     ] = None,
+    planned: Annotated[
+        int | None, option(_ANGLES, "How many projections the whole scan has.", min=2, max=MAX_ANGLES)
+    ] = None,
     angle_units: Annotated[Literal["degrees", "radians"] | None, option(_ANGLES, "Whatever the file says.")] = None,
     angles_of: Annotated[
         Literal["frames", "projections"] | None,
@@ -151,7 +154,6 @@ def submit(
     flats_from: Annotated[str | None, option(_REUSE, "Use that scan's flats.", metavar="GROUP/NAME")] = None,
     darks_from: Annotated[str | None, option(_REUSE, "Use that scan's darks.", metavar="GROUP/NAME")] = None,
     following: Annotated[bool, option(_GROWING, "Send each frame as soon as it is written.", "--follow")] = False,
-    planned: Annotated[int | None, option(_GROWING, "How many projections are to come.", min=2, max=MAX_ANGLES)] = None,
     planned_flats: Annotated[int | None, option(_GROWING, "How many flats in all.", min=0, max=MAX_ANGLES)] = None,
     planned_darks: Annotated[int | None, option(_GROWING, "How many darks in all.", min=0, max=MAX_ANGLES)] = None,
     quiet_s: Annotated[float, option(_GROWING, "A writer that is silent for this long has ended.", min=1)] = 60,
@@ -170,7 +172,11 @@ def submit(
         raise invalid("Give only one of --center and --center-from.")
     asked = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
     choices = Choices(**recipe, **flags, metadata=metadata, reused=frozenset(asked.lenders))
-    numbers: dict[FrameKind, int | None] = {"projections": planned, "flats": planned_flats, "darks": planned_darks}
+    numbers: dict[FrameKind, int | None] = {
+        "projections": choices.planned,
+        "flats": planned_flats,
+        "darks": planned_darks,
+    }
     plan = {kind: number for kind, number in numbers.items() if number is not None}
     if following and (dry_run or choices.stopped_early):
         raise invalid("--dry-run and --stopped-early are for finished files. Leave out --follow.")

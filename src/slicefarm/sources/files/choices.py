@@ -24,6 +24,7 @@ class Choices(Changes, frozen=True, kw_only=True):
     flat_value: float | None = None
     angles: str | None = None
     angle_range: tuple[float, float] | None = None
+    planned: int | None = None
     angle_units: AngleUnits | None = None
     angles_of: Literal["frames", "projections"] | None = None
     stopped_early: bool = False

@@ -191,7 +191,7 @@ class GrowingScan:
             if look.has_a_writer or is_locked(self.path):
                 raise invalid(_OPEN)
             if is_last_try or self.choices.angles or self.choices.angle_range or look.contents.angles():
-                return self._compared(planned, look.opening.scan(look.contents, self.choices))
+                return self._compared(planned, look.opening.scan(look.contents, replace(self.choices, planned=None)))
         return None
 
     def _compared(self, planned: FileScan, finished: FileScan) -> Ending:

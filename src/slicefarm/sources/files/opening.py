@@ -33,6 +33,7 @@ from slicefarm.sources.files.names import by_series, pattern_of, says_only
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
 from slicefarm.sources.files.tiff_pages import frames_in
 from slicefarm.sources.files.views import across_sinograms, viewed
+from slicefarm.sources.files.wholeness import require_one_scan
 
 _ABSENT = {"flats": "the sample", "darks": "the beam"}
 
@@ -87,7 +88,7 @@ class Opening:
                 f"{self._path} is a single image. For a scan with a file for each frame, give their folder. If it is "
                 "a sinogram, with a row for each angle, give --sinograms."
             )
-        if isinstance(contents, tiff.TiffFile):
+        if isinstance(contents, tiff.TiffFile) and not choices.planned:
             contents.refuse_a_first_part(choices.angle_range is not None)
         flips = _own_flips(contents, choices)
         borrowed = {kind: self.borrowed(kind, contents, choices) or [] for kind in _elsewhere(choices)}
@@ -96,6 +97,7 @@ class Opening:
         scan = assemble(contents, stored, choices, angles, borrowed, list(filter(None, of_flats)))
         self._selection.require_used()
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
+        require_one_scan(scan, contents, len(stored), choices)
         return scan
 
     def _contents(self, path: Path, choices: Choices, taken: Sequence[str] = ()) -> Contents:

@@ -9,7 +9,9 @@ from pathlib import PurePath
 
 _ENDING = re.compile(r"(\.ome)?\.tiff?$", re.I)
 _TAIL = re.compile(r"(?P<before>[-_ .@#]*\(?(?:file|part|stack|segment|x)?[-_ ]?)(?P<number>[0-9]+)\)?", re.I)
-_PART = re.compile(r"(?:(?:MM|NDTiff)Stack(?:_.*)?_|(?<![a-z])(?:file|part)[-_ ]?|^data_|@|[0-9]of)[0-9]+$", re.I)
+_PART = re.compile(
+    r"(?:(?:MM|NDTiff)Stack(?:_.*)?_|(?<![a-z])(?:file|part)[-_ ]?|^data_|_data_(?=[0-9]{6})|@|[0-9]of)[0-9]+$", re.I
+)
 _SLACK = 0.1
 """Parts are cut at a size in bytes, so the numbers of their pages may differ by this share."""
 

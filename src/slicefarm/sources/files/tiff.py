@@ -62,7 +62,8 @@ class TiffFile(Contents):
             if may_go_on and splits.follows_at_once(own, rest):
                 raise invalid(
                     f"{self._path} seems to go on in {rest[0]}. Give the folder {folder} in its place, with "
-                    f"--projections '{pattern_of([own])},{pattern_of(rest)}'. If it is a whole scan, name just it."
+                    f"--projections '{pattern_of([own])},{pattern_of(rest)}'. Only if its {pages[0]} frames are one "
+                    f"whole scan, add --planned {pages[0]}."
                 )
 
 

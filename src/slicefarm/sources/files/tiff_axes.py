@@ -35,7 +35,7 @@ def axes_of(file: tifffile.TiffFile) -> dict[str, int]:
     if places := _places_by_micromanager(file):
         return {axis: max(indexes) + 1 for axis, indexes in places.items()}
     page, plain = file.pages.first, {"page": len(file.pages)}
-    if page.is_ome and (images := ElementTree.fromstring(page.description).findall("{*}Image/{*}Pixels")):
+    if images := _ome_images(page):
         order = images[0].attrib["DimensionOrder"][:1:-1]
         each = [{_NAMES[letter]: int(image.attrib[f"Size{letter}"]) for letter in order} for image in images]
         if each.count(each[0]) == len(each) or any(sorted(sizes.values())[1] > 1 for sizes in each):
@@ -49,6 +49,18 @@ def axes_of(file: tifffile.TiffFile) -> dict[str, int]:
         letters = about.get("axes") or "Q" * len(shape)
         return {_NAMES.get(letters[k], f"axis{k}"): size for k, size in enumerate(shape[:-2])} or plain
     return plain
+
+
+def first_stack(file: tifffile.TiffFile) -> int:
+    """How many images it says that its first stack has."""
+    sizes = [
+        math.prod(int(image.attrib[f"Size{letter}"]) for letter in _NAMES) for image in _ome_images(file.pages.first)
+    ]
+    return sizes[0] if len(set(sizes)) > 1 else math.prod(axes_of(file).values())
+
+
+def _ome_images(page: tifffile.TiffPage) -> list[ElementTree.Element]:
+    return ElementTree.fromstring(page.description).findall("{*}Image/{*}Pixels") if page.is_ome else []
 
 
 def _places_by_micromanager(file: tifffile.TiffFile) -> dict[str, list[int]]:

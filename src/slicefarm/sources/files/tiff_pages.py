@@ -12,7 +12,7 @@ import tifffile
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files.contents import Frame, in_micrometres, reading
 from slicefarm.sources.files.further_axes import Selection
-from slicefarm.sources.files.tiff_axes import axes_of, selected_pages
+from slicefarm.sources.files.tiff_axes import axes_of, first_stack, selected_pages
 from slicefarm.sources.source import Pixels
 
 _FAILURES = (ValueError, RuntimeError, LookupError, TypeError, ArithmeticError, SyntaxError, struct.error)
@@ -63,6 +63,13 @@ def frames_in(path: Path, selection: Selection) -> list[Frame]:
             raise invalid(f"{path} has no image.")
         is_lone = len(frames) == 1 and not file.is_micromanager  # Its description may be that of a whole folder.
         return frames if is_lone else [frames[page] for page in selected_pages(file, path, len(frames), selection)]
+
+
+def described_images(path: Path) -> tuple[int, int]:
+    """How many images its first page's description speaks of, and how many it has."""
+    with reading(path, *_FAILURES), _opened(path) as file:
+        pages = (page for page in (page.aspage() for page in file.pages) if not page.is_reduced)
+        return first_stack(file), sum(_frames_on(page, path, alone=len(file.pages) == 1) for page in pages)
 
 
 def axis_in(path: Path) -> str:

@@ -1,4 +1,4 @@
-"""Sectors against the exact pass: `SLICEFARM_SECTORS=1 python -m benchmarks.sectors times` or `errors`."""
+"""Sectors against the exact pass: `python -m benchmarks.sectors times` or `errors`."""
 
 import argparse
 import dataclasses
@@ -18,7 +18,7 @@ from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.scan import FrameKind, ScanSettings
-from slicefarm.model.sectors import MOST_SHIFT, in_sectors
+from slicefarm.model.sectors import MOST_SHIFT
 
 ORDINARY: dict[str, Any] = {"remove_rings": True, "closing_flats": 5}
 PHASE: dict[str, Any] = {"paganin": 80, "energy_kev": 22, "distance_mm": 70, "pixel_size_um": 2.5}
@@ -118,8 +118,6 @@ if __name__ == "__main__":
     parser.add_argument("--seeds", type=int, default=55)
     parser.add_argument("--first-seed", type=int, default=0)
     flags = parser.parse_args()
-    if not in_sectors(Phantom().settings()):
-        parser.error("Set SLICEFARM_SECTORS=1.")
     if flags.what == "times":
         times(flags.rows, flags.repeats)
     else:

@@ -27,17 +27,7 @@ def run_seed(seed: int, kinds: list[str], out: Path, etcd: bool | None = None) -
     out.mkdir(parents=True, exist_ok=True)
     private = why_unprivileged() is None
     with tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch, (out / "lab.log").open("w") as log:
-        command = [
-            "env",
-            "CHECKER_LAYERS=1",
-            "SLICEFARM_SECTORS=1",
-            sys.executable,
-            "-m",
-            "checker",
-            "lab",
-            "--seed",
-            str(seed),
-        ]
+        command = ["env", "CHECKER_LAYERS=1", sys.executable, "-m", "checker", "lab", "--seed", str(seed)]
         command += ["--kinds", ",".join(kinds)]
         command += ["--out", str(out.resolve()), "--scratch", scratch, *LEDGER_FLAGS[etcd]]
         command = [*PRIVATE, *command, "--private"] if private else command

@@ -1,19 +1,11 @@
 """How the leader treats a scan that is summed, and returned, in sectors."""
 
-import pytest
-
 from slicefarm.coordinator.core.costs import fewest_shares
-from slicefarm.model import sectors
 from slicefarm.model.messages.workers import Part
 from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings, worker_report
 
 ORDINARY = {"center": None, "flats": 20, "closing_flats": 10, "flats_last": True, "remove_rings": True}
 CLOSING = {f"flats/{index}" for index in range(10, 20)}
-
-
-@pytest.fixture(autouse=True)
-def _with_sectors(monkeypatch):
-    monkeypatch.setattr(sectors, "LEAST_COLUMNS", 512)
 
 
 def begun(lacking=CLOSING):

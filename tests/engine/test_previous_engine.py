@@ -46,8 +46,7 @@ def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine
     assert keeps_bytes(OLDER, plain, Sweep(row=1, centers=(30, 31)))
 
 
-def test_of_release_0_8_only_wide_scans_in_sectors_or_with_corrections_change(monkeypatch):
-    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 512)
+def test_of_release_0_8_only_wide_scans_in_sectors_or_with_corrections_change():
     narrow, wide = scan(remove_rings=True)[0], Phantom().settings
     assert keeps_bytes(PREVIOUS, narrow) and keeps_bytes(PREVIOUS, wide(tolerance=0))
     assert not keeps_bytes(PREVIOUS, wide()) and not keeps_bytes(PREVIOUS, wide(tolerance=0, remove_rings=True))

@@ -13,19 +13,13 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-7:34a151313a687b79"
+FINGERPRINT = "fourier-8:7ac8086bca0b0782"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 
 @pytest.mark.parametrize("instruction_set", instruction_sets())
 def test_the_fingerprint_is_pinned(instruction_set):
     assert fingerprint(instruction_set) == FINGERPRINT
-
-
-@pytest.mark.parametrize("instruction_set", instruction_sets())
-def test_with_sectors_it_is_another(instruction_set, monkeypatch):
-    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 512)
-    assert fingerprint(instruction_set) == "fourier-8:7ac8086bca0b0782"
 
 
 def without_cpu_features(program):

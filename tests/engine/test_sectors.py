@@ -31,11 +31,6 @@ ORDERS = {
 }
 
 
-@pytest.fixture(autouse=True)
-def with_sectors(monkeypatch):
-    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 512)
-
-
 @functools.cache
 def small(rows=1, **changes):
     phantom = Phantom(**{"sample": "pin", "rows": rows, "angles_deg": HALF - 30, "photons": 3000} | changes)

@@ -9,7 +9,6 @@ from slicefarm import Client
 from slicefarm.blobs.format import HEADER
 from slicefarm.blobs.forms import SECTORS_MAGIC
 from slicefarm.blobs.parts import Assembly, is_part
-from slicefarm.model import sectors
 from tests.system.farm import scan_path
 from tests.system.test_sectors import CLOSING, ORDINARY, scan_of
 from tests.waiting import eventually
@@ -18,9 +17,7 @@ FIRST_FRAMES = 230
 
 
 @pytest.fixture
-def start(start_farm, monkeypatch):
-    monkeypatch.setenv("SLICEFARM_SECTORS", "1")
-    monkeypatch.setattr(sectors, "LEAST_COLUMNS", 512)
+def start(start_farm):
     return lambda **plan: start_farm(link_mb_s=1, **plan)
 
 

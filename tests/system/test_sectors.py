@@ -9,7 +9,6 @@ import pytest
 
 from benchmarks.phantoms import Phantom
 from slicefarm import engine
-from slicefarm.model import sectors
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
 from tests.engine.scans import reader
@@ -23,9 +22,7 @@ CLOSING = [("flats", index) for index in range(5, 10)]
 
 
 @pytest.fixture
-def farm(start_farm, monkeypatch):
-    monkeypatch.setenv("SLICEFARM_SECTORS", "1")
-    monkeypatch.setattr(sectors, "LEAST_COLUMNS", 512)
+def farm(start_farm):
     return start_farm(workers=2)
 
 

@@ -8,7 +8,8 @@ from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import Stage, kestrel, settings
 from tests.worker.test_conveyor import compute_all, fetch_all, pack
 
-SETTINGS = kestrel()
+SETTINGS = kestrel(center_guess=100)
+"""So far from its centre that it is not summed in sectors."""
 SHARE = Windows(early=WINDOW_S * 1e9 / 64)
 
 

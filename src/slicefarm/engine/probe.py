@@ -1,6 +1,5 @@
 """A small reconstruction by which two machines can tell whether they compute the same bytes."""
 
-import math
 from typing import get_args
 
 import numpy as np
@@ -15,8 +14,8 @@ from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
-VERSION, WITH_SECTORS = "fourier-7", "fourier-8"
-"""Change them with anything that changes a slice's bytes, and `keeps_bytes` with them."""
+VERSION = "fourier-8"
+"""Change it with anything that changes a slice's bytes, and `keeps_bytes` with it."""
 PREVIOUS, OLDER = "fourier-7:34a151313a687b79", "fourier-6:34a151313a687b79"
 """The fingerprint of release 0.8.0, and that of 0.6.0 and 0.7.0."""
 
@@ -74,9 +73,8 @@ def fingerprint(instruction_set: str | None = None) -> str:
                 running.add(kind, frames[kind].astype(np.uint16))
             for row in range(ROWS):
                 digest.update(running.slice(row).tobytes())
-        if has_sectors := math.isfinite(sectors.LEAST_COLUMNS):
-            digest.update(_slice_of_sectors(threads).data)
-    return f"{WITH_SECTORS if has_sectors else VERSION}:{digest.hexdigest()}"
+        digest.update(_slice_of_sectors(threads).data)
+    return f"{VERSION}:{digest.hexdigest()}"
 
 
 def _slice_of_sectors(threads: Threads) -> np.ndarray:

@@ -3,7 +3,6 @@
 import functools
 import itertools
 import math
-import os
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -11,9 +10,8 @@ from msgspec.structs import replace
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
 
-LEAST_COLUMNS = 512 if os.environ.get("SLICEFARM_SECTORS") == "1" else math.inf
-"""Sectors cut an ordinary scan's tail to a fraction. They are off until the checker has tried them.
-To use them, set this variable to 1 for every node and for `reconstruct`. See journal/sectors.md."""
+LEAST_COLUMNS = 512
+"""Narrower slices are quick anyway, and keep the bytes of earlier releases."""
 LEAST_ANGLES, LEAST_TOLERANCE = 128, 5e-5
 """A finer tolerance is lost in single precision."""
 MOST_PASSES = 4.5

@@ -22,7 +22,7 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.access import load_access
 from slicefarm.detector.prepared import PreparedFrames
 from slicefarm.detector.report import Delivery, SendReport, summarise
-from slicefarm.detector.schedule import Share, schedule
+from slicefarm.detector.schedule import Exposure, Share, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.start import CommonStart
 from slicefarm.model.errors import invalid
@@ -70,12 +70,19 @@ def merged(workload: Workload, senders: Sequence[list[Sent]]) -> Sending:
     )
 
 
+def _exposures(settings: ScanSettings, flats_last: bool) -> list[Exposure]:
+    """Closing flats follow the projections."""
+    usual, opening = schedule(settings, Share(), flats_last), settings.flats - (settings.closing_flats or 0)
+    frames = sorted(usual, key=lambda each: each.kind == "flats" and each.frame >= opening)
+    return [frame._replace(due_s=turn.due_s) for frame, turn in zip(frames, usual, strict=True)]
+
+
 class _Detector:
     """This sender's share of some scans that have the same settings. As many as fit in memory are prepared at once."""
 
     def __init__(self, scans: list[Scan], share: Share, flats_last: bool, cores: int, memory_bytes: float) -> None:
         settings, self._scans, self._cores = scans[0].settings, scans, cores
-        self._exposures = schedule(settings, share, flats_last)
+        self._exposures = _exposures(settings, flats_last)[share.number :: share.count]
         if not self._exposures:
             raise invalid(f"{share.count} senders are too many for {settings.frames} frames.")
         share_bytes = len(self._exposures) * settings.frame_bytes

@@ -19,6 +19,7 @@ import msgspec
 import psutil
 
 from benchmarks.flags import chosen, flag, parser_for, run
+from benchmarks.machines.faults import Fault
 from benchmarks.observer import Observation, Watching, observe
 from benchmarks.sender import Sending, memory_for_frames, merged, send
 from benchmarks.verifier import Verdict, verify
@@ -40,6 +41,7 @@ class Cluster:
     workers: int = flag(4, "worker processes")
     tier_workers: int = flag(0, "how many of those are on the stores' side of the link")
     worker_cores: int | None = flag(None, "cores of each worker (default: an even share)", int)
+    node_cores: int | None = flag(None, "keep all nodes to so many cores, and the rest to the others", int)
     worker_memory_mb: float | None = flag(None, "for each worker's sums", float)
     stores: int = flag(LocalPlan.stores, "stores in the tier")
     coordinators: int = flag(LocalPlan.coordinators, "more than one needs etcd")
@@ -78,10 +80,13 @@ class Cluster:
                 prefetch_chunks=self.prefetch_chunks,
             ),
         )
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[: self.node_cores])
         with (
             tempfile.TemporaryDirectory(prefix="slicefarm-", dir=self.data_in) as folder,
             local_cluster(Path(folder), plan) as cluster,
         ):
+            os.sched_setaffinity(0, cores[self.node_cores or 0 :] or cores)
             yield cluster
 
     def __str__(self) -> str:
@@ -94,7 +99,7 @@ class Cluster:
         link = f"a relay caps the link at {self.link_mb_s:g} MB/s" if self.link_mb_s else "no cap on the link"
         return (
             f"{self.workers} workers ({self.tier_workers} in the tier) and {self.stores} stores on this machine, "
-            f"placement {self.placement}, "
+            f"{f'on {self.node_cores} cores, ' if self.node_cores else ''}placement {self.placement}, "
             f"data in {self.data_in} ({medium}), {link}{' for both directions' if self.shared_link else ''}"
         )
 
@@ -117,10 +122,10 @@ class Figures(msgspec.Struct, frozen=True):
 def _measure(flags: argparse.Namespace) -> Figures:
     workload, watching, setup = chosen(Workload, flags), chosen(Watching, flags), chosen(Cluster, flags)
     senders = flags.senders or math.ceil(workload.settings.frame_bytes * workload.fps / _BYTES_PER_S_A_SENDER)
-    cores = len(os.sched_getaffinity(0))
+    fault, cores = chosen(Fault, flags), len(every_core := os.sched_getaffinity(0))
     sender_means = max(1, cores // senders), memory_for_frames(flags.memory_gb) / senders
     with setup.running(watching.gups) as cluster:
-        start = CommonStart(senders + 1)
+        start = CommonStart(senders + 1 + bool(fault.fault))
         check = functools.partial(verify, cluster, workload, Share(), cores, watching.delete, math.inf)
         jobs: list[Callable[[], Any]] = [
             functools.partial(observe, cluster, workload, watching, start),
@@ -129,18 +134,16 @@ def _measure(flags: argparse.Namespace) -> Figures:
                 for n in range(senders)
             ),
         ]
-        if watching.delete:  # The verifier must see each scan before it goes.
-            jobs.append(check)
-            observation, *sent, verdict = run_in_children(jobs)
-        else:
-            observation, *sent = run_in_children(jobs)
-            verdict = check()
+        jobs += [functools.partial(fault.strike_here, cluster, workload.series[0], start)] * bool(fault.fault)
+        observation, *rest = run_in_children(jobs + [check] * watching.delete)  # It must see each scan before it goes.
+        os.sched_setaffinity(0, every_core)
+        sent, verdict = rest[:senders], rest[-1] if watching.delete else check()
     cap = f", each worker capped at {watching.gups:g} GUPS" if watching.gups else ""
-    return Figures(str(workload), f"{setup}{cap}", merged(workload, sent), observation, verdict)
+    return Figures(str(workload), f"{setup}{cap}{fault}", merged(workload, sent), observation, verdict)
 
 
 if __name__ == "__main__":
-    parser = parser_for(__doc__, Workload, Cluster, Watching)
+    parser = parser_for(__doc__, Workload, Cluster, Watching, Fault)
     parser.add_argument("--senders", type=int, help="sender processes (default: one for each 300 MB/s)")
     parser.add_argument(
         "--memory-gb", type=float, help="for all senders' prepared frames (default: half of what is free)"

@@ -76,10 +76,14 @@ class Workload:
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
     tolerance: float = flag(DEFAULT_TOLERANCE, "of the rounding of slices; 0 is none")
-    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 500 has margins of 55 rows")
+    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 55 has margins of 20 rows")
+    ordinary: bool = flag(False, "remove rings, send half of the flats last as closing flats, and give no centre")
+    off_middle: float | None = flag(None, "columns from the detector's middle to the axis (default: 0.8%%)", float)
+    turn_deg: float = flag(180.0, "what the angles cover; 360 is a full turn")
+    passes: int = flag(1, "take the angles in so many interlaced passes")
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
-    find_center: bool = flag(False, "give no centre, which also gives a cold tail")
+    find_center: bool = flag(False, "give no centre")
     rerun: bool = flag(False, "once a scan is complete, time a re-run of it with another centre")
     deadline_s: float = flag(60.0, "the tail that each scan asks for; raise it if a backlog is refused")
     scans: int = flag(1, "how many scans to stream")
@@ -90,8 +94,8 @@ class Workload:
 
     def __post_init__(self) -> None:
         scan_path(f"{self.name}-{self.scans}")
-        if self.scans < 1 or self.seed < 0:
-            raise invalid("--scans must be 1 or more, and --seed 0 or more.")
+        if min(self.scans, self.passes) < 1 or self.seed < 0:
+            raise invalid("--scans and --passes must be 1 or more, and --seed 0 or more.")
         if self.period_s is not None and not self.period_s >= 0:
             raise invalid("--period-s must be 0 or more.")
         self.series  # noqa: B018 (building the settings checks them)
@@ -104,7 +108,13 @@ class Workload:
     def scaled(self, rows: int, columns: int, angles: int, fps: float) -> ScanSettings:
         columns, angles, flats, darks = (math.ceil(n * self.scale) for n in (columns, angles, self.flats, self.darks))
         settings = synthetic_settings(rows, columns, angles, flats, darks, fps * self.scale, self.deadline_s)
-        return settings.changed({"tolerance": self.tolerance})
+        order = sorted(range(angles), key=lambda number: number % self.passes)
+        recipe = {"tolerance": self.tolerance, "angles_deg": tuple(self.turn_deg * k / angles for k in order)}
+        if self.off_middle is not None:
+            recipe["center"] = (columns - 1) / 2 + self.off_middle * self.scale
+        if self.ordinary:
+            recipe |= {"remove_rings": True, "closing_flats": flats // 2, "flats_last": True}
+        return settings.changed(recipe)
 
     @functools.cached_property
     def series(self) -> list[Scan]:
@@ -122,7 +132,7 @@ class Workload:
                 self.seed + (0 if self.same_noise else n),
                 n * period_s,
                 self.settings,
-                self.find_center,
+                self.find_center or self.ordinary,
             )
             for n in range(self.scans)
         ]
@@ -131,7 +141,7 @@ class Workload:
     def computable_s(self) -> float:
         """When computing can begin, from the start: once the flats and a projection are due."""
         first = self.series[0].settings
-        return last_due_s(first) if self.flats_last or self.find_center else (first.darks + first.flats) / first.fps
+        return last_due_s(first) if self.flats_last else (first.darks + first.flats) / first.fps
 
     def __str__(self) -> str:
         scaled = [f"scaled by {self.scale:g}"] * (self.scale != 1)
@@ -140,7 +150,9 @@ class Workload:
         traits = [
             f"{self.scans} x ({self.angles} x {self.rows} x {self.columns}) at {self.fps:g} frames/s",
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
-            "flats last" if self.flats_last else "flats first",
+            "flats last" if self.flats_last else "ordinary" if self.ordinary else "flats first",
+            *[f"{self.turn_deg:g} degrees in {self.passes} passes"] * ((self.turn_deg, self.passes) != (180, 1)),
+            *[f"phase retrieval with margins of {self.settings.margin_rows} rows"] * bool(self.paganin),
             f"slices rounded to {self.tolerance:g}" if self.tolerance else "slices unrounded",
             *["no centre given"] * self.find_center,
             *scaled,

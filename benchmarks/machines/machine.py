@@ -120,8 +120,7 @@ class _Machine:
         verdicts = [part.verdict for part in parts.values() if part.verdict]
         wrong = [name for verdict in verdicts for name in verdict.wrong_slices]
         samples = {host: part.samples for host, part in parts.items()}
-        cluster = str(layout)
-        cluster += f"; {fault.fault} one {fault.victim} at {fault.fault_at_s:+g} s" if fault.fault else ""
+        cluster = f"{layout}{fault}"
         every = self._watching.read_every
         compared = "bytes" if every == 1 else f"published digests, and one in {every} by its bytes"
         assert self._part.observed

@@ -23,6 +23,17 @@ _FAULTS = {
     for fault in ("kill", "pause")
     for victim in ("worker", "store", "coordinator")
 } | {"slow-worker": "--fault slow --fault-at-s -3"}
+_SERIES = "--scans 10 --period-s 35 --readers 16 --delete --read-every 8"
+_ORDINARY = "--ordinary --off-middle 20"
+_ORDINARY_VARIANTS = {
+    "": "",
+    "-full-turn": "--turn-deg 360",
+    "-phase": "--paganin 55",
+    "-interlaced": "--passes 4",
+    "-few-angles": "--angles 1500 --columns 2448 --rows 1400",
+    "-series": _SERIES,
+    "-rerun": "--rerun",
+} | {f"-{name}": flags for name, flags in _FAULTS.items()}
 _DASK_VARIANTS = {
     "": "",
     "-unrounded": "--tolerance 0",
@@ -36,10 +47,11 @@ def _cases() -> dict[str, str]:
         "cold": f"{_OURS} --flats-last",
         "no-center-rerun": f"{_OURS} --find-center --rerun",
         "plain": f"{_OURS} --plain",
-        "series": f"{_OURS} --scans 10 --period-s 35 --readers 16 --delete --read-every 8",
+        "series": f"{_OURS} {_SERIES}",
         "beamlines": f"{_OURS} --beamlines 1 --deadline-s 600",
         "lost-share": f"{_OURS} --gups 10 --scans 12 --period-s 39 --delete",
     }
+    cases |= {f"ordinary{suffix}": f"{_OURS} {_ORDINARY} {flags}" for suffix, flags in _ORDINARY_VARIANTS.items()}
     for placement in ("tier", "nodes"):
         ours, dask = f"{_OURS} --placement {placement}", f"{_DASK} --placement {placement}"
         cases |= {f"{placement}-unrounded": f"{ours} --tolerance 0"}

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import typer
 
-from slicefarm.cli import access, bridges, export, manage, nodes, reruns, scans, upgrades, upkeep
+from slicefarm.cli import access, bridges, export, manage, nodes, reruns, scans, upgrades, upkeep, watch
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -18,7 +18,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,  # Rich tracebacks can show locals, which hold the secret.
 )
 _PANELS: dict[str, list[Any]] = {
-    "Starting and sending": [scans.demo, nodes.up, scans.simulate, scans.submit, scans.reconstruct],
+    "Starting and sending": [scans.demo, nodes.up, scans.simulate, scans.submit, watch.watch, scans.reconstruct],
     "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export],
     "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, upkeep.archive],
     "Upgrading": [upgrades.versions, upgrades.finalize],

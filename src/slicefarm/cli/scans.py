@@ -2,6 +2,7 @@
 
 import os
 import time
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -20,6 +21,7 @@ from slicefarm.model.scan import MAX_ANGLES, FrameKind, ScanSettings
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient, Reuse
+    from slicefarm.sources.files import Choices
     from slicefarm.sources.files.growing import GrowingScan
 
 _SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
@@ -32,7 +34,7 @@ _File = Annotated[
 ]
 
 
-def _file_flags(
+def file_flags(
     entry: Annotated[
         str | None, option(_PARTS, "Which scan of a NeXus file that holds several.", metavar="NAME")
     ] = None,
@@ -87,6 +89,38 @@ def _file_flags(
     return locals()
 
 
+@dataclass(frozen=True)
+class Sending:
+    reuse: "Reuse"
+    references: dict[FrameKind, int | None]
+    quiet_s: float
+
+    def choices(self, flags: dict[str, Any], recipe: dict[str, Any], metadata: ScanMetadata) -> "Choices":
+        from slicefarm.sources.files import Choices
+
+        if "center" in recipe and self.reuse.center_from:
+            raise invalid("Give only one of --center and --center-from.")
+        return Choices(**recipe, **flags, metadata=metadata, reused=frozenset(self.reuse.lenders))
+
+    def plan(self, choices: "Choices") -> dict[FrameKind, int]:
+        numbers: dict[FrameKind, int | None] = {"projections": choices.planned, **self.references}
+        return {kind: number for kind, number in numbers.items() if number is not None}
+
+
+def sending_flags(
+    center_from: Annotated[str | None, option(_REUSE, "Use that scan's centre.", metavar="GROUP/NAME")] = None,
+    flats_from: Annotated[str | None, option(_REUSE, "Use that scan's flats.", metavar="GROUP/NAME")] = None,
+    darks_from: Annotated[str | None, option(_REUSE, "Use that scan's darks.", metavar="GROUP/NAME")] = None,
+    planned_flats: Annotated[int | None, option(_GROWING, "How many flats in all.", min=0, max=MAX_ANGLES)] = None,
+    planned_darks: Annotated[int | None, option(_GROWING, "How many darks in all.", min=0, max=MAX_ANGLES)] = None,
+    quiet_s: Annotated[float, option(_GROWING, "A writer that is silent for this long has ended.", min=1)] = 60,
+) -> Sending:
+    from slicefarm.client import Reuse
+
+    reuse = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
+    return Sending(reuse, {"flats": planned_flats, "darks": planned_darks}, quiet_s)
+
+
 def demo(
     picture: Annotated[Path, typer.Option(help="Where to save the picture.")] = Path("slicefarm-demo.png"),
 ) -> None:
@@ -96,7 +130,7 @@ def demo(
     run_demo(picture)
 
 
-@takes(flags=_file_flags, metadata=metadata_flag, recipe=recipe_flags(lists=True))
+@takes(flags=file_flags, metadata=metadata_flag, recipe=recipe_flags(lists=True))
 def reconstruct(
     flags: dict[str, Any],
     metadata: ScanMetadata,
@@ -140,9 +174,10 @@ def reconstruct(
             Reconstruction(file, source, pool, out).sweep(sweep, listed, recipe.get("center"), sweep_width, sweep_step)
 
 
-@takes(flags=_file_flags, metadata=metadata_flag, recipe=recipe_flags())
+@takes(flags=file_flags, sending=sending_flags, metadata=metadata_flag, recipe=recipe_flags())
 def submit(
     flags: dict[str, Any],
+    sending: Sending,
     metadata: ScanMetadata,
     recipe: dict[str, Any],
     file: _File,
@@ -150,34 +185,18 @@ def submit(
     scan: Annotated[str, typer.Option(metavar="GROUP/NAME", help="The name for the scan.")],
     patience_s: PatienceS = 60,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only ask whether it would be accepted now.")] = False,
-    center_from: Annotated[str | None, option(_REUSE, "Use that scan's centre.", metavar="GROUP/NAME")] = None,
-    flats_from: Annotated[str | None, option(_REUSE, "Use that scan's flats.", metavar="GROUP/NAME")] = None,
-    darks_from: Annotated[str | None, option(_REUSE, "Use that scan's darks.", metavar="GROUP/NAME")] = None,
     following: Annotated[bool, option(_GROWING, "Send each frame as soon as it is written.", "--follow")] = False,
-    planned_flats: Annotated[int | None, option(_GROWING, "How many flats in all.", min=0, max=MAX_ANGLES)] = None,
-    planned_darks: Annotated[int | None, option(_GROWING, "How many darks in all.", min=0, max=MAX_ANGLES)] = None,
-    quiet_s: Annotated[float, option(_GROWING, "A writer that is silent for this long has ended.", min=1)] = 60,
 ) -> None:
     """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again.
 
     Without --center, the cluster searches for the centre.
     """
     from slicefarm.cli.progress import follow, progress_bars
-    from slicefarm.client import Reuse
     from slicefarm.detector.submission import declared_settings, reuse_for, send_file, vet_frames
-    from slicefarm.sources.files import Choices, open_scan
+    from slicefarm.sources.files import open_scan
     from slicefarm.sources.files.growing import GrowingScan
 
-    if "center" in recipe and center_from:
-        raise invalid("Give only one of --center and --center-from.")
-    asked = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
-    choices = Choices(**recipe, **flags, metadata=metadata, reused=frozenset(asked.lenders))
-    numbers: dict[FrameKind, int | None] = {
-        "projections": choices.planned,
-        "flats": planned_flats,
-        "darks": planned_darks,
-    }
-    plan = {kind: number for kind, number in numbers.items() if number is not None}
+    choices, asked = sending.choices(flags, recipe, metadata), sending.reuse
     if following and (dry_run or choices.stopped_early):
         raise invalid("--dry-run and --stopped-early are for finished files. Leave out --follow.")
     if following:
@@ -185,12 +204,12 @@ def submit(
             cluster=cluster,
             patience_s=patience_s,
             scan=scan,
-            growing=GrowingScan(file, choices, plan),
+            growing=GrowingScan(file, choices, sending.plan(choices)),
             reuse=asked,
-            quiet_s=quiet_s,
+            quiet_s=sending.quiet_s,
         )
         return
-    if plan:
+    if sending.plan(choices).keys() - {"projections"}:
         raise invalid("A plan is for a file that is still being written. Add --follow.")
 
     @connected

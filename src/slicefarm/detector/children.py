@@ -7,6 +7,7 @@ import signal
 import threading
 from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection, wait
+from multiprocessing.context import ForkContext, SpawnContext
 from multiprocessing.process import BaseProcess
 from typing import Any, TypeVar, cast
 
@@ -23,33 +24,42 @@ def run_in_children(jobs: Sequence[Callable[[], T]], in_background: bool = False
 
     A process pool offers neither, and cannot pass a barrier to a job.
     """
-    results: dict[object, T] = {}
-    receivers = []
+    results: dict[Child, T] = {}
+    children = []
     with contextlib.ExitStack() as cleanup:
         for job in jobs:
-            receiver, sender = SPAWN.Pipe(duplex=False)
-            receivers.append(cleanup.enter_context(receiver))
-            with sender:
-                child = SPAWN.Process(target=_run, args=(job, sender))
-                child.start()
-            if in_background and child.pid:
-                os.setpriority(os.PRIO_PROCESS, child.pid, _LOWEST_PRIORITY)
-            cleanup.callback(child.join)
-            cleanup.callback(child.kill)
-        while waiting := [receiver for receiver in receivers if receiver not in results]:
-            for ready in wait(waiting):
-                results[ready] = _receive(cast(Connection, ready))
-    return [results[receiver] for receiver in receivers]
+            children.append(child := cleanup.enter_context(contextlib.closing(Child(job))))
+            if in_background and child.process.pid:
+                os.setpriority(os.PRIO_PROCESS, child.process.pid, _LOWEST_PRIORITY)
+        while waiting := [child for child in children if child not in results]:
+            ready = wait([child.receiver for child in waiting])
+            results |= {child: child.result() for child in waiting if child.receiver in ready}
+    return [results[child] for child in children]
 
 
-def _receive(receiver: Connection) -> Any:
-    try:
-        result = receiver.recv()
-    except EOFError:
-        raise Problem(500, "child_died", "A child process died. Is this machine short of memory?") from None
-    if isinstance(result, Problem):
-        raise result
-    return result
+class Child:
+    """One job's process. It ends when this one does."""
+
+    def __init__(self, job: Callable[[], object], context: SpawnContext | ForkContext = SPAWN) -> None:
+        self.receiver, sender = context.Pipe(duplex=False)
+        with sender:
+            self.process = context.Process(target=_run, args=(job, sender))
+            self.process.start()
+
+    def result(self) -> Any:
+        try:
+            result = self.receiver.recv()
+        except EOFError:
+            raise Problem(500, "child_died", "A child process died. Is this machine short of memory?") from None
+        if isinstance(result, Problem):
+            raise result
+        return result
+
+    def close(self) -> None:
+        self.process.kill()
+        self.process.join()
+        self.process.close()
+        self.receiver.close()
 
 
 def _run(job: Callable[[], object], sender: Connection) -> None:

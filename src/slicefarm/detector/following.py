@@ -78,10 +78,12 @@ class Follower:
                 return await self._follow(planned)
         with open_scan(self._path, self._growing.choices) as source:
             await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
-            settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S))
-            await send_rounds(
-                self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse
-            )
+            return await self.send_finished(source)
+
+    async def send_finished(self, source: FileScan) -> ScanSettings:
+        """It carries on with a scan that was begun while the file was being written."""
+        settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S))
+        await send_rounds(self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse)
         return settings
 
     async def _plan(self) -> FileScan | None:

@@ -19,6 +19,7 @@ from pathlib import Path
 
 import msgspec
 
+from slicefarm.export.formats import format_of
 from slicefarm.export.formats.tiff import METADATA_FOLDER
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.metadata import GreyRange, Metadata, Request
@@ -209,6 +210,15 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | Non
     if metadata.request != request:
         raise in_the_way(out, f"is an export {metadata.request.unlike(request)}")
     return metadata
+
+
+def is_export_of(scan_id: str, out: Path) -> bool:
+    """Whether it is a whole one with no draft left. Its pixels are not read."""
+    out = out.expanduser()
+    with contextlib.suppress(OSError, LookupError, TypeError, msgspec.DecodeError):
+        has_draft = exists(out.with_name(f"{out.name}.{_UNFINISHED}")) or exists(out / _UNFINISHED)
+        return not has_draft and format_of(out).read_metadata(out).request.scan_id == scan_id
+    return False
 
 
 def unchanged(out: Path, metadata: Metadata, kind: type[Volume]) -> Metadata:

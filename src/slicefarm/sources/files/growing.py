@@ -27,7 +27,7 @@ from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import DatasetStack
 from slicefarm.sources.files.opening import Opening
 from slicefarm.sources.files.places import places_of
-from slicefarm.sources.files.plans import planned_projections, unlike
+from slicefarm.sources.files.plans import NEARLY_HALF_A_TURN_DEG, planned_projections, unlike
 from slicefarm.sources.files.settling import Counting, SettledTiffs, Stamp, Succession, is_locked, stamp_of, stamps_in
 from slicefarm.sources.source import Pixels, read_frame
 
@@ -135,6 +135,19 @@ class GrowingScan:
         if is_open or is_short:
             return Survey(self.stamps, lack=_OPEN if is_open else "It has fewer frames than were planned.")
         return Survey(self.stamps, has_ended=not is_dir(self.path) and bool(count or self._was_followable))
+
+    def is_whole(self) -> bool:
+        """Whether the files are closed, and hold a scan that lacks nothing, as far as they or the user say."""
+        with contextlib.suppress(Problem), self._look() as look:
+            references = (kind for kind in self._kinds if kind != "projections")
+            if look.has_a_writer or is_locked(self.path):
+                return False
+            if any(len(list(filter(None, look.frames(kind)))) < self._planned(look, kind) for kind in references):
+                return False
+            scan = look.opening.scan(look.contents, replace(self.choices, stopped_early=False)).settings
+            covers = np.ptp(scan.first_volume.angles_deg) > NEARLY_HALF_A_TURN_DEG
+            return bool(look.contents.recorded() or (covers and not scan.lost_frames and not scan.blank_projections))
+        return False
 
     @property
     def _kinds(self) -> list[FrameKind]:

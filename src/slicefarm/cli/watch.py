@@ -1,0 +1,162 @@
+"""The command that takes scans from a folder to their exports, unattended."""
+
+import fnmatch
+import glob
+import hashlib
+from dataclasses import dataclass
+from pathlib import Path, PurePath
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from slicefarm.cli.connecting import Cluster, PatienceS, connected
+from slicefarm.cli.flags import metadata_flag, recipe_flags, takes
+from slicefarm.cli.reports import printable
+from slicefarm.cli.scans import Sending, file_flags, sending_flags
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.metadata import ScanMetadata
+from slicefarm.model.paths import is_dir
+from slicefarm.model.scan import MAX_NAME_LENGTH, scan_name
+from slicefarm.net.event_loop import run_loop
+
+if TYPE_CHECKING:
+    from slicefarm.client import AsyncClient
+    from slicefarm.detector.watching import Phase
+
+_NAME = "{name}"
+_LONGEST_NAME = MAX_NAME_LENGTH - len("~999")
+
+
+@dataclass(frozen=True)
+class _Exports:
+    folder: Path
+    templates: list[str]
+    bits: int
+
+    def check(self) -> None:
+        from slicefarm.export.formats import format_of
+
+        if self.bits not in (8, 16, 32):
+            raise invalid(f"An export has 8, 16 or 32 bits, not {self.bits}.")
+        for template in self.templates:
+            if _NAME not in template:
+                raise invalid(f"--export {template} would be the same for all scans. Put {_NAME} in it.")
+            format_of(Path(template))
+            if self._inside(template)[:1] in [(_NAME + suffix,) for suffix in ("", ".h5", ".hdf5", ".hdf")]:
+                raise invalid(f"--export {template} could be taken for a scan. Give the exports a folder of their own.")
+
+    def hold(self, path: Path) -> bool:
+        """Whether it is an export or its draft, is inside one, or is a folder for them."""
+        own = [part.removesuffix(".unfinished") for part in path.relative_to(self.folder).parts]
+        patterns = ([glob.escape(part).replace(_NAME, "*") for part in self._inside(one)] for one in self.templates)
+        return any(parts and all(map(fnmatch.fnmatch, own, parts)) for parts in patterns)
+
+    def _inside(self, template: str) -> tuple[str, ...]:
+        """Its path from the watched folder, if it is in there."""
+        out, folder = Path(template).expanduser().resolve(), self.folder.resolve()
+        return out.relative_to(folder).parts if out.is_relative_to(folder) else ()
+
+    async def write(self, client: "AsyncClient", scan: str) -> list[str]:
+        from slicefarm.export import export_slices_async
+        from slicefarm.export.draft import is_export_of
+
+        paths = [template.replace(_NAME, scan.partition("/")[2]) for template in self.templates]
+        for out in map(Path, paths):
+            if not is_export_of((await client.recipe(scan)).id, out):
+                await export_slices_async(client, scan, out, self.bits)
+        return paths
+
+
+@takes(flags=file_flags, sending=sending_flags, metadata=metadata_flag, recipe=recipe_flags())
+def watch(
+    flags: dict[str, Any],
+    sending: Sending,
+    metadata: ScanMetadata,
+    recipe: dict[str, Any],
+    folder: Annotated[Path, typer.Argument(metavar="DIR", help="Where the detector writes its scans.")],
+    cluster: Cluster,
+    group: Annotated[str, typer.Option(help="The scans' group. Each is named after its file or folder.")],
+    export: Annotated[
+        list[str] | None,
+        typer.Option(metavar="OUT", help="Export each result, as in 'out/{name}.h5'. Repeat for more."),
+    ] = None,
+    bits: Annotated[int, typer.Option(metavar="8|16|32", help="Of the exports. 32 is float.")] = 32,
+    match: Annotated[str, typer.Option(metavar="PATTERN", help="Only these, such as 'rock_*' or '*/*.nx'.")] = "*",
+    jobs: Annotated[int, typer.Option(min=1, max=64, help="How many finished scans to send at once.")] = 4,
+    once: Annotated[bool, typer.Option("--once", help="Stop when no scan is left. Exit with 1 if any failed.")] = False,
+    patience_s: PatienceS = 60,
+) -> None:
+    """Send each scan that is or appears in DIR, while it is being written if that can be done, and export its result.
+
+    It runs until it is stopped. Start it again at any time: no scan is lost or sent twice.
+    """
+    import slicefarm.export  # noqa: F401  (Once, and not in every child.)
+    from slicefarm.client import AsyncClient
+    from slicefarm.detector.unattended import Unattended
+    from slicefarm.detector.watching import Watcher
+    from slicefarm.sources.files.growing import GrowingScan
+
+    choices, exports = sending.choices(flags, recipe, metadata), _Exports(folder, export or [], bits)
+    if not is_dir(folder):
+        raise invalid(f"There is no folder {folder}.")
+    if choices.angle_range and not choices.planned:
+        raise invalid("A range fits any number of projections. Say how many each scan has, as in --planned 1800.")
+    parts = PurePath(match).parts
+    if not parts or match.startswith("/") or any(part == ".." or "**" in part for part in parts):
+        raise invalid(f"--match is {match!r}. Give a pattern for names inside DIR, such as 'rock_*' or '*/*.nx'.")
+    exports.check()
+    _require_group(cluster=cluster, patience_s=patience_s, group=group)
+    shared = {Path(name.partition("::")[0]).resolve() for name in flags.values() if isinstance(name, str)}
+
+    async def attempt(path: Path, phase: "Phase") -> str | None:
+        growing = GrowingScan(path, choices, sending.plan(choices))
+        async with AsyncClient.from_file(cluster, patience_s) as client:
+            name = scan_name(group, _name_of(path, folder))
+            scan = await Unattended(client, name, growing, sending.reuse, sending.quiet_s).send(phase)
+            return scan and await _finish(client, scan, exports)
+
+    typer.echo(f"Watching {printable(str(folder))}.", err=True)
+    watcher = Watcher(
+        folder,
+        match,
+        lambda path, phase: run_loop(attempt(path, phase)),
+        _tell,
+        lambda path: path.resolve() in shared or exports.hold(path),
+        sending.quiet_s,
+        jobs,
+    )
+    if failures := watcher.run(once):
+        raise invalid(f"{failures} of the scans in {folder} failed.")
+
+
+@connected
+async def _require_group(client: "AsyncClient", group: str) -> None:
+    scan_name(group, "any")
+    await client.scans(group, limit=1)
+
+
+async def _finish(client: "AsyncClient", scan: str, exports: _Exports) -> str:
+    try:
+        status = await client.wait(scan)
+    except Problem as problem:
+        if problem.code not in ("deleted", "cancelled"):
+            raise
+        return f"{scan} was {problem.code}, and is not sent again."
+    paths = await exports.write(client, scan)
+    lines = [f"{scan} is complete, and exported to {' and '.join(paths)}." if paths else f"{scan} is complete."]
+    return "\n  Warning: ".join(map(printable, lines + status.warnings))
+
+
+def _name_of(path: Path, folder: Path) -> str:
+    """A name that must be cut gets a digest of the whole, so that it stays its own."""
+    inside = path.relative_to(folder)
+    name = "-".join((inside if is_dir(path) else inside.with_suffix("")).parts).removesuffix("_master")
+    plain = "".join(letter if letter.isprintable() and letter != "\\" else "_" for letter in name) or "_"
+    digest = hashlib.sha256(name.encode(errors="replace")).hexdigest()[:8]
+    return plain if len(plain) <= _LONGEST_NAME else f"{plain[: _LONGEST_NAME - 9]}-{digest}"
+
+
+def _tell(path: Path, outcome: str | Problem) -> None:
+    has_failed = isinstance(outcome, Problem)
+    text = f"Error: {printable(f'{path}: {outcome}')}" if has_failed else f"{printable(str(path))}: {outcome}"
+    typer.echo(text, err=has_failed)

@@ -1,0 +1,118 @@
+"""`watch` takes each scan in a folder to its export, once."""
+
+import contextlib
+import itertools
+import json
+import secrets
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+
+from tests.sources.scan_files import dxchange
+from tests.system import writers
+from tests.system.commands import refusal, slicefarm, succeeds
+from tests.system.farm import scan_path
+from tests.waiting import eventually
+
+
+class Watch:
+    def __init__(self, farm, root):
+        self.farm, self.folder, self.group = farm, root / "visit", f"w{secrets.token_hex(4)}"
+        self.out = self.folder / "out"
+        self.folder.mkdir()
+        self.flags = ["watch", self.folder, "--group", self.group, "--cluster", farm.file, "--center", 15.5]
+        self.flags += ["--export", self.out / "{name}.h5"]
+
+    def write(self, name, seed):
+        projections = writers.FRAMES["projections"] + np.uint16(seed)
+        parts = {"data_white": writers.FRAMES["flats"], "data_dark": writers.FRAMES["darks"]}
+        about = {"measurement/sample/name": f"rock {seed}"}
+        return dxchange(self.folder / name, about, data=projections, theta=(writers.ANGLES, "deg"), **parts)
+
+    @contextlib.contextmanager
+    def running(self, *flags):
+        with subprocess.Popen(["slicefarm", *map(str, [*self.flags, "--quiet-s", 300, *flags])]) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+    def once(self, *flags):
+        return slicefarm(*self.flags, "--once", "--quiet-s", 3, *flags)
+
+    def scans(self):
+        listed = self.farm.ask("GET", f"/v1/scans/{self.group}").json()["scans"]
+        return {scan["name"].partition("/")[2]: scan["state"] for scan in listed}
+
+    def until_saved(self, name, frames):
+        path = scan_path(f"{self.group}/{name}")
+        eventually(lambda: self.farm.ask("GET", path).json().get("saved_frames", 0) >= frames, patience_s=120)
+
+    def has_exported(self, path, name, *flags):
+        succeeds("reconstruct", path, "--center", 15.5, "--out", own := self.folder.with_name("own.npy"), *flags)
+        with h5py.File(self.out / f"{name}.h5") as file:
+            return np.array_equal(file["exchange/data"], np.load(own))
+
+
+@pytest.fixture
+def watch(farm, tmp_path):
+    return Watch(farm, tmp_path)
+
+
+def test_each_file_gets_one_scan_and_one_export_and_a_bad_one_stops_no_other(watch):
+    watch.write("a.h5", 1), watch.write(".hidden.h5", 2), watch.write("flats.h5", 3), watch.write("b c.nx", 4)
+    (watch.folder / "bad.h5").write_text("no scan")
+    first = watch.once()
+    assert first.returncode == 1 and "bad.h5 is not an HDF5 file" in first.stderr and "Traceback" not in first.stderr
+    assert watch.scans() == {"a": "complete", "b c": "complete"}
+    with h5py.File(watch.out / "b c.h5") as file:
+        about = json.loads(file["process/export/record"][()])["scan"]
+    assert about == {"sample": "rock 4", "source_file": str(watch.folder / "b c.nx")}
+
+    (watch.folder / "bad.h5").unlink(), (watch.folder / "b c.nx").touch()
+    replaced = watch.write("a.h5", 5)
+    assert watch.once().returncode == 0
+    assert watch.scans() == dict.fromkeys(["a", "a~2", "b c"], "complete")
+    assert watch.has_exported(replaced, "a~2")
+
+    watch.farm.ask("DELETE", scan_path(f"{watch.group}/a~2"))
+    assert "a~2 was deleted, and is not sent again" in watch.once().stdout
+    assert sorted(path.name for path in watch.out.iterdir()) == ["a.h5", "a~2.h5", "b c.h5"]
+
+
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_a_scan_is_followed_through_a_kill(watch, is_folder):
+    path = watch.folder / ("rock" if is_folder else "rock.h5")
+    angles = ["--angle-range", 0, 172.8, "--planned", 25] * is_folder
+    flags = [*angles, "--planned-flats", 4, "--match", "rock*"]
+    with contextlib.closing((writers.tiffs if is_folder else writers.tomoscan)(path)) as writer:
+        with watch.running(*flags):
+            list(itertools.islice(writer, 12))
+            watch.until_saved("rock", 8)
+        with watch.running(*flags):
+            list(itertools.islice(writer, 12))
+            watch.until_saved("rock", 20)
+            list(writer)
+            eventually((watch.out / "rock.h5").exists, patience_s=120)
+    assert watch.once(*flags).returncode == 0
+    assert watch.scans() == {"rock": "complete"}
+    assert watch.has_exported(path, "rock", *angles)
+
+
+def test_a_scan_that_leaves_its_plan_is_sent_again_as_it_ended(watch):
+    writer = writers.tomoscan(path := watch.folder / "rock.h5", theta=writers.ANGLES + 1)
+    with contextlib.closing(writer), watch.running():
+        list(itertools.islice(writer, 12))
+        watch.until_saved("rock", 8)
+        list(writer)
+        eventually((watch.out / "rock~2.h5").exists, patience_s=120)
+    assert watch.scans() == {"rock": "cancelled", "rock~2": "complete"}
+    assert watch.has_exported(path, "rock~2")
+
+
+def test_flags_that_could_never_work_are_refused_at_the_start(watch):
+    assert "Put {name} in it" in refusal(*watch.flags, "--export", "all.h5")
+    assert "taken for a scan" in refusal(*watch.flags, "--export", watch.folder / "{name}.h5")
+    assert "--planned" in refusal(*watch.flags, "--angle-range", 0, 180)

@@ -122,6 +122,8 @@ class AreaDetector:
 
 
 def _variable(name: str, value: float | str) -> Value:
+    if name.endswith(("PVName", "PVPrefix")):
+        return NTScalar("s").wrap(value)
     if isinstance(value, str):
         choices = _CHOICES.get(name, MODES)
         return NTEnum().wrap({"index": choices.index(value), "choices": choices})

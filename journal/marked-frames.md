@@ -62,8 +62,21 @@ runs on, which can only withhold it. And `--pause-s`, which has no default now, 
 A series is flats or darks if it has the place and the length that the options give. The place alone is not enough: one still of the sample moves every series by one.
 If darks and flats are equally many, the series before the projections must be exactly those of `--order`.
 
-A stricter rule was considered, which also refuses flats that are taken twice in a row. It would catch a test exposure of just the flats' length in just their place. But that stream is
-the same as a retake, the options do say what is in that place, and one such exposure without any flats before it would pass all the same. So it is a limit, and the scan's warnings name the series.
+At first the later of two series of the flats' length was used, with a warning. That was a guess. "Flats, then a still of the sample" and "flats, then a retake" are the same messages, and need different answers.
+So any spare series of such a length now has the whole lead set aside, and `--retakes` is the user's word that the later one is right. Setting aside only the kind in doubt would send a scan with a dark level of zero.
+
+Two cases are left, and each has a twin.
+
+- **A still in place of the flats, with no true flats beside it.** No field of Stream V2 says where the sample is, so the messages differ only in their pixels. A count is the beam times the sample's transmission, and
+  [only the product is measured](limits-of-the-inputs.md#frames-with-a-wrong-label). Even a series that equals the first projection is sound if the view is empty at that angle. A rule that refuses the one stream refuses the other,
+  which is just what the options describe. `test_a_still_that_is_taken_in_place_of_the_flats_gives_the_very_messages_of_a_sound_scan` builds the pair.
+- **A still in place of the closing flats, with the true ones later.** Until they come, the stream is that of the first case, and they may come at any time. So a scan that ever completes cannot wait for them. The bridge names the scan once they do come.
+
+## A step that is edited under an MCS
+
+Any `RotationStep` within a factor of two used to pass for tomoscan's rounding. The MCS class writes `round(step / MRES) * MRES` back just before the projections, and `MRES` is none of tomoscan's variables.
+So among those, an edit from 3 to 2.99 has a twin, which is a motor with steps of 0.13. The bridge now follows `RotationPVName` to the motor's record, and accepts only that very value.
+Older motor IOCs serve no pvAccess. There a changed step is refused, and `--motor-resolution` settles it. `MCSPrescale` would also show the rounding, but it is on the same kind of IOC.
 
 ## Wrong guesses
 
@@ -75,5 +88,3 @@ the same as a retake, the options do say what is in that place, and one such exp
 
 - No real IOC has been tried.
 - The FPGA's golden, Timbir and van der Corput angles could be computed from its variables. They are refused, since nothing would show if tomoscan changed its formulas.
-- Any `RotationStep` within a factor of two used to pass for tomoscan's rounding. The bridge now works the rounding out from `PSOCountsPerRotation`, and classes with neither an encoder nor an MCS do not round.
-  The MCS class rounds by the motor's resolution, which is none of tomoscan's variables. So among those variables an edit there has a twin with a coarser motor, and it stays a limit. Following `RotationPVName` to the motor's record could end it.

@@ -27,12 +27,25 @@ ride that out. It also needs an allocator for frames that are released in any or
 The chosen design is the old way to disk with its two halves pulled apart: the draft is written at once, and the sync and the rename come later or never.
 The file format is the same, and a file with a final name has still always been synced. A start checks each draft against its checksum.
 
-Nothing waits for a draft. A stalled disk must not keep frames from the cluster, and waiting would only leave the next frame in a socket, where a kill takes it too.
+At first nothing waited for a draft, and the writers rested for 20 ms to gather small frames. Now the next message is not taken until the last one is written, so a kill finds at most one in the bridge's hands.
+Waiting for a slow disk would only leave messages in a queue, where a kill takes them too, and where pvAccess overwrites them. So it ends once the queue has not been empty for 0.1 s, or while an earlier draft is still under way.
 
 ## The places
 
-A record for each frame would have to be replayed through each protocol's rules. Instead the whole state gets a draft after each change, at most every 10 ms,
+The whole state gets a draft after each change, at most every 10 ms,
 and less often once encoding it would take a twentieth of the event loop. Two files are overwritten in turn, since ext4 writes a file out at once if it replaces another.
+
+That left the latest frames without a place. So each file now also has the detector's number for its frame, and a Dectris image's whole message. The state is drafted at once after a start or an end message,
+and a restart gives the later images to the same sorter. A pvAccess frame's place also depends on what tomoscan said meanwhile, which a restart cannot hear any more. So it is set aside under its `uniqueId`.
+
+## What no bridge can keep
+
+A ZeroMQ PUSH socket forgets a message once it has queued it for a connection, and a pvAccess server keeps only its latest value. Neither hears what the reader has done with a frame, and neither can be asked for one again.
+The kernel acknowledges TCP segments by itself, and discards what is unread when the process dies.
+
+Take two streams that differ only in the pixels of frame n, and kill the reader after the detector has sent it, but before its last byte is copied to a file. That span is never empty, since the reader does not choose when the detector sends.
+The detector and the files are then the same for both streams, or lack the same bytes, so no restart can give the right frame for both. A second process, or `splice`, would shorten or move that span but not close it.
+All that can be promised is that the gap is never filled wrongly. Slots go by the detector's own ids, so it stays a gap, and `test_a_kill_as_a_message_comes_takes_no_earlier_one` checks that it is named.
 
 ## What went wrong
 

@@ -356,8 +356,8 @@ def test_a_stop_keeps_every_image_that_the_detector_has_handed_over(farm, bridge
 
 
 def test_unmarked_flats_that_are_taken_again_and_invalid_images_take_no_wrong_slot(farm, bridges, dectris):
-    flags = "--order", "darks,flats,projections", "--darks", 2, "--flats", 3, "--center", CENTER, "--scans", 1
-    bridge = bridges.connect(farm, "dectris", dectris.address, *flags)
+    flags = "--order", "darks,flats,projections", "--darks", 2, "--flats", 3, "--retakes"
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags, "--center", CENTER, "--scans", 1)
     scan, other = new_scan(flats=3), new_scan(flats=3)
     for series_id, frames in enumerate([scan.frames["darks"], other.frames["flats"], scan.frames["flats"]]):
         send(dectris, series(series_id, frames, codec="bslz4"))

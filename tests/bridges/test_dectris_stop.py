@@ -66,7 +66,8 @@ def test_a_second_signal_stops_a_bridge_on_a_busy_link_with_a_warning(busy):
 async def test_the_pauses_between_series_are_no_gaps_between_images(monkeypatch):
     monkeypatch.setattr(listener, "_LOOK_UP_S", 60)  # However late this test runs, the detector has not fallen quiet.
     intake = Mock(assembly=Assembly("g01/scan"), is_past_last_call=True, is_hurried=False, recall=lambda _: None)
-    intake.hold = AsyncMock(side_effect=lambda pixels, number: Frame(number, number, pixels.shape))
+    intake.hold = AsyncMock(side_effect=lambda pixels, number, message: Frame(number, number, pixels.shape))
+    intake.note = AsyncMock()
     frames = new_scan().frames["flats"][[0] * 100]
     start, *images, _ = series(2, frames, "flat")
     with zmq.asyncio.Context() as context, context.socket(zmq.PUSH) as push, context.socket(zmq.PULL) as pull:

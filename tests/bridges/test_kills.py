@@ -1,21 +1,26 @@
 """What a bridge has taken outlasts a kill, with its place, although nothing of it was synced."""
 
+import asyncio
 import contextlib
 import os
 import re
 import signal
+import time
 
 import msgspec
 import numpy as np
 import pytest
 import tifffile
 
-from slicefarm.bridges import frame_files
+from slicefarm.bridges import buffer, frame_files
 from slicefarm.bridges.assembly import Frame
+from slicefarm.bridges.bridge import Intake
+from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import open_spool
 from slicefarm.bridges.state import State, StateDrafts
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file
+from slicefarm.net.loops import run_together
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, send
 from tests.bridges.test_delivery import keep, run
@@ -55,6 +60,62 @@ def test_a_scan_is_whole_after_a_kill(farm, bridges, dectris, tmp_path, cut):
     (scan.name,) = re.findall(r"(\S+): All 16 frames are saved", successor.log)
     farm.check(scan)
     assert not list(bridges.spool.glob("*/*"))
+
+
+KILLED_AT_A_MESSAGE = """
+import asyncio, itertools, os
+from slicefarm.bridges import bridge, spool
+from slicefarm.bridges.dectris import listener
+
+bridge._MOST_BEHIND_S = bridge._SAVE_EVERY_S = 600
+spool.Spool.keep_drafting = lambda _: asyncio.sleep(600)
+count, decode = itertools.count(), listener.decode
+listener.decode = lambda *arguments: os.kill(os.getpid(), 9) if next(count) == {} else decode(*arguments)
+"""
+
+
+@pytest.mark.parametrize(("cut", "lost"), [(6, 0), (14, 0), (21, 0), (14, 2)])
+def test_a_kill_as_a_message_comes_takes_no_earlier_one(farm, bridges, dectris, tmp_path, cut, lost):
+    """The state is as old as it can be. A detector drops what it had sent to the dead bridge: `lost` images."""
+    (tmp_path / "sitecustomize.py").write_text(KILLED_AT_A_MESSAGE.format(cut))
+    flags, scan = (farm, "dectris", dectris.address, "--center", CENTER), new_scan()
+    bridge, stream = bridges.connect(*flags, environment={"PYTHONPATH": str(tmp_path)}), messages(scan)
+    send(dectris, stream[: cut + 1])
+    bridge.exits(-signal.SIGKILL)
+
+    is_over = cut == len(stream) - 1
+    successor = bridges.start(farm, "deliver") if is_over else bridges.connect(*flags, "--scans", 1)
+    send(dectris, [] if is_over else stream[cut + lost :])
+    successor.exits(3 if lost else 0)
+    scan.name = re.search(rf"({bridges.group}/\S+):", successor.log)[1]
+    if lost:
+        assert "never came: projections 5-6." in successor.log and farm.status(scan)["final_slices"] == 0
+    else:
+        farm.check(scan)
+    assert not list(bridges.spool.glob("*/*"))
+
+
+async def test_a_frame_is_spooled_under_the_detectors_number_before_the_protocol_gets_it(tmp_path):
+    with open_spool(tmp_path, 10**6) as opened:
+        await run_together(Intake(opened, Report(), 60).hold(FRAME, 507), opened.buffer.keep_spilling())
+    with open_spool(tmp_path, 10**6) as opened:
+        opened.sort_out_strays()
+        await opened.write_aside(*opened.state.assembly.aside)
+    assert np.array_equal(tifffile.imread(tmp_path / "aside/crash/000507.tiff"), PIXELS)
+
+
+async def test_a_disk_that_takes_no_draft_does_not_hold_the_stream_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(buffer.FrameBuffer, "_for_each", lambda *_: asyncio.sleep(600))
+
+    async def stream(intake):
+        began_s = time.monotonic()
+        for number in range(50):
+            assert (await intake.hold(FRAME, number)).serial
+            intake.caught_up()
+        assert time.monotonic() - began_s < 0.5
+
+    with open_spool(tmp_path, 10**7) as opened:
+        await run_together(stream(Intake(opened, Report(), 60)), opened.buffer.keep_spilling())
 
 
 async def test_a_leading_flat_that_a_power_cut_took_is_left_out_of_a_scan_that_had_not_begun(farm, bridges):

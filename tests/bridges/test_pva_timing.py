@@ -2,9 +2,11 @@
 
 import time
 
+import pytest
+
 from benchmarks.live_detectors import LOCATIONS, nt_array
-from tests.bridges.rig import CENTER, new_scan
-from tests.bridges.test_pva_bridge import PLAN, Shooter, follow_tomoscan, searches_only_loopback
+from tests.bridges.rig import CENTER, START_DEG, new_scan
+from tests.bridges.test_pva_bridge import PLAN, Shooter, connect, follow_tomoscan, searches_only_loopback
 
 __all__ = ["searches_only_loopback"]
 
@@ -53,3 +55,38 @@ def test_a_late_write_back_refuses_no_scan_whose_first_projection_shows_the_cloc
     bridge.name(scan)
     bridge.exits(0)
     farm.check(scan)
+
+
+@pytest.mark.parametrize(
+    ("motor", "flags", "written", "refusal"),
+    [
+        ({"m1.MRES": 0.01}, (), 15.0, None),
+        ({}, ("--motor-resolution", 0.01), 15.0, None),
+        ({"m1.MRES": 0.01}, (), 14.0, "RotationStep was changed between"),
+        ({}, (), 15.0, "give --motor-resolution"),
+    ],
+    ids=["rounded", "rounded as the flag says", "edited", "the motor is out of reach"],
+)
+def test_a_new_step_under_an_mcs_counts_only_if_it_is_whole_steps_of_the_motor(
+    farm, bridges, start_camera, motor, flags, written, refusal
+):
+    plan = {"NumAngles": 12, "RotationStart": START_DEG, "RotationStep": 15.004, "StartScan": "Done"}
+    camera = start_camera(**plan, MCSPVPrefix="mcs:", RotationPVName="tomo:m1", **motor)
+    references = "--flats", 2, "--darks", 2, "--flat-mode", "start", "--dark-mode", "start"
+    bridge = connect(bridges, farm, camera, "--tomoscan", "tomo:", "--scans", 1, *references, *flags)
+    bridge.says("resolution is 0.01" if motor else "Connected")
+    camera.set(StartScan="Acquire")
+    time.sleep(2.5)
+    camera.set(RotationStep=written)
+    time.sleep(1.5)
+    shooter, scan = Shooter(camera), new_scan()
+    shooter.time_s = time.time()
+    for kind, frames in scan.frames.items():
+        shooter.shoot(kind, frames, step_s=0.0001)
+    if refusal:
+        bridge.says(refusal)
+        assert "Began" not in bridge.log
+    else:
+        bridge.exits(0)
+        bridge.name(scan)
+        farm.check(scan)

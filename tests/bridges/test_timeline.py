@@ -105,7 +105,12 @@ def test_angles_that_are_edited_between_the_start_and_the_first_projection_begin
         ({"PSOCountsPerRotation": -1000}, 2.88, True),
         ({"PSOCountsPerRotation": 1000}, 3.24, False),
         ({"PSOCountsPerRotation": 11_840_158}, 2.99, False),
-        ({"MCSPVPrefix": "mcs:"}, 2.99, True),
+        ({"MCSPVPrefix": "mcs:"}, 2.99, False),
+        ({"MCSPVPrefix": "mcs:"}, 3.0000000000000004, True),
+        ({"MCSPVPrefix": "mcs:", "RotationResolution": 0.13}, 23 * 0.13, True),
+        ({"MCSPVPrefix": "mcs:", "RotationResolution": -0.13}, 23 * 0.13, True),
+        ({"MCSPVPrefix": "mcs:", "RotationResolution": 0.13}, 22 * 0.13, False),
+        ({"MCSPVPrefix": "mcs:", "RotationResolution": 0.001}, 2.99, False),
         ({}, 2.0, False),
     ],
     ids=str,
@@ -119,6 +124,17 @@ def test_a_new_step_during_the_flats_counts_only_if_tomoscan_would_round_to_it(s
     timeline.hear("RotationStep", written, at(11))
     first = plan(timeline, 15)
     assert (first.step_deg, first.refusal) == (written, None) if is_used else "RotationStep" in first.refusal
+
+
+@pytest.mark.parametrize("written", [at(11), at(14), Span(10.5, 16)], ids=str)
+def test_a_new_step_under_an_unknown_motor_is_refused_with_the_flag_that_settles_it(written):
+    timeline = Timeline({}, {})
+    for name, value in {"NumAngles": 60, "RotationStep": 3.0, "StartScan": "Done", "MCSPVPrefix": "mcs:"}.items():
+        timeline.hear(name, value, at(0))
+    timeline.hear("StartScan", "Acquire", at(10))
+    plan(timeline, 9)
+    timeline.hear("RotationStep", 2.99, written)
+    assert "--motor-resolution" in plan(timeline, 15).refusal
 
 
 def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):

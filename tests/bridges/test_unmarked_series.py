@@ -12,9 +12,9 @@ from slicefarm.bridges.dectris.series import Sorter
 from tests.bridges.test_series import MOVING, SHAPE, Detector
 
 
-def unmarked(order, text, still=None, **counts):
+def unmarked(order, text, still=None, retakes=False, **counts):
     """An `s` is a still of the sample, or a test exposure."""
-    detector = Detector(order, counts=counts)
+    detector = Detector(order, counts=counts, has_retakes=retakes)
     for letters in text.split():
         detector.series(letters, None, goniometer=MOVING if letters[0] == "p" else still or {})
     return detector
@@ -56,8 +56,32 @@ def test_a_series_between_the_flats_and_the_projections_replaces_nothing(order, 
     assert kinds(detector) == ["pppp"] and "No flats came before" in detector.assembly.remarks[-1].text
 
 
-def test_darks_and_flats_that_are_taken_again_at_once_replace_the_first_with_a_warning():
-    detector = unmarked("dfp", "d d ff ff ppp", darks=1, flats=2)
+@pytest.mark.parametrize(
+    ("order", "lead"),
+    [("fp", "ff ss"), ("fp", "ff sss ss"), ("dfp", "d ff ss"), ("dfp", "d s ff"), ("dfp", "d ff s ss")],
+)
+def test_a_still_with_the_place_and_length_of_flats_or_darks_that_came_too_is_not_used(order, lead):
+    detector = unmarked(order, f"{lead} pppp", darks=1, flats=2)
+    assert kinds(detector) == ["pppp"] and any("--retakes" in each.text for each in detector.assembly.remarks)
+
+
+def test_flats_are_not_used_without_darks_that_came_out_of_place():
+    assert kinds(unmarked("dfp", "d sss ff pppp", darks=1, flats=2)) == ["pppp"]
+
+
+def test_a_still_that_is_taken_in_place_of_the_flats_gives_the_very_messages_of_a_sound_scan():
+    sound, mistaken = (unmarked("dfp", f"d {second} pppp", darks=1, flats=2) for second in ("ff", "ss"))
+    assert (sound.assembly, sound.memory) == (mistaken.assembly, mistaken.memory)
+
+
+@pytest.mark.parametrize(("order", "lead"), [("pf", ""), ("dfpf", "d ff")])
+def test_a_scan_is_named_if_a_rival_follows_its_closing_flats(order, lead):
+    remarks = unmarked(order, f"{lead} pppp ss ff", darks=1, flats=2).assembly.remarks
+    assert remarks[0].is_loss and "g01/scan-" in remarks[0].text and "--skip-flats" in remarks[0].text
+
+
+def test_with_retakes_darks_and_flats_that_are_taken_again_replace_the_first_with_a_warning():
+    detector = unmarked("dfp", "d d ff ff ppp", retakes=True, darks=1, flats=2)
     assert detector.scans() == ["d2.0 f4.0 f4.1 p5.0 p5.1 p5.2"]
     assert "could be the flats, and series 4 is used" in " ".join(detector.assembly.scans[0].notes)
 

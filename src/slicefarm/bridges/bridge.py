@@ -16,7 +16,7 @@ import msgspec
 from slicefarm.bridges.assembly import NOT_HELD, Assembly, Frame, Remark
 from slicefarm.bridges.choices import Choices, require_whole
 from slicefarm.bridges.lenders import PREVIOUS
-from slicefarm.bridges.pixels import Packed
+from slicefarm.bridges.pixels import Label, Packed
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool, open_spool
 from slicefarm.bridges.uploader import Uploader
@@ -34,6 +34,9 @@ _FIRST_CONTACT_S = 2.0
 _SAVE_EVERY_S = 0.5
 _LAST_CALL_S = _ASIDE_AGAIN_S = 1.0
 _LONGEST_PREFIX = 50
+_MOST_BEHIND_S = 0.1
+"""No message is taken before the last one is spooled, unless messages have been queueing for this long. Waiting for a
+slow disk would only leave them where a kill takes them too, and where a full queue drops them."""
 
 
 @dataclass(frozen=True)
@@ -64,6 +67,7 @@ class Intake:
         self.changed, self.stopping = Bell(), asyncio.Event()
         self.out_of_time, self.is_hurried = asyncio.Event(), False
         self._spool, self._last_call_s = spool, math.inf
+        self._busy_since_s: float | None = None
 
     def stop(self, drain_s: float) -> None:
         self.stopping.set()
@@ -94,10 +98,26 @@ class Intake:
         """For names. In local time, as in the beamline's logbook."""
         return time.strftime("%Y%m%d-%H%M%S")
 
-    async def hold(self, pixels: Packed, number: int, backlog_bytes: Callable[[], int] = int) -> Frame:
+    async def hold(
+        self, pixels: Packed, number: int, backlog_bytes: Callable[[], int] = int, message: bytes = b""
+    ) -> Frame:
         """It waits for room only while few frames queue up behind this one, since they take memory too."""
-        buffer = self._spool.buffer
-        return Frame(await buffer.add(pixels, lambda: backlog_bytes() <= buffer.backlog_bytes), number, pixels.shape)
+        buffer, labelled = self._spool.buffer, msgspec.structs.replace(pixels, label=Label(number, message))
+        serial = await buffer.add(labelled, lambda: backlog_bytes() <= buffer.backlog_bytes, self._patience_s())
+        self._spool.state.last_sorted = serial or self._spool.state.last_sorted
+        return Frame(serial, number, pixels.shape)
+
+    async def note(self) -> None:
+        """Spools the state, after a message that is no frame."""
+        await self._spool.draft_now(_MOST_BEHIND_S)
+
+    def caught_up(self) -> None:
+        """No message is waiting."""
+        self._busy_since_s = None
+
+    def _patience_s(self) -> float:
+        self._busy_since_s = self._busy_since_s or time.monotonic()
+        return self._busy_since_s + _MOST_BEHIND_S - time.monotonic()
 
     def settle(self) -> None:
         """Acts on what the protocol has done to the assembly."""

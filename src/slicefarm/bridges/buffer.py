@@ -1,13 +1,14 @@
 """Keeping pixels until they are acknowledged.
 
-A frame is sent from memory. Meanwhile, and without holding it up, three stages work on its file:
+A frame is sent from memory. Three stages work on its file:
 
-1. It is written as a draft at once, and then outlasts a kill.
+1. It is written as a draft before anything else is done with it, unless the disk is late. It then outlasts a kill.
 2. If it waits, or memory is crowded, it is synced. It then outlasts a power cut, and leaves memory.
 3. It is erased once it is released.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import logging
@@ -23,7 +24,7 @@ from typing import Literal
 import msgspec
 
 from slicefarm.bridges.frame_files import as_found, erase_file, read_file, recover, sync_file, write_file
-from slicefarm.bridges.pixels import Packed
+from slicefarm.bridges.pixels import Label, Packed, Shape
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import sync_directory
 from slicefarm.net.loops import Bell, run_together
@@ -37,7 +38,7 @@ SPILL_AFTER_S = 5.0
 KEEP_FREE_BYTES = 256 << 20
 _DRAFTERS, _SYNCERS, _ERASERS = 3, 8, 2
 _BATCH_FRAMES, _BATCH_BYTES, _GATHER_S = 64, 1 << 20, 0.02
-"""Small frames share a trip to a thread. A stage that found only a few rests, so that more gather."""
+"""Small frames share a trip to a thread. An eraser that found only a few rests, so that more gather."""
 _OVERHEAD_BYTES = 1024
 _DISK_TIMEOUT_S = 5.0
 _DELIVERY_TIMEOUT_S = 2.0
@@ -78,33 +79,49 @@ class FrameBuffer:
         self._unerased = set(self.released)
         self._in_a_thread, self._has_draft = set[int](), set[int]()
         """Those being written or synced; and those in memory whose draft was begun."""
-        self._urgent = set[int]()
+        self._urgent, self._untried = set[int](), set[int]()
+        """Those to be synced now; and those whose first draft has neither been written nor failed."""
         self._erasing = 0
         self._disk_fails = self._flushing = False
-        self._added, self._crowded, self._erasable, self._freed = Bell(), Bell(), Bell(), Bell()
+        self._added, self._drafted, self._crowded, self._erasable, self._freed = Bell(), Bell(), Bell(), Bell(), Bell()
 
     @property
     def kept(self) -> set[int]:
         """The frames that the next start would find."""
         return self.on_disk | self._unsynced.keys()
 
-    async def add(self, pixels: Packed, may_wait: Callable[[], bool] = lambda: True) -> int | None:
-        """The serial number, or None if there is no room. It may wait while the disk or the cluster makes room."""
-        deadline_s, self.came = time.monotonic() + _DISK_TIMEOUT_S, self.came + 1
-        while self._in_memory and self._held_bytes + _size(pixels) > self._limit_bytes:
-            self._disk_fails |= time.monotonic() > deadline_s
-            if not may_wait() or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_TIMEOUT_S):
-                self.fates["lost"] += 1
-                return None
-            self._crowded.ring()
-            await self._freed.wait(_LOOK_AT_BACKLOG_S)
-        serial, self.next_serial = self.next_serial, self.next_serial + 1
-        self._in_memory[serial], self._unwritten[serial] = pixels, time.monotonic()
+    async def add(self, pixels: Packed, may_wait: Callable[[], bool] = lambda: True, draft_s: float = 0) -> int | None:
+        """The serial number, or None if there is no room.
+
+        It waits up to `draft_s` for the frame's draft, and then for as long as the disk or the cluster makes room.
+        """
+        serial, began_s = self.next_serial, time.monotonic()
+        self.next_serial, self.came = serial + 1, self.came + 1
+        draft_due_s = began_s + (0 if self._untried else draft_s)  # A disk that is behind is not waited for.
+        self._untried.add(serial)
+        self._in_memory[serial], self._unwritten[serial] = pixels, began_s
         self._held_bytes += _size(pixels)
         self._added.ring()
         if self._is_crowded:
             self._crowded.ring()
+        while serial in self._untried and (left_s := draft_due_s - time.monotonic()) > 0:
+            await self._drafted.wait(left_s)
+        while serial in self._in_memory and self._held_bytes > max(self._limit_bytes, _size(pixels)):
+            self._disk_fails |= time.monotonic() > began_s + _DISK_TIMEOUT_S
+            if not may_wait() or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_TIMEOUT_S):
+                self.fates["lost"] += 1
+                self._discard(serial)
+                return None
+            self._crowded.ring()
+            await self._freed.wait(_LOOK_AT_BACKLOG_S)
         return serial
+
+    def label(self, serial: int) -> tuple[Label, Shape] | None:
+        """Of a frame that an earlier start left, if it has one and can be read."""
+        with contextlib.suppress(OSError, DamagedError, msgspec.DecodeError):
+            if (pixels := read_file(self._file(serial))).label:
+                return pixels.label, pixels.shape
+        return None
 
     async def get(self, serial: int) -> Packed | None:
         """None if its file is gone or damaged. An `OSError` says nothing about the file, so try again later."""
@@ -118,7 +135,7 @@ class FrameBuffer:
         try:
             for serial in serials:
                 if pixels := await self.get(serial):
-                    if (copy := await self.add(pixels)) is None:
+                    if (copy := await self.add(msgspec.structs.replace(pixels, label=None))) is None:
                         self.came, self.fates["lost"] = self.came - 1, self.fates["lost"] - 1
                         raise OSError("there is no room for a copy")
                     copies.append(copy)
@@ -181,12 +198,12 @@ class FrameBuffer:
             self._has_draft.update(batch)
             drafted = await self._on_disk(self._writer(size), batch)
             self._unsynced |= drafted
+            self._untried.difference_update(batch)
+            self._drafted.ring()
             if self._is_crowded:
                 self._crowded.ring()
             if not drafted and not self._unwritten.keys().isdisjoint(batch):
                 await asyncio.sleep(_LOOK_AGAIN_S)
-            elif len(batch) < _BATCH_FRAMES and size < _BATCH_BYTES:
-                await asyncio.sleep(_GATHER_S)
 
     async def _keep_syncing(self) -> None:
         while True:
@@ -291,6 +308,7 @@ class FrameBuffer:
             self._unsynced.pop(serial, None)
             self._has_draft.discard(serial)
             self._urgent.discard(serial)
+            self._untried.discard(serial)
             self._held_bytes -= _size(pixels)
             self._freed.ring()
 

@@ -21,8 +21,9 @@ _BIN_32 = struct.Struct(">BI")
 
 def write_file(file: Path, pixels: Packed) -> None:
     """Writes its draft. MessagePack's header for the pixels is made here, so that they need not be copied."""
-    without_data = msgspec.msgpack.encode((pixels.shape, pixels.codec, None))[:-1]
-    write_sealed(f"{file}.draft", file.name, without_data + _BIN_32.pack(0xC6, pixels.data.nbytes), pixels.data)
+    head = msgspec.msgpack.encode((pixels.shape, pixels.codec, None, None))[:-2]
+    head += _BIN_32.pack(0xC6, pixels.data.nbytes)
+    write_sealed(f"{file}.draft", file.name, head, pixels.data, msgspec.msgpack.encode(pixels.label))
 
 
 def write_sealed(path: Path | str, key: str, *parts: bytes | memoryview) -> int:

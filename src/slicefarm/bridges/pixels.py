@@ -35,10 +35,19 @@ class Shape(msgspec.Struct, frozen=True, array_like=True):
         return self.rows * self.columns * PIXEL_BYTES[self.dtype]
 
 
+class Label(msgspec.Struct, frozen=True, array_like=True):
+    """What the detector said of a frame. It is spooled in the same write as the pixels."""
+
+    number: int
+    message: bytes = b""
+    """A Dectris image's, from which a restart can find its place."""
+
+
 class Packed(msgspec.Struct, frozen=True, array_like=True):
     shape: Shape
     codec: str
     data: memoryview
+    label: Label | None = None
 
     def __post_init__(self) -> None:
         if self.codec == "jpeg":

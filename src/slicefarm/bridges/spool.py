@@ -31,17 +31,34 @@ class Spool:
     def __init__(self, folder: Path, synced: State, memory_bytes: int) -> None:
         self.folder, self._drafts = folder, StateDrafts(folder)
         self.state = state = self._drafts.latest(synced)
+        self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial, state.released)
+        self._take_up_latest()
         # An earlier start may have done more than it could write down, and the detector may have gone on without it.
         for scan in state.assembly.scans:
             scan.is_unsure = True
         state.assembly.lose_track()
         state.lenders.upgrade(state.previous)
         state.previous = {}
-        self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial, state.released)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self._drafter, self.has_changed = ThreadPoolExecutor(1), asyncio.Event()
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
         self._saving, self._saved, self._save_fails = asyncio.Lock(), b"", False
+
+    def _take_up_latest(self) -> None:
+        """The frames that came after a killed bridge's last state. Each says itself what it is."""
+        state, images = self.state, list[tuple[bytes, Frame]]()
+        self._numbers = dict[int, int]()
+        for serial in sorted(self.buffer.on_disk - state.known()):
+            if found := self.buffer.label(serial):
+                label, shape = found
+                self._numbers[serial] = label.number
+                if label.message and serial > state.last_sorted:
+                    images.append((label.message, Frame(serial, label.number, shape)))
+                    state.last_sorted = serial
+        if images and state.protocol:
+            from slicefarm.bridges.dectris.replay import replay  # It needs that extra.
+
+            replay(state, images)
 
     def sort_out_strays(self) -> None:
         """Sets aside the files that a crash left behind, and of which the state knows nothing."""
@@ -62,10 +79,8 @@ class Spool:
             if orphans:
                 assembly.report_aside("crash", [each.number for each in orphans], "the bridge ended too soon")
             self.state.undecided, self.state.undecided_ids = [], []
-        unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
-        known = {*self.state.undecided, *unsaved, *(aside.serial for aside in assembly.aside)}
-        if strays := sorted(self.buffer.on_disk - known):
-            assembly.aside += [Aside("crash", serial, serial) for serial in strays]
+        if strays := sorted(self.buffer.on_disk - self.state.known()):
+            assembly.aside += [Aside("crash", self._numbers.get(serial, serial), serial) for serial in strays]
             assembly.remark(f"{len(strays)} frames of unknown place go to aside/crash in the spool.")
 
     async def save(self) -> bool:
@@ -91,15 +106,22 @@ class Spool:
             self.has_changed.clear()
             began_s, snapshot = time.thread_time(), self._snapshot()
             rest_s = max(_LEAST_REST_S, _REST_FACTOR * (time.thread_time() - began_s))
-            with contextlib.suppress(OSError):
-                await asyncio.wrap_future(self._drafter.submit(self._drafts.write, snapshot))
+            await self._draft(snapshot)
             await asyncio.sleep(rest_s)
+
+    async def draft_now(self, limit_s: float) -> None:
+        """For a change that no frame's file shows."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(limit_s):
+                await self._draft(self._snapshot())
+
+    async def _draft(self, snapshot: bytes) -> None:
+        with contextlib.suppress(OSError):
+            await asyncio.wrap_future(self._drafter.submit(self._drafts.write, snapshot))
 
     def _snapshot(self) -> bytes:
         if self.protocol_memory:
-            self.state.protocol, frames = self.protocol_memory()
-            self.state.undecided = [frame.serial for frame in frames if frame.serial is not None]
-            self.state.undecided_ids = [frame.number for frame in frames if frame.serial is not None]
+            self.state.remember(*self.protocol_memory())
         self.state.next_serial, self.state.released = self.buffer.next_serial, self.buffer.released
         return msgspec.msgpack.encode(self.state)
 

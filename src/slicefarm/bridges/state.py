@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from slicefarm.bridges.assembly import Assembly
+from slicefarm.bridges.assembly import Assembly, Frame
 from slicefarm.bridges.frame_files import write_sealed
 from slicefarm.bridges.lenders import Lenders
 from slicefarm.ledger.checksums import DamagedError
@@ -28,11 +28,23 @@ class State(msgspec.Struct):
     released: set[int] = set()
     """Frames that are no longer needed, but may still have a file."""
     next_serial: int = 1
+    last_sorted: int = 0
+    """The serial number of the last frame that the protocol was given."""
     lenders: Lenders = msgspec.field(default_factory=Lenders)
     previous: dict[str, str] = {}
     """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
     generation: int = 0
     """It rises at each start and each sync. Releases up to 0.8.0, which know no drafts, leave it at 0."""
+
+    def remember(self, protocol: bytes, frames: list[Frame]) -> None:
+        self.protocol = protocol
+        self.undecided = [frame.serial for frame in frames if frame.serial is not None]
+        self.undecided_ids = [frame.number for frame in frames if frame.serial is not None]
+
+    def known(self) -> set[int]:
+        """The serial numbers of the frames that it says anything of."""
+        unsaved = (serial for scan in self.assembly.scans for *_, serial in scan.unsaved())
+        return {*self.undecided, *unsaved, *(aside.serial for aside in self.assembly.aside)}
 
 
 class StateDrafts:

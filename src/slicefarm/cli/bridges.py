@@ -85,6 +85,9 @@ def dectris(
     ] = None,
     flats: Count = None,
     darks: Count = None,
+    retakes: Annotated[
+        bool, typer.Option("--retakes", help="Of several unmarked series as long as the flats or darks, use the last.")
+    ] = False,
     axis: Annotated[str | None, typer.Option(help="The goniometer's axis. Default: the one that moves.")] = None,
     rotation_start: RotationStart = None,
     rotation_step: RotationStep = None,
@@ -99,6 +102,7 @@ def dectris(
     options = SeriesOptions(
         order=_kinds(order) if order else (),
         counts={kind: count for kind, count in counts.items() if count},
+        has_retakes=retakes,
         axis=axis,
         start_deg=rotation_start,
         step_deg=rotation_step,
@@ -121,6 +125,9 @@ def pva(
     angles: Annotated[int | None, typer.Option(min=1, max=MAX_ANGLES, help="Projections in a scan.")] = None,
     rotation_start: RotationStart = None,
     rotation_step: RotationStep = None,
+    motor_resolution: Annotated[
+        float | None, typer.Option(help="Degrees a step of the motor, where an MCS triggers. Default: its MRES.")
+    ] = None,
     flats: Count = None,
     darks: Count = None,
     flat_mode: Annotated[Mode | None, typer.Option(case_sensitive=False, help="Default: start.")] = None,
@@ -137,12 +144,13 @@ def pva(
         from slicefarm.bridges.pixels import UnusableError
         from slicefarm.bridges.pva.marks import Marking
         from slicefarm.bridges.pva.monitor import Monitor
-        from slicefarm.bridges.pva.plan import plan_from
+        from slicefarm.bridges.pva.plan import RESOLUTION, plan_from
 
     variables: dict[str, object] = {
         "NumAngles": angles,
         "RotationStart": rotation_start,
         "RotationStep": rotation_step,
+        RESOLUTION: motor_resolution,
         "NumFlatFields": flats,
         "NumDarkFields": darks,
         "FlatFieldMode": flat_mode and flat_mode.title(),

@@ -1,7 +1,8 @@
 """Choosing a scan's flats and darks among the series that came before it. Pure.
 
 A marked series is what it says. An unmarked one is what the user's options say, if it has just the place and the
-length that they give. Pixels decide nothing: a test exposure or a still of the sample can be as bright as any flat.
+length that they give, and no other could be meant.
+Pixels decide nothing: a test exposure or a still of the sample can be as bright as any flat.
 """
 
 from slicefarm.bridges.dectris.memory import Part, SeriesOptions
@@ -40,7 +41,11 @@ def in_place(waiting: list[Part], series_id: int, given: SeriesOptions) -> dict[
             while fitting(kind):
                 series_id -= 1
             series_id += 1
-    # If darks and flats are equally many, one series more or less would make each pass for the other.
-    is_exact = len(found) == len(lengths) and all(part.kind or part in found.values() for part in waiting)
     marked = {part.kind for part in waiting}
-    return {kind: part for kind, part in found.items() if kind not in marked and (is_exact or not are_alike)}
+    unmarked_lengths = {given.counts.get(kind) for kind in given.before if kind not in marked}
+    spare = [part for part in waiting if not part.kind and part not in found.values()]
+    # A spare one may be the true flats, and the one in their place a still of the sample.
+    has_rival = not given.has_retakes and any(len(part.ids) in unmarked_lengths for part in spare)
+    # If darks and flats are equally many, one series more or less would make each pass for the other.
+    is_shifted = are_alike and (spare or len(found) < len(lengths))
+    return {} if has_rival or is_shifted else {kind: part for kind, part in found.items() if kind not in marked}

@@ -103,6 +103,7 @@ class Listener:
                 heard_s, wide_gaps = time.monotonic(), wide_gaps if was_image else 0
                 await asyncio.sleep(0)
                 continue
+            intake.caught_up()
             is_after_message = time.monotonic() - heard_s < _LOOK_UP_S
             if intake.is_past_last_call and is_after_message:
                 is_gap = not self._is_receiving()
@@ -163,11 +164,14 @@ class Listener:
         if isinstance(message, Start):
             self._sorter.started(message, self._intake.now())
         elif isinstance(message, Image) and pixels:
-            frame = await self._intake.hold(pixels, message.image_id)  # The detector keeps the rest.
+            # While this waits for room, the detector keeps the rest.
+            frame = await self._intake.hold(pixels, message.image_id, message=msgspec.msgpack.encode(message))
             self._sorter.image(message, frame, self._intake.now())
         else:
             self._sorter.ended(message)
         self._intake.settle()
+        if not isinstance(message, Image):
+            await self._intake.note()
         return isinstance(message, Image)
 
     async def _watch(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> None:

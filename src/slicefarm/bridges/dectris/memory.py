@@ -17,6 +17,8 @@ class SeriesOptions:
     order: tuple[FrameKind, ...] = ()
     counts: dict[FrameKind, int] = dataclasses.field(default_factory=dict)
     """Of flats and darks, each time that they are taken."""
+    has_retakes: bool = False
+    """An unmarked series of that length is always that kind, so a later one replaces an earlier one."""
     axis: str | None = None
     start_deg: float | None = None
     step_deg: float | None = None
@@ -79,6 +81,8 @@ class Memory(msgspec.Struct):
     lost_flats: dict[str, int] = {}
     """By group, the length of a series of flats for its next scan, of which no image came."""
     last_series_id: int | None = None
+    closed_unmarked: tuple[str, FrameKind] | None = None
+    """The last scan, if an unmarked series has closed it and the next has no flats or darks yet, and as which kind."""
 
     def upgrade(self, assembly: Assembly) -> None:
         """For one that an earlier release wrote."""

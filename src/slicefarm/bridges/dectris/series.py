@@ -6,6 +6,7 @@ unless the user said that they follow the projections.
 """
 
 import bisect
+import dataclasses
 
 from slicefarm.bridges.assembly import Assembly, Frame, Owner, References
 from slicefarm.bridges.dectris import leading
@@ -18,6 +19,10 @@ _MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
 _UNPLACED = (
     "their series has neither a marker, nor the place and length that --order, --flats and --darks give. "
     "If they are projections, see --rotation-step"
+)
+_RIVALS = (
+    "several unmarked series are as long as the flats or darks, and any may be a still of the sample. "
+    "Mark them, or give --retakes if the last is always right"
 )
 
 
@@ -199,6 +204,8 @@ class Sorter:
             is_in_place = part.kind is None and in_turn and len(part.ids) == self._given.counts.get(kind)
             if is_in_place or (part.kind == kind and (in_turn or kind not in self._given.before)):
                 del to_follow[: place + 1]
+                if scan and not part.kind:
+                    self.memory.closed_unmarked = scan.name, kind
                 part.kind, part.first_slot = kind, first_slot
                 if first_slot is None and scan:
                     scan.uncounted.remove(kind)
@@ -208,6 +215,7 @@ class Sorter:
                     self._assembly.remark(text)
                 return
         self._end_scan()
+        self._doubt_closing(part)
         if part.kind is None and len(part.ids) not in map(self._given.counts.get, self._given.before):
             series.fault = _UNPLACED
             return
@@ -216,8 +224,20 @@ class Sorter:
         for earlier in leading.superseded(self.memory.waiting, self._given):
             self._give_up(earlier, "later ones took their place. If they end a scan, see --order")
 
+    def _doubt_closing(self, following: Part) -> None:
+        """A scan cannot wait to see whether a rival follows its closing flats, so it is named afterwards."""
+        closed, self.memory.closed_unmarked, given = self.memory.closed_unmarked, None, self._given
+        leads = [given.counts.get(kind) for kind in given.before[:1]]
+        if closed and not following.kind and len(following.ids) == given.counts.get(closed[1]) not in leads:
+            name, kind = closed
+            text = f"{name}: Series {following.series_id} could be its closing {kind} as well as the one that was used."
+            advice = f"If that was a still, re-run the scan with --skip-{kind} or --flats-from."
+            self._assembly.remark(f"{text} {advice}", is_loss=True)
+            self._assembly.lose_track()
+
     def _begin_scan(self, series: Series, start: Start, part: Part, first: Frame, follows: bool) -> None:
         self._end_scan()
+        self.memory.closed_unmarked = None
         if isinstance(geometry := geometry_of(start, part.ids, self._given), str):
             series.fault = geometry
             return
@@ -238,11 +258,13 @@ class Sorter:
         for other in [part for part in waiting if part.group not in (None, group)]:
             self._give_up(other, "they were taken for another group")
         placed = leading.in_place(waiting, series.key[0], self._given)
+        if_retaken = leading.in_place(waiting, series.key[0], dataclasses.replace(self._given, has_retakes=True))
+        why = _UNPLACED if len(placed) == len(if_retaken) else _RIVALS
         for kind, part in placed.items():
             part.kind = kind
         rivals = {len(part.ids) for part in waiting if not part.kind}
         notes = [
-            f"Several unmarked series could be the {kind}, and series {part.series_id} is used, as --order says."
+            f"Several unmarked series could be the {kind}, and series {part.series_id} is used, as --retakes says."
             for kind, part in placed.items()
             if len(part.ids) in rivals
         ]
@@ -253,7 +275,7 @@ class Sorter:
                 references.frames |= {references.taken + index: frame for index, frame in part.frames.items()}
                 references.taken += len(part.ids)
             else:
-                self._give_up(part, _UNPLACED)
+                self._give_up(part, why)
                 self._assembly.lose_track()
         waiting.clear()
         for kind in self._given.before:

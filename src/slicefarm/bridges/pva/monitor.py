@@ -18,7 +18,7 @@ from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
 from slicefarm.bridges.pva.marks import Marking, Marks
 from slicefarm.bridges.pva.numbering import Shot
-from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, VARIABLES
+from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, RESOLUTION, VARIABLES
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.pva.timeline import Span, Timeline
 from slicefarm.bridges.pva.tomoscan import Tomoscan
@@ -80,7 +80,7 @@ class Monitor:
         watched = {name: tomoscan + name for name in VARIABLES if name not in given} if tomoscan else {}
         needed = set(NEEDED_VARIABLES) - (set() if marking.has_live_view else {"StartScan"})
         self._timeline = Timeline(given, {name: pv for name, pv in watched.items() if name in needed})
-        self._tomoscan = Tomoscan(watched, self._timeline)
+        self._tomoscan = Tomoscan(watched, self._timeline, follows_motor=RESOLUTION not in given)
         self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
         self._backlog: deque[Any] = deque()
         """Updates that came while a frame waited for room."""
@@ -141,6 +141,7 @@ class Monitor:
                 silent_s, search = 0, _Search(self._channel) if isinstance(update, Disconnected) else None
                 await asyncio.sleep(0)
                 continue
+            intake.caught_up()
             if intake.is_past_last_call or (search and search.has_found()):
                 break
             self._note_silence(silent_s)

@@ -44,6 +44,7 @@ class _Optional(msgspec.Struct, rename="pascal"):
     program_pso: str | None = msgspec.field(default=None, name="ProgramPSO")
     encoder_counts: float | None = msgspec.field(default=None, name="PSOCountsPerRotation")
     mcs_prefix: str | None = msgspec.field(default=None, name="MCSPVPrefix")
+    motor: str | None = msgspec.field(default=None, name="RotationPVName")
     micro_ct: str | None = msgspec.field(default=None, name="CollectMicroCTdata")
 
     @property
@@ -79,6 +80,8 @@ class _Optional(msgspec.Struct, rename="pascal"):
 NEEDED_VARIABLES: tuple[str, ...] = (*_Common.__struct_encode_fields__, "StartScan")
 VARIABLES: tuple[str, ...] = (*NEEDED_VARIABLES, *_Optional.__struct_encode_fields__)
 """The names of tomoscan's process variables."""
+RESOLUTION = "RotationResolution"
+"""Degrees for each step of the motor. It is a field of the motor's own record, which `RotationPVName` names."""
 ANGLE_VARIABLES = tuple(name for name in VARIABLES if name.startswith(("Rotation", "Interlaced", "NumAngles")))
 
 
@@ -152,11 +155,21 @@ def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | Non
 def is_rounded_step(value: object, variables: Mapping[str, object]) -> bool:
     """Whether tomoscan itself would write this over `RotationStep`, as it starts a scan with these variables.
 
-    It rounds to whole counts of an encoder, or with an MCS to whole steps of a motor, whose size it does not publish.
+    It rounds to whole counts of an encoder, or with an MCS to whole steps of the motor.
     """
     step, counts = variables.get("RotationStep"), variables.get("PSOCountsPerRotation")
     if not (isinstance(value, int | float) and isinstance(step, int | float) and step):
         return False
     if isinstance(counts, int | float) and counts and math.isfinite(step * counts):
         return math.isclose(value, round(step * (counts / 360)) / (counts / 360), rel_tol=1e-6)
-    return "MCSPVPrefix" in variables and 0.5 <= value / step <= 2
+    unit = variables.get(RESOLUTION) if "MCSPVPrefix" in variables else None
+    if isinstance(unit, int | float) and unit and math.isfinite(step / unit):
+        return math.isclose(value, round(step / unit) * unit)
+    return math.isclose(value, step)  # Whole steps already, written back with another last digit.
+
+
+def advice_on_edit(name: str, variables: Mapping[str, object]) -> str:
+    """For a variable that changed after the scan's start."""
+    if name != "RotationStep" or "MCSPVPrefix" not in variables or variables.get(RESOLUTION):
+        return ""
+    return " If that is tomoscan's own rounding, give --motor-resolution, since the motor's MRES is out of reach."

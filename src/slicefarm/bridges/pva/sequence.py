@@ -280,7 +280,8 @@ class Sequencer:
         if ticks:
             first, plan = ticks[0], ticks[0].plan
             began_earlier = first.opens_run and not first.starts
-            is_expected = first.marks.role == "other" or plan.is_idle or plan.takes_extra_frames or began_earlier
+            may_be_extra = plan.takes_extra_frames and not plan.refusal
+            is_expected = first.marks.role == "other" or plan.is_idle or may_be_extra or began_earlier
             if is_expected and not plan.is_idle and not self._unused:
                 self._unused = f"The frames from {first.frame.number} on gave no scan: {plan.refusal or why}"
             self._leftovers.set_aside(ticks, why, is_loss=not is_expected)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from slicefarm.bridges.pixels import UnusableError
-from slicefarm.bridges.pva.plan import ANGLE_VARIABLES, Plan, is_rounded_step, plan_from
+from slicefarm.bridges.pva.plan import ANGLE_VARIABLES, Plan, advice_on_edit, is_rounded_step, plan_from
 
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
@@ -167,7 +167,8 @@ class Timeline:
         if missing := self.unheard or (["StartScan"] if self._has_signal and not self.is_in_touch else []):
             doubt = f"there is no word from {', '.join(missing)}."
         if run and run.edited and has_angle:
-            doubt = doubt or f"{run.edited} was changed between the scan's start and its first projection."
+            advice = advice_on_edit(run.edited, self._settled | self._given)
+            doubt = doubt or f"{run.edited} was changed between the scan's start and its first projection.{advice}"
         return replace(self._state(run, plan), refusal=doubt or plan.refusal)
 
     def now(self) -> Plan:
@@ -206,7 +207,9 @@ class Timeline:
         for count, (span, name, value) in enumerate(self._edits, 1):
             # tomoscan reads its variables as it starts, and then only writes back the step that it has rounded.
             is_after_start = span.since_s >= start.until_s
-            is_for_next = is_after_start and not self._may_be_rounded(name, value)
+            advice = advice_on_edit(name, self._settled | self._given)  # Then an edit and a rounding look alike.
+            is_edit = is_after_start and not self._may_be_rounded(name, value)
+            is_for_next = is_edit and not advice
             is_written_back = not is_for_next and applied == count - 1 and span.until_s < start.until_s + _WRITE_BACK_S
             if not span.is_narrow or (is_after_start and not is_written_back):
                 is_dated = self._clock.is_confirmed and span.is_narrow and not is_for_next
@@ -216,16 +219,16 @@ class Timeline:
             if span.until_s <= before_s:
                 self._settled |= {name: value for _, name, value in self._edits[applied:count]}
                 doubt, applied, self._plan = None, count, None
-                if run and is_for_next and name in ANGLE_VARIABLES:
+                if run and is_edit and name in ANGLE_VARIABLES:
                     run.edited = name
             elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
                 matters = has_angle or name not in ANGLE_VARIABLES
-                doubt = f"{name} was changed at about the time of the first projection." if matters else doubt
+                doubt = f"{name} was changed at about the time of the first projection.{advice}" if matters else doubt
         del self._edits[:applied]
         return doubt
 
     def _may_be_rounded(self, name: str, value: object) -> bool:
-        return name == "RotationStep" and is_rounded_step(value, self._settled)
+        return name == "RotationStep" and is_rounded_step(value, self._given | self._settled)
 
     def _settled_plan(self) -> Plan:
         try:

@@ -12,6 +12,7 @@ from p4p import Value
 from p4p.client.raw import Cancelled
 
 from slicefarm.bridges.pva import updates
+from slicefarm.bridges.pva.plan import RESOLUTION
 from slicefarm.bridges.pva.timeline import Span, Timeline
 
 log = logging.getLogger(__name__)
@@ -27,8 +28,9 @@ _RECONNECTION_S = 15.0
 class Tomoscan:
     """Silence could be a stalled link, so it is asked all the time: changes come ahead of an answer."""
 
-    def __init__(self, channels: dict[str, str], timeline: Timeline) -> None:
-        self._channels, self._timeline = channels, timeline
+    def __init__(self, channels: dict[str, str], timeline: Timeline, follows_motor: bool = True) -> None:
+        self._channels, self._timeline, self._follows_motor = channels, timeline, follows_motor
+        self._motor: object = None
         self._subscriptions: dict[str, Any] = {}
         self._stamps: dict[str, float | None] = {}
         self._lost_s: dict[str, float] = {}
@@ -37,12 +39,20 @@ class Tomoscan:
         self._asked_s = self._answered_s = self.heard_until_s = time.monotonic()
 
     def subscribe(self, context: Any, stack: contextlib.ExitStack, wake: Callable[[], object]) -> None:
-        self._context, self._wake, request = context, wake, f"record[queueSize={_QUEUED_CHANGES}]field()"
-        for name, channel in self._channels.items():
-            self._subscriptions[name] = stack.enter_context(context.monitor(channel, wake, request))
+        self._context, self._wake, self._stack = context, wake, stack
+        for name in self._channels:
+            self._monitor(name)
         stack.callback(lambda: self._question and self._question.close())
 
+    def _monitor(self, name: str) -> None:
+        monitor = self._context.monitor(self._channels[name], self._wake, f"record[queueSize={_QUEUED_CHANGES}]field()")
+        self._subscriptions[name] = self._stack.enter_context(monitor)
+
     def read(self) -> None:
+        if self._follows_motor and self._motor and "MCSPVPrefix" in self._stamps:
+            self._channels[RESOLUTION], self._follows_motor = f"{self._motor}.MRES", False
+            log.info("Looking for the motor's resolution at %s.", self._channels[RESOLUTION])
+            self._monitor(RESOLUTION)
         now_s, was_in_touch = time.monotonic(), self._timeline.is_in_touch
         answered_s = self._answered_s if was_in_touch else now_s
         for name, subscription in self._subscriptions.items():
@@ -74,7 +84,9 @@ class Tomoscan:
             self._timeline.lose_touch(span)
         elif name == "StartScan" and name in self._timeline.unreached and is_unwritten:
             self._timeline.resume(value)
-        self._stamps[name] = stamp_s
+        if name == RESOLUTION and name not in self._stamps:
+            log.info("The motor's resolution is %s degrees.", value)
+        self._stamps[name], self._motor = stamp_s, value if name == "RotationPVName" else self._motor
         self._asked_s = -math.inf if has_returned else self._asked_s  # The last question may have been lost.
         self._timeline.unreached.discard(name)
         self._timeline.hear(name, value, span, stamp_s)

@@ -48,7 +48,7 @@ One physical disk often holds more than the ledger, and the nodes on it are serv
 **The right ledger still serves.** The nodes of the last changed generation have its token, by rule 1, even after a power cut. They are admitted at once, and their notes let in all who were away.
 One node on an old disk gets in by rule 5, within the 2 s in which each store calls. A generation that changed no scan needs nobody to remember it.
 
-**What no rule can tell.** Each of these leaves the same bytes on every disk as a case that must be served.
+**What no rule can tell.** Each of these leaves the same bytes on every disk as a case that must be served. *Later:* all but the first are served, but [erase nothing](bug-trial-deletions-erase-real-scans.md).
 
 | Case | Its twin |
 |---|---|

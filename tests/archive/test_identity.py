@@ -312,7 +312,7 @@ async def test_a_store_that_is_cut_off_takes_a_restarted_ledger_for_no_clone(arc
     monkeypatch.setattr("slicefarm.ledger.places.RpcConnection", lambda *_: connection)
     monkeypatch.setattr("slicefarm.ledger.places._ASK_EVERY_S", 0.001)
     places = LedgerPlaces([LedgerNode(name="ledger", port=1, data_dir="")])
-    ledger = Mock(transact=AsyncMock(return_value=Mock(values={})), last_call=(mark.token, mark.stamp))
+    ledger = Mock(transact=AsyncMock(return_value=Mock(values={})), last_call=(mark.token, mark.stamp), attended={})
     async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
         loops = [
             tasks.create_task(loop)

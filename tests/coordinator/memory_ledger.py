@@ -7,6 +7,8 @@ from tests.coordinator.stage import add_to_blocks, apply, under
 
 
 class MemoryLedger:
+    last_call = ("now", 1)
+
     def __init__(self, values=None):
         self.values, self.lose_next_answer, self.history = {} if values is None else values, False, []
         self.served = set()

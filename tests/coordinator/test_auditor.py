@@ -113,8 +113,9 @@ class StoresWithOneDisk(StoresThatCannotDrop):
     async def summarise(self, store, scan_ids):
         return {scan_id: self.disk.summary(scan_id) for scan_id in scan_ids}
 
-    async def erase(self, store, scan_id):
-        self.disk.erase(scan_id)
+    async def erase(self, store, request):
+        self.disk.erase(request.scan_id)
+        return True
 
 
 async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with_their_scan(monkeypatch, tmp_path):

@@ -20,6 +20,7 @@ from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.moments import has_attended, unattended
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import Record, blob_name
 from slicefarm.net.loops import run_together
@@ -41,6 +42,7 @@ class MemoryStores(Stores):
         self.held = {store: defaultdict(set) for store in self.members}
         self.archive, self.manifests, self.tickets = defaultdict(set), {}, Counter()
         self.stopped, self.calls, self.copy_s = set(), Counter(), 0.01
+        self.attended = defaultdict(lambda: dict([MemoryLedger.last_call]))
         self.is_mounted, self.archive_s = True, 0.05
         """From 30 s on, a request to the archive times out."""
 
@@ -105,9 +107,16 @@ class MemoryStores(Stores):
             raise unavailable("It was listed again since.")
         self.held[store][request.scan_id].difference_update(request.blobs)
 
-    async def erase(self, store, scan_id):
+    async def erase(self, store, request):
         await self._reach(store, "erase")
-        self.held[store].pop(scan_id, None)
+        return self._erase(store, self.held[store], request)
+
+    def _erase(self, place, held, request):
+        if attended := has_attended(self.attended[place], request.deleted_at):
+            held.pop(request.scan_id, None)
+        elif held[request.scan_id]:
+            raise unattended(place)
+        return attended
 
     async def write_to_archive(self, store, request):
         await self._reach_archive(store, "write_to_archive")
@@ -131,7 +140,7 @@ class MemoryStores(Stores):
 
     async def erase_from_archive(self, store, request):
         await self._reach_archive(store, "erase_from_archive")
-        self.archive.pop(request.scan_id, None)
+        self._erase("archive", self.archive, request)
 
 
 class World(Stage):
@@ -223,10 +232,10 @@ class World(Stage):
             self.farm.upkeep.archiving_requested(await self.term.scan(name))
         await self.term.settle()
 
-    async def delete(self, *names):
+    async def delete(self, *names, at=MemoryLedger.last_call):
         for name in names:
             entry = await self.term.entry(name)
-            self.farm.lifecycle.scan_deleted(self.farm.catalog.in_memory(entry.header.id) or entry)
+            self.farm.lifecycle.scan_deleted(self.farm.catalog.in_memory(entry.header.id) or entry, at)
             del self.blobs[name]
         await self.term.settle()
 

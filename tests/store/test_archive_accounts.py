@@ -21,7 +21,7 @@ from slicefarm.store.archiving.service import ArchiveService
 from slicefarm.store.keeping.disk import Disk
 
 NAMES = [f"projections.{row}.ab" for row in range(3)]
-ORIGINAL, COPY, CLONE = (Places({path}, {"ledger": {seal}}) for path, seal in ("aa", "bb", "ac"))
+ORIGINAL, COPY, CLONE = (Places({path}, {"ledger": {seal}}, attending={"t": 1}) for path, seal in ("aa", "bb", "ac"))
 
 
 @web.middleware
@@ -52,7 +52,7 @@ async def archive(tmp_path):
             identity=identity,
             write=lambda: ask("writes", ArchiveRequest("0a", NAMES)),
             check=lambda: ask("checks", ArchiveRequest("0a", NAMES, b"{}"), answer=ArchiveCheck),
-            erase=lambda places: ask("erasures", ArchiveErasure("0a", False), places),
+            erase=lambda places: ask("erasures", ArchiveErasure("0a", False, ("t", 1)), places),
         )
 
 

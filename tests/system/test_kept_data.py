@@ -13,7 +13,7 @@ import requests
 
 from slicefarm.archive.folder import FolderArchive
 from slicefarm.archive.identity import Identity
-from slicefarm.blobs.protocol import ScanRequest
+from slicefarm.blobs.protocol import Erasure
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
 from slicefarm.model.config import load_config
@@ -73,7 +73,7 @@ def test_stores_that_a_trial_s_ledger_refuses_erase_nothing_for_the_trial_s_coor
                 await call(
                     session,
                     config.membership[stores[0]].url + "/erasures",
-                    ScanRequest(packs[0].parent.name),
+                    Erasure(packs[0].parent.name, None),
                     type(None),
                     60,
                 )

@@ -20,6 +20,7 @@ from slicefarm.archive.objects import Archive
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.ledger.places import Mark, Places, Seals
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.moments import LedgerMoment, has_attended
 
 _LONGEST_BACK_OFF_S = 1.0
 _REFUSALS = {errno.EPERM, errno.EACCES, errno.EROFS}
@@ -37,6 +38,8 @@ class Owner(msgspec.Struct):
     mark: Mark | None = None
     spent_words: set[int] = set()
     """The times of the operator's files that have been noted, and could not be removed."""
+    attended: dict[str, int] = {}
+    """By generation, the stamp from which the store that first used the archive in it had been served."""
 
 
 class Identity:
@@ -125,6 +128,10 @@ class Identity:
             f"{self.archive.location}/{_SOLE_OWNER_FILE}, or {self.own_word} if that folder has several identity files."
         ) + " If it is there from an earlier time, touch it." * bool(owner and owner.spent_words)
 
+    def has_attended(self, moment: LedgerMoment | None, places: Places) -> bool:
+        """After a claim, which a full archive cannot note."""
+        return has_attended(places.attending | (owner.attended if (owner := self.owner()) else {}), moment)
+
     def note(self, places: Places, is_proven: bool = False, spent_word: int | None = None) -> OSError | None:
         """Returns why the file is not up to date."""
         while True:
@@ -206,13 +213,14 @@ def _noted(owner: Owner | None, location: str, places: Places, is_proven: bool, 
     """Places that it has already stay, since a store may not have heard from every member."""
     new = Owner({location}, places.paths, places.seals, not (owner or is_proven), places.mark)
     new.spent_words = {each for each in (spent_word, *(owner.spent_words if owner else ())) if each is not None}
+    new.attended = places.attending | (owner.attended if owner else {})
     if not owner or owner.ledgers.isdisjoint(places.paths):  # The second is a copy of the archive.
         return new
     if owner.ledgers >= new.ledgers:
         new.ledgers = owner.ledgers
     is_stranger = _has_other_seals(owner, places) or _has_forked(owner, places)
     if is_stranger and not is_proven:
-        new.seals, new.mark = owner.seals, owner.mark
+        new.seals, new.mark, new.attended = owner.seals, owner.mark, owner.attended
     elif not is_stranger:
         staying = {name: seals for name, seals in owner.seals.items() if name in places.nodes or not places.nodes}
         new.seals = staying | places.seals  # A disk that has been retired may be given a copy of the cluster.

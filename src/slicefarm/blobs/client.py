@@ -21,6 +21,7 @@ from slicefarm.blobs.protocol import (
     BlobRequest,
     CopyRequest,
     DropRequest,
+    Erasure,
     Listing,
     Priority,
     RescueRequest,
@@ -169,8 +170,8 @@ class Stores:
     async def drop(self, store: str, request: DropRequest) -> None:
         await self._call(store, "/drops", request, type(None))
 
-    async def erase(self, store: str, scan_id: str) -> None:
-        await self._call(store, "/erasures", ScanRequest(scan_id), type(None))
+    async def erase(self, store: str, request: Erasure) -> bool:
+        return await self._call(store, "/erasures", request, bool)
 
     async def claim_archive(self, store: str, archived_ids: list[str]) -> None:
         """The store creates the identity file, if most of these scans are in its archive."""

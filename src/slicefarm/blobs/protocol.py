@@ -12,6 +12,7 @@ import msgspec
 
 from slicefarm.blobs.format import ROWS_MAGICS, Bytes
 from slicefarm.model.credentials import LinkKey
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import MAX_SIDE
 
@@ -81,6 +82,13 @@ class BlobRequest(msgspec.Struct, frozen=True):
 
 class ScanRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
+
+
+class Erasure(msgspec.Struct, frozen=True):
+    """The answer says whether the store attended that moment. If not, and it has the scan, it refuses."""
+
+    scan_id: ScanId
+    deleted_at: LedgerMoment | None
 
 
 class SummaryRequest(msgspec.Struct, frozen=True):
@@ -157,6 +165,7 @@ class ArchiveErasure(msgspec.Struct, frozen=True):
 
     scan_id: ScanId
     is_of_earlier_release: bool
+    deleted_at: LedgerMoment | None
 
 
 class ArchiveRequest(msgspec.Struct, frozen=True):

@@ -94,6 +94,15 @@ async def begin_archive(client: "AsyncClient") -> None:
 
 
 @connected
+async def confirm_deletions(client: "AsyncClient") -> None:
+    """Erase the deleted scans that `health` says are kept in doubt. First make sure that the ledger is no trial's."""
+    doubts = [alarm for alarm in (await client.cluster()).health.alarms if alarm.code == "unconfirmed_deletions"]
+    if doubts:
+        await client.confirm_deletions()
+    typer.echo(printable(f"{doubts[0].detail} It is being erased now.") if doubts else "No deletion is in doubt.")
+
+
+@connected
 async def archive(
     client: "AsyncClient",
     scans: Annotated[list[str], typer.Argument(metavar="GROUP/NAME...", help="Scans that have ended.")],

@@ -330,6 +330,10 @@ class AsyncClient:
         """Says that the folder at `archive_dir` is the archive, and no mount point that lacks its mount."""
         return await self._ask(ClusterStatus, "PUT", "/v1/cluster/archive")
 
+    async def confirm_deletions(self) -> ClusterStatus:
+        """Says that the scans which health lists under `unconfirmed_deletions` were truly deleted."""
+        return await self._ask(ClusterStatus, "POST", "/v1/cluster/confirm-deletions")
+
     async def drain(self, node: str, draining: bool = True) -> ClusterStatus:
         """Empties a worker or a store so that it can be stopped, or with False puts it back in use."""
         path = f"/v1/cluster/draining/{quote(node, safe='')}"

@@ -98,6 +98,7 @@ class Client:
     delete = blocking(AsyncClient.delete)
     archive = blocking(AsyncClient.archive)
     drain = blocking(AsyncClient.drain)
+    confirm_deletions = blocking(AsyncClient.confirm_deletions)
     begin_archive = blocking(AsyncClient.begin_archive)
     retire = blocking(AsyncClient.retire)
     versions = blocking(AsyncClient.versions)

@@ -31,6 +31,7 @@ from slicefarm.ledger.vetting import machine_of
 from slicefarm.model.blocks import Entries
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
@@ -92,9 +93,12 @@ class Ledger:
         self._standing_changed, self._complaints = Bell(), Complaints(log)
 
     @property
-    def last_call(self) -> tuple[str, int]:
-        """Its token and stamp."""
+    def last_call(self) -> LedgerMoment:
         return self._mark_file.mark.token, self._mark_file.mark.stamp
+
+    @property
+    def attended(self) -> Mapping[str, int]:
+        return self._mark_file.attended
 
     async def transact(
         self,
@@ -226,6 +230,8 @@ class Ledger:
             if isinstance(reply, Applied):
                 if reply.stamp > mark.stamp:
                     mark.stamp, mark.token = reply.stamp, reply.token
+                if mark.stamp:
+                    self._mark_file.attend(mark.token, mark.stamp)
                 mark.seen = max(mark.seen, reply.seen)
                 self._note_standing(is_stranger=False)
                 return reply

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import overwrite_file, read_file
+from slicefarm.ledger.files import overwrite_file, read_file, write_file
 from slicefarm.ledger.lineage import LEGACY
 from slicefarm.model.paths import exists
 from slicefarm.net.complaints import Complaints
@@ -19,6 +19,8 @@ log = logging.getLogger(__name__)
 
 _SAVE_EVERY_S = 1.0
 _MARK_BYTES = 64
+ATTENDED_FILE = "ledger-runs"
+"""It lies beside the mark, and stays when an operator deletes that."""
 
 
 class Mark(msgspec.Struct, array_like=True):
@@ -41,6 +43,16 @@ class MarkFile:
         self._offered = self.mark.admitted
         self._is_closed = False
         self._is_urgent, self._saved = asyncio.Event(), Bell()
+        self.attended: dict[str, int] = {}
+        """By generation, the stamp of the first call that was served to a node on this disk."""
+        with contextlib.suppress(OSError, DamagedError):
+            self.attended = read_file(path.with_name(ATTENDED_FILE), dict[str, int])
+        self._saved_runs = len(self.attended)
+
+    def attend(self, token: str, stamp: int) -> None:
+        if token not in self.attended:
+            self.attended[token] = stamp
+            self._is_urgent.set()
 
     def _read(self) -> Mark:
         try:
@@ -74,6 +86,10 @@ class MarkFile:
                     saved = mark
             self.mark.admitted = mark.admitted
             self._saved.ring()
+            if len(self.attended) > self._saved_runs:
+                with complaints.noting(f"Cannot save {(runs := self._path.with_name(ATTENDED_FILE))}", OSError):
+                    await asyncio.to_thread(write_file, runs, attended := self.attended.copy())
+                    self._saved_runs = len(attended)
 
     def _write(self, mark: Mark) -> None:
         padding = bytes(_MARK_BYTES - len(msgspec.msgpack.encode(mark)))

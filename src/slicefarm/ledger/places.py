@@ -53,6 +53,8 @@ class Places(msgspec.Struct):
     mark: Mark | None = None
     nodes: set[str] = set()
     """The names of all members and stores, if a store tells."""
+    attending: dict[str, int] = {}
+    """The token of the generation that last served that store, and the stamp at which it first did."""
 
 
 def places_of(node: LedgerNode) -> Places:
@@ -106,9 +108,10 @@ class LedgerPlaces:
         self._nodes = {node.name for node in (*self._told, store, *stores)} if store else set()
         self._store, self._is_cut_off = store, False
         self._mark: Mark | None = None
+        self._ledger: Ledger | None = None
 
     def current(self) -> Places:
-        places = Places(set(), nodes=self._nodes)
+        places = Places(set(), nodes=self._nodes, attending=self._attending())
         for member, told in self._told.items():
             known = told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
             places.paths |= known.paths
@@ -121,8 +124,15 @@ class LedgerPlaces:
             places.mark = self._mark  # To a store that is cut off, a ledger that has restarted would look like a fork.
         return places
 
+    def _attending(self) -> dict[str, int]:
+        """Until this process has been served, its last call is one that it made beside whatever archive it had then."""
+        if self._mark and self._ledger and (token := self._ledger.last_call[0]) in self._ledger.attended:
+            return {token: self._ledger.attended[token]}
+        return {}
+
     async def keep_marking(self, ledger: Ledger) -> NoReturn:
         """The archive notes the latest mark whenever it is used."""
+        self._ledger = ledger
         while True:
             try:
                 loss = (await ledger.transact(read=[LOSS_KEY])).values.get(LOSS_KEY)
@@ -145,7 +155,7 @@ class LedgerPlaces:
                         answers += 1
                 self._is_cut_off = not answers
                 with complaints.noting("Cannot note the ledger's places in the archive", OSError):
-                    if (told := list(self._told.values())) != noted:
+                    if (told := [*self._told.values(), self._attending()]) != noted:
                         await asyncio.to_thread(lambda: note(self.current()))
                         noted = told
                 await asyncio.sleep(_ASK_EVERY_S)

@@ -44,6 +44,7 @@ import xxhash
 from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.recipe import Flaws
 
 FORMAT, RECIPE_FORMAT = 5, 3
@@ -109,6 +110,8 @@ class Header(msgspec.Struct, frozen=True):
     """Its `contents_of`, once it is compacted. They tell its own blobs from any others, should its manifest be lost."""
     recipe_format: int = RECIPE_FORMAT
     """What its settings meant when it was accepted. `old_formats` turns older ones into today's."""
+    deleted_at: LedgerMoment | None = None
+    """Releases up to 0.8.0 noted none."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

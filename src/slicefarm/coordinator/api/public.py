@@ -22,6 +22,7 @@ from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
+from slicefarm.coordinator.upkeep.eraser import confirm_deletions
 from slicefarm.model.api import Accepted, Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
@@ -162,10 +163,11 @@ async def cancel_scan(term: Term, request: web.Request) -> web.Response:
 
 async def delete_scan(term: Term, request: web.Request) -> web.Response:
     name = requested_scan(request)
+    await term.settle()  # Every store that has been served so far can then tell that it took part.
     entry = await term.entry(name)
     scan = term.farm.catalog.in_memory(term.farm.catalog.header(name).id)
     assert entry
-    term.farm.lifecycle.scan_deleted(scan or entry)
+    term.farm.lifecycle.scan_deleted(scan or entry, term.ledger.last_call)
     return json_response({"state": "deleted"})
 
 
@@ -181,6 +183,11 @@ async def change_draining(term: Term, request: web.Request) -> web.Response:
 
 async def put_archive(term: Term, request: web.Request) -> web.Response:
     await begin_archive(term)
+    return await get_cluster(term, request)
+
+
+async def post_deletions(term: Term, request: web.Request) -> web.Response:
+    await confirm_deletions(term)
     return await get_cluster(term, request)
 
 
@@ -240,6 +247,7 @@ ROUTES = [
     ("GET", "/v1/cluster/versions", get_versions),
     ("POST", "/v1/cluster/finalize", finalize),
     ("PUT", "/v1/cluster/archive", put_archive),
+    ("POST", "/v1/cluster/confirm-deletions", post_deletions),
     ("POST", "/v1/cluster/retire", retire_workers),
     ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
     ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),

@@ -28,6 +28,7 @@ from slicefarm.coordinator.core.scan_values import (
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import (
     forgotten_in_one_key,
     has_stale_summary,
@@ -189,15 +190,16 @@ class Catalog(CatalogView):
     def change_phase(self, scan: Scan, phase: Phase, run: Run | None = None) -> None:
         """A scan that turns active again queues behind all live ones."""
         if phase == "deleted":
-            return self.delete(self._entry_of[scan])
+            return self.delete(scan)
         order = self.next_order() if phase == "active" else scan.header.order
         scan.header, scan.has_resumed = replace(scan.header, phase=phase, order=order), phase == "active"
         return self._save_header(scan, {}, [ScanKeys(scan.id).open] if scan.header.ended else [], run)
 
-    def delete(self, entry: Entry) -> None:
+    def delete(self, entry: Entry | Scan, at: LedgerMoment | None = None) -> None:
         """The scan need not be in memory, nor its manifest in reach."""
+        entry = entry if isinstance(entry, Entry) else self._entry_of[entry]
         before, scan_id = entry.header, entry.header.id
-        entry.header = replace(before, phase="deleted", manifest=None, summary=None)
+        entry.header = replace(before, phase="deleted", manifest=None, summary=None, deleted_at=at)
         put, gone = self.indexes.change(entry.name, before, entry.header)
         self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything, ScanKeys(scan_id).spare], [entry]))
         self.open.pop(scan_id, None)

@@ -20,6 +20,7 @@ from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.recipe import CenterSearch
 
 _BUSY_STORES_FACTOR = 4
@@ -78,10 +79,10 @@ class Lifecycle:
             self._catalog.change_phase(scan, "cancelled")
             self.release(scan)
 
-    def scan_deleted(self, scan: Scan | Entry) -> None:
+    def scan_deleted(self, scan: Scan | Entry, at: LedgerMoment | None = None) -> None:
         """An entry stands for a scan that is not in memory."""
         if isinstance(scan, Entry):
-            self._catalog.delete(scan)
+            self._catalog.delete(scan, at)
             self._losses.forget(scan.name)
             self._audits.scan_left(scan.header.id, scan.header.size_bytes)
             self._notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
@@ -89,7 +90,7 @@ class Lifecycle:
         if users := [other.name for other in self._catalog.users_of(scan)]:
             detail = f"The frames of {scan.name!r} are in use by {', '.join(users)}. Cancel those first, or wait."
             raise Problem(409, "in_use", detail)
-        self._catalog.change_phase(scan, "deleted")
+        self._catalog.delete(scan, at)
         self._restoring.scan_deleted(scan)
         self.release(scan)
 

@@ -88,7 +88,7 @@ class Caretaker:
         farm.findings.without_room.discard(name)
         if not header.in_archive:
             self.archiver.forget(header)
-            return await self.eraser.erase_deleted(header)
+            return await self.eraser.erase_deleted(name, header)
         if farm.audits.is_repair(header.id):
             self.scrubber.suspect(name)
         if name in farm.losses and farm.fleet.draining:
@@ -102,4 +102,4 @@ class Caretaker:
             return await self.archiver.archive(name, header)
         if header.in_archive:
             return await self.eraser.free_stores(name, header, just_checked=self.archiver.forget(header))
-        return await self.eraser.erase_from_archive(header) if self._farm.config.archive_dir else Outcome()
+        return await self.eraser.erase_from_archive(name, header) if self._farm.config.archive_dir else Outcome()

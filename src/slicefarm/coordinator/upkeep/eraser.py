@@ -1,14 +1,17 @@
 """Erases deleted scans, and the stores' copies of archived ones. The ledger has the reason before anything goes."""
 
 import logging
+from dataclasses import dataclass
 
-from slicefarm.blobs.protocol import NOT_SOLE_OWNER, ArchiveErasure
+from slicefarm.blobs.protocol import NOT_SOLE_OWNER, ArchiveErasure, Erasure
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
+from slicefarm.coordinator.core.upkeep.deletions import speak_for_a_machine, speak_for_the_archive
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
+from slicefarm.model.moments import UNATTENDED, LedgerMoment
 from slicefarm.model.old_formats import predates_archive_owners
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_slot
 from slicefarm.net.complaints import Complaints
@@ -17,6 +20,23 @@ log = logging.getLogger(__name__)
 
 _ERASURE_OVERDUE_S = 30.0
 """Health tells of one that has failed for so long. A restart or a takeover fails some in passing."""
+
+
+@dataclass
+class _Answers:
+    attended: set[str]
+    kept: set[str]
+    """The stores that have the scan, and did not attend."""
+    answered: set[str]
+    are_all: bool
+
+
+async def confirm_deletions(term: Term) -> None:
+    """Deletes those in doubt once more, with all that run now taking part."""
+    await term.settle()
+    for name in list(term.farm.findings.unconfirmed):
+        if entry := await term.entry(name):
+            term.farm.upkeep.deletion_confirmed(entry, term.ledger.last_call)
 
 
 class Eraser:
@@ -28,25 +48,38 @@ class Eraser:
         """Deleted scans that some store still holds. Their retries must not keep archiving from its turns."""
         self._failing_since: dict[str, float] = {}
 
-    async def erase_deleted(self, header: Header) -> Outcome:
+    async def erase_deleted(self, name: str, header: Header) -> Outcome:
         self._term.manifests.take_first(header.id)
         self._farm.findings.handed_over.pop(header.id, None)
         if header.archive and self._farm.config.archive_dir and header.id not in self._being_erased:
             self._farm.audits.add_in_archive(header.id, erasing=True)
         self._being_erased.add(header.id)
         await self._term.settle()
-        if not await self._erase(header):
+        answers = await self._ask_stores(header.id, header.deleted_at)
+        if answers.kept and speak_for_a_machine(self._stores.members, answers.attended):
+            answers = await self._ask_stores(header.id, self._term.ledger.last_call)
+            if answers.kept:  # It was first served only after that call.
+                return Outcome(RETRY_S)
+        self._farm.upkeep.deletion_answered(name, answers.answered, answers.kept)
+        self._term.act()
+        if not answers.are_all:
             return Outcome(RETRY_S)
         self._being_erased.discard(header.id)
         return Outcome()
 
-    async def erase_from_archive(self, header: Header) -> Outcome:
+    async def erase_from_archive(self, name: str, header: Header) -> Outcome:
         """Of a deleted scan. If it must stay, the next look at the archive brings it up again."""
         await self._term.settle()
-        erasure, kept = ArchiveErasure(header.id, predates_archive_owners(header)), self._farm.findings.kept_in_archive
+        kept = self._farm.findings.kept_in_archive
         since_s = self._failing_since.setdefault(header.id, self._farm.fleet.now_s)
         try:
-            await self._stores.erase_from_archive(self._term.running_tier()[0], erasure)
+            is_erased = await self._ask_archive(header, header.deleted_at)
+            if not is_erased:
+                attended = (await self._ask_stores(header.id, header.deleted_at)).attended
+                if speak_for_the_archive(self._stores.members, attended):
+                    is_erased = await self._ask_archive(header, self._term.ledger.last_call)
+            self._farm.upkeep.deletion_answered(name, ["the archive"], ["the archive"] * (not is_erased))
+            self._term.act()
             kept.pop(header.id, None)
         except Problem as problem:
             if problem.code != NOT_SOLE_OWNER:
@@ -89,4 +122,30 @@ class Eraser:
         return any(blob_slot(blob) != MANIFEST_SLOT for blob in blobs), all_dropped and not silent
 
     async def _erase(self, header: Header) -> bool:
-        return (await self._broadcast.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
+        answers = await self._ask_stores(header.id, self._term.ledger.last_call)
+        return answers.are_all and not answers.kept
+
+    async def _ask_stores(self, scan_id: str, deleted_at: LedgerMoment | None) -> _Answers:
+        kept = set[str]()
+
+        async def erase(store: str) -> bool:
+            try:
+                return await self._stores.erase(store, Erasure(scan_id, deleted_at))
+            except Problem as problem:
+                if problem.code != UNATTENDED:
+                    raise
+                kept.add(store)
+                return False
+
+        answers, are_all = await self._broadcast.ask("erase a scan", erase)
+        return _Answers(set(filter(answers.get, answers)), kept, set(answers), are_all)
+
+    async def _ask_archive(self, header: Header, deleted_at: LedgerMoment | None) -> bool:
+        erasure = ArchiveErasure(header.id, predates_archive_owners(header), deleted_at)
+        try:
+            await self._stores.erase_from_archive(self._term.running_tier()[0], erasure)
+        except Problem as problem:
+            if problem.code != UNATTENDED:
+                raise
+            return False
+        return True

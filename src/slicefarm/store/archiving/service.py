@@ -27,6 +27,7 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.moments import unattended
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
@@ -140,6 +141,8 @@ class ArchiveService:
             is_there = names_in_either_tree(archive, f"{asked.scan_id}/")
             if is_there and (doubt := identity.why_not_to_erase(places, asked.is_of_earlier_release)):
                 raise Problem(409, NOT_SOLE_OWNER, doubt)
+            if is_there and not identity.has_attended(asked.deleted_at, places):
+                raise unattended("the archive")
             for prefix in reversed(prefixes_of(asked.scan_id)):
                 archive.delete(prefix)
 

@@ -155,6 +155,9 @@ class Disk(BlobSource):
         self._folders.update(found := [folder.name for folder in folders if _may_have_files(folder)])
         return found
 
+    def may_have(self, scan_id: str) -> bool:
+        return _may_have_files(self._blobs / scan_id)
+
     def names(self, scan_id: str, reread: bool = False) -> set[str]:
         return self._names(scan_id, self._answering_pack(scan_id), reread)
 

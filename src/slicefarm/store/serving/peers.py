@@ -14,12 +14,14 @@ from slicefarm.blobs.protocol import (
     BlobRequest,
     CopyRequest,
     DropRequest,
+    Erasure,
     RescueRequest,
     ScanRequest,
     SummaryRequest,
 )
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.moments import has_attended, unattended
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archiving.service import for_a_while
@@ -116,8 +118,11 @@ class PeerService:
         return message_response(None)
 
     async def _erase(self, request: web.Request) -> web.Response:
-        asked = await read_message(request, ScanRequest)
+        asked = await read_message(request, Erasure)
         await self._ledger.require_served()
         self._previews.forget(asked.scan_id)
-        await asyncio.to_thread(self._disk.erase, asked.scan_id)
-        return message_response(None)
+        if attended := has_attended(self._ledger.attended, asked.deleted_at):
+            await asyncio.to_thread(self._disk.erase, asked.scan_id)
+        elif await asyncio.to_thread(self._disk.may_have, asked.scan_id):
+            raise unattended("this store")
+        return message_response(attended)

@@ -226,6 +226,12 @@ OPERATIONS = [
         ClusterStatus,
         "no_archive conflict",
     ),
+    Operation(
+        "confirm_deletions",
+        "POST /v1/cluster/confirm-deletions",
+        "For the operator: erases the deleted scans that were kept in doubt",
+        ClusterStatus,
+    ),
     Operation("drain", f"PUT {_DRAINING}", "For the operator: drains a node", ClusterStatus, "unknown_node conflict"),
     Operation("undrain", f"DELETE {_DRAINING}", "For the operator: puts it back in use", ClusterStatus, "unknown_node"),
     Operation(

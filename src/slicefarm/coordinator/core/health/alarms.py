@@ -67,6 +67,10 @@ _WARNINGS = {
         "See that every store of the tier has the archive mounted, with room.",
     ),
     "deletions_held_up": ("Deleted scans stay in the archive. {names}", "Until then they take room there."),
+    "unconfirmed_deletions": (
+        "Data of {scan} is kept, since the ledger recorded the deletion without the store or archive that has it.",
+        "If the ledger may be a trial's, put the right one back. Otherwise run `slicefarm confirm-deletions`.",
+    ),
     "unknown_scans": (
         "The ledger knows no scan for {folder} in the archive or the stores' blobs/, as after it was restored.",
         "That may be the only copy of someone's data. Put the newer ledger back, or move or remove {them}.",

@@ -68,6 +68,7 @@ def judge(farm: Farm, leader: str) -> Health:
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.upkeep.archive_troubles.values())[:1],
         "deletions_held_up": list(islice(farm.findings.kept_in_archive.values(), 1)),
+        "unconfirmed_deletions": farm.findings.unconfirmed,
         "unknown_scans": sorted(set[str]().union(*farm.findings.unknown_scans.values())),
         "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.is_overload],
         "other_version": sorted(working - able),

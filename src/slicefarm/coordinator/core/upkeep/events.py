@@ -1,9 +1,11 @@
 """What operators and audits change: scans' copies, manifests and archiving, and the drains of nodes."""
 
+import logging
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.last_frame import LastFrame
@@ -19,6 +21,7 @@ from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.records import Record
 
 
@@ -78,6 +81,19 @@ class Upkeep:
             self._catalog.change_phase(scan, "complete")
             self._lifecycle.release(scan)
         self.scan_archived(scan)
+
+    def deletion_answered(self, name: str, erased_by: Iterable[str], kept_by: Iterable[str] = ()) -> None:
+        before = self._findings.unconfirmed.pop(name, set())
+        if places := before.difference(erased_by).union(kept_by):
+            self._findings.unconfirmed[name] = places
+        if news := ", ".join(sorted(places - before)):
+            text = f"Scan {name!r} was deleted in a run of the ledger without {news}, so its data is kept there."
+            self._notes.add("unconfirmed_deletions", text, logging.WARNING, scan=name)
+
+    def deletion_confirmed(self, entry: Entry, at: LedgerMoment) -> None:
+        self._findings.unconfirmed.pop(entry.name, None)
+        self._catalog.delete(entry, at)
+        self._audits.add(entry.header.id)
 
     def draining_requested(self, node: str, draining: bool) -> None:
         """A worker finishes what it holds. A store's copies move to others. Neither gets anything new."""

@@ -9,6 +9,8 @@ class Findings:
     """The names of scans with data on one machine, for whose second copy no store has room."""
     kept_in_archive: dict[str, str] = field(default_factory=dict)
     """Why a deleted scan is not erased there, by its id."""
+    unconfirmed: dict[str, set[str]] = field(default_factory=dict)
+    """By a deleted scan's name, the stores that keep it because they did not attend its deletion, and the archive."""
     ended_in_archive: set[str] = field(default_factory=set)
     """The ids of scans that were seen there while they were running, by a ledger which must be from a backup."""
     unknown_scans: dict[str, set[str]] = field(default_factory=dict)

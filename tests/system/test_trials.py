@@ -1,0 +1,73 @@
+"""A trial on copied disks deletes scans, and several of its nodes stay in afterwards."""
+
+import shutil
+
+import pytest
+
+from slicefarm.ledger.protocol import MARK_FILE
+from tests.system.commands import succeeds
+from tests.system.farm import found_in, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_kept_data import NEXT_SEARCH_S, running, warning
+from tests.system.test_retention import archived
+from tests.waiting import eventually
+
+STORES, OTHERS = ["store-0", "store-1"], ["ledger-0", "coordinator-0"]
+
+
+@pytest.mark.parametrize("staying", [[], ["store-0"]], ids=["with no store running", "one of its stores stays in"])
+def test_real_scans_outlast_a_trial_s_ledger_and_coordinator(tmp_path, staying):
+    folder, real = tmp_path / "farm", tmp_path / "real"
+
+    def put_back(*names):
+        for name in names:
+            shutil.rmtree(folder / name)
+            (real / name).rename(folder / name)
+        for mark in folder.glob(f"*/{MARK_FILE}"):  # So that no node is refused.
+            mark.unlink()
+
+    with running(folder, folder / "archive") as farm:
+        scans = [random_scan("g01/archived"), random_scan("g01/stored")]
+        farm.run(scans[0])
+        archived(farm, scans[0])
+        farm.run(scans[1])
+    shutil.copytree(folder, real)
+    with running(folder, folder / "archive") as farm:
+        for store in [] if staying else STORES:
+            farm.kill(store)
+        for scan in scans:
+            assert farm.ask("DELETE", scan_path(scan.name)).ok
+
+    put_back("archive", *(store for store in STORES if store not in staying))
+    with running(folder, folder / "archive") as farm:
+        eventually(lambda: all(scan.name in warning(farm, "unconfirmed_deletions") for scan in scans), NEXT_SEARCH_S)
+    assert found_in(folder, "store-1/blobs/*/pack")
+
+    put_back(*OTHERS, *staying)
+    with running(folder, folder / "archive") as farm:
+        for scan in scans:
+            farm.check(scan)
+
+
+def test_stores_that_join_a_running_ledger_keep_what_it_deleted_before_until_that_is_confirmed(tmp_path):
+    with running(folder := tmp_path / "farm", None) as farm:
+        farm.run(scan := random_scan())
+    shutil.copytree(folder, real := tmp_path / "real")
+    with running(folder, None) as farm:
+        for store in STORES:
+            farm.kill(store)
+        assert farm.ask("DELETE", scan_path(scan.name)).ok
+        for store in STORES:
+            shutil.rmtree(folder / store)
+            ((real / store).rename(folder / store) / MARK_FILE).unlink()
+            farm.restart(store)
+        eventually(lambda: all(store["healthy"] for store in farm.cluster()["stores"]))
+        eventually(lambda: scan.name in warning(farm, "unconfirmed_deletions"), NEXT_SEARCH_S)
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        assert len(found_in(folder, "store-*/blobs/*/pack")) == 2
+
+        def is_erased_once_confirmed():
+            succeeds("confirm-deletions", "--cluster", farm.file)
+            return not found_in(folder, "store-*/blobs/*/pack")
+
+        eventually(is_erased_once_confirmed, NEXT_SEARCH_S)

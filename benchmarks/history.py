@@ -95,7 +95,7 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
                 for original in originals:
                     (folder / original.name).hardlink_to(original)
         header = replace(header, summary=replace(status, name=name, archive=header.archive))
-        puts |= indexes.change(name, None, header)[0]
+        puts |= indexes.index(name, None, header)[0]
         if len(puts) >= 3000 or number == total - 1:
             await ledger.transact(put=puts)
             puts = {}

@@ -181,7 +181,7 @@ def _operate(farm):
     farm.get("/v1/cluster/versions")
     farm.ask("POST", "/v1/cluster/finalize")
     token = farm.ask("PUT", "/v1/tokens/g/one", json={"label": "A label"}).json()["token"]
-    for path in ("/v1/whoami", "/v1/openapi.json", "/v1/cluster"):
+    for path in ("/v1/whoami", "/v1/events", "/v1/events?after=9999", "/v1/openapi.json", "/v1/cluster"):
         farm.ask("GET", path, headers={"Authorization": f"Bearer {token}"})
     for method, path in (("DELETE", "g/one"), ("PUT", "g/one"), ("DELETE", "g/two"), ("GET", "g")):
         farm.ask(method, f"/v1/tokens/{path}")

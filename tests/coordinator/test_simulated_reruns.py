@@ -16,6 +16,7 @@ from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.writes import take_batch
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
+from slicefarm.model.events import events_in
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import CenterSearch, Origin, Rerun, Sweep
@@ -239,13 +240,20 @@ class Cluster(RuleBasedStateMachine):
     def the_indexes_follow_from_the_headers(self):
         indexes, rebuilt = Indexes({}), {}
         for name, header in self.headers().items():
-            rebuilt |= indexes.change(name, None, header)[0]
-        others = ("data/", "blobs/", "format", "roster", "incidents", "silences")
+            rebuilt |= indexes.index(name, None, header)[0]
+        others = ("data/", "blobs/", "events/", "format", "roster", "incidents", "silences")
         stored = {key for key in self.ledger if not key.startswith(others)}
         assert stored == rebuilt.keys()
         for key in stored:
             if key.startswith(("active/", "stalled/", "ended/")):
                 assert self.stored(key, Header) == msgspec.msgpack.decode(rebuilt[key], type=Header)
+        feed = [each.event for each in events_in({k: v for k, v in self.ledger.items() if k.startswith("events/")})]
+        assert [each.seq for each in feed] == list(range(1, len(feed) + 1))
+        told = {each.scan: each.event for each in feed if each.event != "archived"}
+        phases = {name: "active" if event in ("accepted", "resumed") else event for name, event in told.items()}
+        assert phases == {name: header.phase for name, header in self.headers().items()}
+        for each in feed:
+            indexes.totals[each.scan.partition("/")[0]].last_event = each.seq
         assert Indexes(self.ledger).totals == indexes.totals
 
     @invariant()

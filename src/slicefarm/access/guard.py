@@ -4,6 +4,7 @@
 /links/...             whoever has the link, for as long as the token that asked for it is in force
 /v1/scans/GROUP...     that group, and the operator
 /v1/scans, /v1/whoami  any group, and the operator. Their handlers go by `request[GROUP]`
+/v1/events             the same
 other /v1/, /metrics   the operator
 all else               nodes, by their roles
 """
@@ -23,7 +24,7 @@ from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token,
 
 GUARD = web.RequestKey["Guard"]("guard")
 HOLDER = web.RequestKey[Holder | None]("holder")
-_FOR_EVERY_GROUP = ("/v1/scans", "/v1/whoami", "/v1/openapi.json")
+_FOR_EVERY_GROUP = ("/v1/scans", "/v1/events", "/v1/whoami", "/v1/openapi.json")
 _SIGNED_LINK = re.compile(r"(?P<start>/links/(?P<link>[^/]+)/)[^/?]+")
 
 

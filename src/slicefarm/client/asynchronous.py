@@ -45,6 +45,7 @@ from slicefarm.model.api import (
     ScanStatus,
 )
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.events import Event, Events
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
@@ -169,6 +170,17 @@ class AsyncClient:
         """The newest scans whose names contain `match`: of one group, or of all that the token reaches."""
         path = "/v1/scans" if group is None else f"/v1/scans/{quote(group, safe='')}"
         return await self._ask(ScanList, "GET", f"{path}?{urlencode({'match': match, 'limit': limit, 'skip': skip})}")
+
+    async def events(self, after: int | None = None, wait_s: float = 0.0) -> list[Event]:
+        """The next events after that `seq`, or the oldest that are kept. It is empty if none comes within `wait_s`.
+
+        Raises 410 `events_missed` if the next one is no longer kept.
+        """
+        query = "" if after is None else f"&after={operator.index(after)}"
+        for held_s in _short_waits(wait_s):
+            if found := (await self._ask(Events, "GET", f"/v1/events?wait={held_s}{query}", held_s=held_s)).events:
+                break
+        return found
 
     async def recipe(self, scan: str) -> Recipe:
         return await self._ask(Recipe, "GET", f"{scan_path(scan)}/recipe")

@@ -84,6 +84,7 @@ class Client:
     rerun = blocking(AsyncClient.rerun)
     frame = blocking(AsyncClient.frame)
     scans = blocking(AsyncClient.scans)
+    events = blocking(AsyncClient.events)
     recipe = blocking(AsyncClient.recipe)
     report = blocking(AsyncClient.report)
     status = blocking(AsyncClient.status)

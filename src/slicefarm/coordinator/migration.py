@@ -19,6 +19,7 @@ from slicefarm.coordinator.leadership import Fence
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.blocks import Block
+from slicefarm.model.events import EVENTS_PREFIX
 from slicefarm.model.old_formats import (
     headers_in,
     summary_key,
@@ -39,6 +40,7 @@ from slicefarm.model.records import (
     UNFOLDED,
     ListName,
     ScanKeys,
+    Totals,
 )
 
 log = logging.getLogger(__name__)
@@ -84,13 +86,16 @@ async def _build_indexes(ledger: Ledger, fence: Fence, is_rescued: bool) -> None
     headers = list(headers_in(await fence.keep_during(ledger.read_prefix(HEADERS_PREFIX))).items())
     log.info("Indexing %d scans for format %d.", len(headers), FORMAT, extra={"event": "migrating"})
     indexes, writes = Indexes({}), deque[Write]()
+    for key in sorted(await fence.keep_during(ledger.read_prefix(EVENTS_PREFIX))):  # The feed goes on where it was.
+        _, _, group, seq = key.split("/")
+        indexes.totals[group] = Totals(last_event=int(seq, 16))
     for first in range(0, len(headers), _SCANS_A_STEP):
         some = headers[first : first + _SCANS_A_STEP]
         summaries = await fence.keep_during(read_keys(ledger, [summary_key(h) for _, h in some]))
         for name, header in some:
             indexed = with_summary(header, summaries.get(summary_key(header)))
             rechecked = replace(header, layout=None)  # So an audit loads it.
-            writes.append(Write(*indexes.change(name, None, rechecked if header.number else indexed)))
+            writes.append(Write(*indexes.index(name, None, rechecked if header.number else indexed)))
             if is_rescued and not (header.ended or header.rerun_of):
                 writes.append(Write({ScanKeys(header.id).open: UNFOLDED}))
         while writes:

@@ -28,6 +28,7 @@ from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.events import EVENTS_PREFIX
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import STALLED_PREFIX
 from slicefarm.net.complaints import Complaints
@@ -73,7 +74,7 @@ class Term:
         self._settling = 0
         self._next_write = asyncio.Event()
         self._being_written: Sequence[Write] = []
-        self._waiters = Waiters()
+        self._waiters, self._last_event = Waiters(), 0
         self._sought: set[str] = set()
         self._finding: asyncio.Task[list[Entry] | Problem] | None = None
         self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
@@ -91,6 +92,9 @@ class Term:
         """Carries out what the farm's last events asked for."""
         while self.farm.changed:
             self._waiters.wake(self.farm.changed.pop())
+        if self._last_event != (last_event := self.farm.catalog.indexes.last_event()):
+            self._last_event = last_event
+            self._waiters.wake(EVENTS_PREFIX)
         if self.farm.catalog.writes:
             self._write_due.set()
             self._change_due.set()

@@ -32,6 +32,7 @@ active/GROUP/NAME/            the header of an active scan
 stalled/GROUP/NAME/           the header of a stalled one
 ended/GROUP/NAME/             the header of an ended one, until its values have moved to a blob
 totals/GROUP                  the group's `Totals`
+events/PAGE/GROUP/SEQ         a `StoredEvent`
 """
 
 import itertools
@@ -156,6 +157,7 @@ class Totals(msgspec.Struct):
     pages: dict[ListName, dict[int, int]] = {}
     """How many scans it has on each page of each list."""
     last_order: int = 0
+    last_event: int = 0
     reserved_bytes: int = 0
 
 

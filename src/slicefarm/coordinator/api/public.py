@@ -10,6 +10,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
+from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
@@ -225,6 +226,7 @@ def _name_taken(name: str) -> Problem:
 
 
 ROUTES = [
+    ("GET", "/v1/events", get_events),
     ("GET", "/v1/scans", list_scans),
     ("GET", "/v1/scans/{group:[^/]+}", list_scans),
     ("PUT", SCAN_PATH, put_scan),

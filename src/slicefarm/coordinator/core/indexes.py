@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
+from slicefarm.model.events import KEPT_PAGES, Event, StoredEvent, event_between, event_key, outdated_by
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ENDED_PREFIX,
@@ -21,6 +22,7 @@ from slicefarm.model.records import (
     list_prefix,
 )
 from slicefarm.model.scan import group_of
+from slicefarm.model.segments import is_inner
 
 T = TypeVar("T")
 
@@ -33,8 +35,26 @@ class Indexes:
             if key.startswith(TOTALS_PREFIX)
         }
         """By group."""
+        self._last_event = max((totals.last_event for totals in self.totals.values()), default=0)
 
     def change(self, name: str, before: Header | None, after: Header) -> tuple[dict[str, bytes], list[str]]:
+        """As `index`, and with the event that this change is."""
+        if is_inner(after.id) or not (kind := event_between(before, after)):
+            return self.index(name, before, after)
+        seq, totals = self.last_event() + 1, self.totals.setdefault(group_of(name), Totals())
+        stored = msgspec.msgpack.encode(StoredEvent(Event(seq, name, kind), totals.last_event))
+        self._last_event = totals.last_event = seq
+        put, gone = self.index(name, before, after)
+        return put | {event_key(seq, group_of(name)): stored}, gone + outdated_by(seq)
+
+    def last_event(self, group: str | None = None) -> int:
+        return self._last_event if group is None else self.totals.get(group, Totals()).last_event
+
+    @property
+    def first_event_page(self) -> int:
+        return max(0, self._last_event // NUMBERS_A_PAGE - KEPT_PAGES + 1)
+
+    def index(self, name: str, before: Header | None, after: Header) -> tuple[dict[str, bytes], list[str]]:
         """What to put and which prefixes to delete, so that `after` is the scan's header."""
         group = group_of(name)
         totals = self.totals.setdefault(group, Totals())

@@ -18,6 +18,7 @@ from slicefarm.model.api import (
     ScanList,
     ScanStatus,
 )
+from slicefarm.model.events import Events
 from slicefarm.model.health import Health, Retirement
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
@@ -109,7 +110,7 @@ ERRORS = {
     404: "not_found unknown_scan unknown_node unknown_token",
     405: "method_not_allowed",
     409: "conflict not_final no_preview not_saved cancelled frames_missing in_use not_ended no_archive",
-    410: "deleted revoked",
+    410: "deleted events_missed revoked",
     413: "request_entity_too_large",
     422: "invalid offset_axis",
     429: "overloaded",
@@ -123,6 +124,14 @@ _FRAME, _TOKEN, _DRAINING = _S + "/{kind}/{index}", "/v1/tokens/{group}/{id}", "
 _PAGING = "match limit skip"
 
 OPERATIONS = [
+    Operation(
+        "list_events",
+        "GET /v1/events",
+        "What has happened to the scans that the token reaches",
+        Events,
+        "events_missed",
+        query="after wait",
+    ),
     Operation("list_scans", "GET /v1/scans", "The scans that the token reaches, newest first", ScanList, query=_PAGING),
     Operation("list_group", "GET /v1/scans/{group}", "One group's scans, newest first", ScanList, query=_PAGING),
     Operation(

@@ -1,0 +1,62 @@
+"""The feed of what happens to scans.
+
+The ledger keeps each event under `events/PAGE/GROUP/SEQ`, in the same transaction as the header that it tells of.
+Only the latest pages are kept.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from slicefarm.model.records import NUMBERS_A_PAGE, Header
+
+EVENTS_PREFIX = "events/"
+KEPT_PAGES = 113
+"""That is at least 100,000 events."""
+
+EventKind = Literal["accepted", "stalled", "resumed", "complete", "failed", "cancelled", "archived", "deleted"]
+
+
+class Event(msgspec.Struct, frozen=True):
+    seq: int
+    scan: str
+    event: EventKind
+
+
+class Events(msgspec.Struct, frozen=True):
+    """The answer to `GET /v1/events`."""
+
+    events: list[Event]
+
+
+class StoredEvent(msgspec.Struct, frozen=True, array_like=True):
+    event: Event
+    previous: int
+    """The `seq` of its group's event before it. It shows a reader of that group whether any is missing."""
+
+
+def event_between(before: Header | None, after: Header) -> EventKind | None:
+    if not before:
+        return "accepted"
+    if before.phase != after.phase:
+        return "resumed" if after.phase == "active" else after.phase
+    return "archived" if after.in_archive and not before.in_archive else None
+
+
+def page_prefix(page: int, group: str | None = None) -> str:
+    return f"{EVENTS_PREFIX}{page:08x}/" + ("" if group is None else f"{group}/")
+
+
+def event_key(seq: int, group: str) -> str:
+    return f"{page_prefix(seq // NUMBERS_A_PAGE, group)}{seq:012x}"
+
+
+def outdated_by(seq: int) -> list[str]:
+    """The prefixes to delete along with writing this event."""
+    page, place = divmod(seq, NUMBERS_A_PAGE)
+    return [page_prefix(page - KEPT_PAGES)] if page >= KEPT_PAGES and not place else []
+
+
+def events_in(values: dict[str, bytes]) -> list[StoredEvent]:
+    found = (msgspec.msgpack.decode(value, type=StoredEvent) for value in values.values())
+    return sorted(found, key=lambda stored: stored.event.seq)

@@ -1,0 +1,58 @@
+"""A reader gets every event, or is told that it has missed some."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+from aiohttp.test_utils import make_mocked_request
+
+from slicefarm.coordinator.api.events import get_events
+from slicefarm.coordinator.core import indexes
+from slicefarm.model import events
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import Header
+from slicefarm.net.server import GROUP
+
+
+class Leader:
+    """A term whose writes land at once."""
+
+    def __init__(self, values):
+        self.values, self.ledger, self.indexes = values, self, indexes.Indexes(values)
+        self.farm = SimpleNamespace(catalog=self)
+
+    def accept(self, name):
+        put, gone = self.indexes.change(name, None, Header("0" * 16, "active", 1, "engine"))
+        self.values |= put
+        for key in [key for prefix in gone for key in self.values if key.startswith(prefix)]:
+            del self.values[key]
+
+    async def settle(self, *_):
+        pass
+
+    until = settle
+
+    async def read_prefix(self, prefix, start):
+        return {key: value for key, value in self.values.items() if key.startswith(prefix) and key >= start}
+
+    async def all_events(self, group, after=None):
+        request = make_mocked_request("GET", "/v1/events" + f"?after={after}" * (after is not None))
+        request[GROUP] = group
+        page = [each["seq"] for each in json.loads((await get_events(self, request)).body)["events"]]
+        return page and page + await self.all_events(group, page[-1])
+
+
+async def test_only_a_reader_whose_next_event_was_dropped_is_told_so(monkeypatch):
+    for module in events, indexes:
+        monkeypatch.setattr(module, "KEPT_PAGES", 3)
+    leader = Leader({})
+    for seq in range(1, 4001):
+        leader.accept({5: "idle/a", 7: "gone/a", 3700: "idle/b"}.get(seq, f"busy/{seq}"))
+    leader = Leader(leader.values)
+    assert await leader.all_events(None) == await leader.all_events(None, 1799) == list(range(1800, 4001))
+    assert sum(key.startswith("events/") for key in leader.values) == 2201
+    assert await leader.all_events("idle", 5) == await leader.all_events("idle") == [3700]
+    assert await leader.all_events("gone", 7) == await leader.all_events("new", 0) == []
+    for group, after in (None, 1798), ("busy", 1798), ("idle", 4), ("gone", 0):
+        with pytest.raises(Problem, match="no longer kept"):
+            await leader.all_events(group, after)

@@ -1,6 +1,6 @@
 # Re-runs from a slow archive were late, and one that needed a lost frame never ended
 
-The manual of 0.7.0 admitted both. A model that listed the open bugs wrote the test for the first. **The first is mended only in part.**
+The manual of 0.7.0 admitted both. A model that listed the open bugs wrote the test for the first.
 
 ## A slow archive
 
@@ -33,4 +33,9 @@ every scan must finish once the faults have healed, and failing it after some ti
 
 **Tests.** `tests/coordinator/test_archive_reruns.py`, and the end of `test_a_rerun_with_one_damaged_frame_holds_up_no_other_scan` in `tests/system/test_archive_faults.py`.
 
-**In 0.9.0** no time is given that cannot be known. While the archive's speed is unknown, a re-run has no `time_left_s`, and its lateness raises no alarm if the archive then proves slow. It is as late as before: the table above shows that nothing can foresee that.
+## The probe
+
+Giving the first re-run no deadline only restated the bug, so 0.9.0 probes after all (`coordinator/archive_timer.py`). Both objections in the table were wrong.
+The frames are drawn at random from the re-run's own, so a cache helps the probe as much as it will help the workers. And a request need not wait: after 0.7 s it gets 503, which clients repeat.
+All stores read for 0.25 s on all their archive threads. A slow reading is taken again, since it may only have woken the archive. Admission goes by the lower of the probe and the traffic.
+An archive that gives nothing has a fault and not a speed, so the re-run is accepted and waits, as in 0.8.0. It raises the alarm if it is late.

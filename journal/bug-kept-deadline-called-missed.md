@@ -1,6 +1,6 @@
 # A kept deadline is called missed if the leader dies just after the last slice
 
-Found by a model testing the coordinator's fixes from outside. Script: `kept_deadline_called_missed`. It was open in 0.8.0, and [such a tail is now unknown](bug-tail-across-clocks.md). It came with [an earlier fix](bug-deadline-reported-kept.md).
+Found by a model testing the coordinator's fixes from outside. Script: `kept_deadline_called_missed`. It was open in 0.8.0, and [that verdict is now unknown](bug-tail-across-clocks.md). It came with [an earlier fix](bug-deadline-reported-kept.md).
 
 **How it shows.** A reader had a scan's only slice after 0.2 s, and the only coordinator was killed at once. When it was back 12 s later, the tail was about 14 s, and the deadline of 10 s was missed, with the alarm.
 

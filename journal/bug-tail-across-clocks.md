@@ -14,14 +14,32 @@ With a clock that is ahead it read 132 as before, since that looks just like a l
 **Weighed, and not built.** Counting only the time that leaders have measured leaves out the time without one, so a miss would pass for kept even with right clocks.
 A true fix needs a clock that outlasts the leader, such as the stores' monotonic ones, noted with each `saved_at`. That changes their reports and the header, and still fails when all restart.
 
-**Fix.** A tail is timed on one leader's monotonic clock, or it is unknown. The leader keeps two bounds on when the last frame was saved, and gives a tail only if they are within 1 s.
-Each answer to a store has the leader's clock, so the store can say between which two readings of that clock it saved a frame, as in NTP. A look at the ledger that finds frames lacking gives a lower bound too.
-The figure is written once, after the last slice's write has landed. A leader that dies before that leaves it unknown, which also ends [the false alarm](bug-kept-deadline-called-missed.md).
-A new leader still calls a deadline missed if its own part of the tail was too long.
+**First fix, replaced.** A tail was timed on one leader's monotonic clock, or was unknown. That was never far wrong, but any takeover gave null where 0.8.0 gave a figure,
+and a store that died before its report left the tail up to 1 s short.
 
-That deleted `saved_at` and `tail_is_open` from the header, the detection of the leader's pauses with its three constants, and the stores' wall clocks. Those clocks were a third way to a wrong tail:
-after a pause of 15 s, one that was ahead gave 1 s for a tail of 14.
+**Fix.** Each term and each store's machine has a named monotonic clock. Reports and orders carry readings, and an estimate of another's clock only jumps forward (`model/clocks.py`).
+A store's commit carries its readings of its own clock and of the last three terms', and the ledger keeps them in the block. So the moment is as durable as the frame, for about 100 bytes a block and no further key.
+A new leader can read it if that store's machine has not rebooted, or if any store that heard one of those terms still runs. After 3 s it writes the start into the header on today's clocks, so a rolling reboot loses nothing.
 
-**Cost.** A complete scan's `tail_s` can be null, so a program that computes with it must allow for that.
+| The leader learns of the last frame by | The tail starts | Error |
+|---|---|---|
+| Its store's report | When the ledger answered that store, but no later than the leader first knew | A message's latency |
+| The ledger, or a takeover | When the store sent the commit | Long, by that commit's time |
+| The report of a resend | It reads the ledger, as above | The same |
 
-**Tests.** `tests/coordinator/test_tails.py` and `tests/store/test_leader_clock.py`.
+| Option | Why not |
+|---|---|
+| One time for the cluster, which each node pushes forward | A node that starts alone must found a time, and cannot tell later whose is the true one |
+| A moment in each record | It would go to every worker, and into every manifest |
+| A key for each scan and store | The ledger pays by the key, so that doubles a commit's cost |
+
+## What cannot be known
+
+- **All the stores' machines reboot with no leader running.** Take two runs in which they stay off for 1 s and for an hour, with wall clocks that are wrong by the difference. Every disk and every clock reads the same in both. `tail_s` is null.
+  If only some commits' clocks are gone, the tail counts from the last readable one, which is never short.
+- **The leader dies between sending its last slice's write and the landing of its next.** In one run it heard the answer and served a reader, and in its twin it did not. Only it knew, and recording that takes a further write with the same doubt.
+  The tail runs until the takeover, as in 0.8.0. `missed_deadline` is null, with no alarm, if the two runs would differ in it.
+
+**Left.** A lone coordinator that is frozen with its clocks learns of the lost time from the stores' next reports. A scan that it completes in the quarter of a second before those lacks that time, as in 0.8.0.
+
+**Tests.** `tests/coordinator/test_tails.py` and `tests/system/test_tails.py`.

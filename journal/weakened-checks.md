@@ -175,8 +175,8 @@ All of these pass again in their strict form, so none hid a bug.
 | Change | Verdict |
 |---|---|
 | `fitting_work_accepted` had the limit of 6 s where the ledger is short | That was narrower than the 30 s of 0.8.0, and has been taken back. No run of the checker makes the ledger short, so that case is not checked from outside |
-| `tail_s` may be null, or up to 1 s short if a store dies before it reports | **Narrower**, and the manual says so. The old figures could be wrong by minutes. The new tests forbid any figure that is not known, under three wall clocks |
-| The first re-run from a slow archive has no deadline | It was a known miss, and is still listed as one. It no longer raises the alarm, so the bug was restated and not fixed |
+| `tail_s` may be null, or up to 1 s short if a store dies before it reports | It was narrower, and [has been restored](bug-tail-across-clocks.md) but for two cases that nothing can time |
+| The first re-run from a slow archive has no deadline | That only restated the bug. [The archive is now probed first](bug-admission-ignores-the-archive.md#the-probe), and the alarm is back |
 
 ### As strict as before
 

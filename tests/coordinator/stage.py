@@ -62,16 +62,16 @@ def apply(ledger, write):
     ledger.update(write.put)
 
 
-def add_to_blocks(ledger, entries):
+def add_to_blocks(ledger, entries, at=None):
     taken = {}
     for key, more in entries.items():
         block = Block.decode(ledger.get(key))
-        taken[key], ledger[key] = add_entries(block.entries, more), block.encode()
+        taken[key], ledger[key] = add_entries(block.entries, more), Block(block.entries, None, at or {}).encode()
     return taken
 
 
-def record_frames(ledger, scan_id, records):
-    add_to_blocks(ledger, RecordSet(scan_id).entries_of(records))
+def record_frames(ledger, scan_id, records, at=None):
+    add_to_blocks(ledger, RecordSet(scan_id).entries_of(records), at)
 
 
 def under(ledger, prefix):

@@ -90,15 +90,23 @@ def test_a_quick_rerun_shows_that_the_archive_has_recovered():
     assert stage.rerun("g/same", source)
 
 
-def test_no_time_is_promised_while_the_archives_speed_is_unknown():
+def test_the_first_rerun_is_refused_if_the_probe_finds_the_archive_too_slow():
     stage, source, first = rerunning()
-    assert stage.farm.statuses.of(first).time_left_s is None
+    stage.farm.lifecycle.scan_cancelled(first)
+    stage.farm.fleet.meters.archive.probed(1e5)
+    with pytest.raises(Problem, match="archive is too slow"):
+        stage.rerun("g/same", source)
+    assert stage.rerun("g/patient", source, deadline_s=4000)
+
+
+def test_a_rerun_that_the_archive_makes_late_raises_the_alarm():
+    stage, _, first = rerunning()
+    assert stage.farm.statuses.of(first).time_left_s
     read_slowly(stage)
-    assert not stage.farm.tails.overdue_scans()
+    assert stage.farm.tails.overdue_scans() == ["g/first"]
     stage.finish(first)
     stage.settle()
-    assert (first.status().tail_s, stage.farm.counters["missed_deadlines"]) == (70, 0)
-    assert stage.farm.statuses.of(stage.rerun("g/next", source, deadline_s=400)).time_left_s
+    assert (first.status().tail_s, stage.farm.counters["missed_deadlines"]) == (70, 1)
 
 
 def test_a_rerun_from_the_archive_that_is_late_for_another_cause_raises_the_alarm():

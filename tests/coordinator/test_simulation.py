@@ -123,7 +123,7 @@ class Cluster(RuleBasedStateMachine):
                 name=name,
                 boot="1",
                 free_bytes=10**13,
-                saved=[SavedFrames(scan_id, {slot: record}) for scan_id, slot, record in saved],
+                saved=[SavedFrames(scan_id, {slot: record}, self.farm.clocks.at(0)) for scan_id, slot, record in saved],
             )
         )
 

@@ -2,10 +2,11 @@
 
 import pytest
 
+from slicefarm.model.clocks import Clocks
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages.stores import Moment, SavedFrames, StoreReport
+from slicefarm.model.messages.stores import SavedFrames, StoreReport
 from slicefarm.model.records import Record
-from tests.coordinator.stage import HOLDERS, Stage, kestrel, record_frames, settings
+from tests.coordinator.stage import HOLDERS, Stage, kestrel, record_frames, settings, take_over
 from tests.coordinator.terms import listed, next_term
 
 
@@ -33,42 +34,126 @@ def told_of(stage, scan):
     return status.tail_s, status.missed_deadline
 
 
-@pytest.mark.parametrize("ahead_s", [120, 0, -120])
-@pytest.mark.parametrize(("after_s", "missed"), [(1, None), (4, None), (11, True)])
-def test_a_tail_that_spans_a_takeover_is_unknown_whatever_the_wall_clocks_say(ahead_s, after_s, missed):
-    stage = Stage()
-    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=10)))
-    stage.wait(8)
+class TimedStage(Stage):
+    """Its stores have clocks, each of which shows another time."""
+
+    def __init__(self, **fields):
+        self.now_s, self.terms, self.clocks = 0, 0, {}
+        self.boot("s0", "s1", "s2")
+        super().__init__(**fields)
+
+    def boot(self, *stores):
+        for store in stores:
+            self.clocks[store] = Clocks(f"{store} since {self.now_s}", 3), 1000 * int(store[1]) - self.now_s
+
+    def restart(self, *stores):
+        self.clocks |= {store: (Clocks(self.clocks[store][0].own, 3), self.clocks[store][1]) for store in stores}
+
+    def moment(self, store):
+        clocks, ahead_s = self.clocks[store]
+        return clocks.at(self.now_s + ahead_s)
+
+    def stores_report(self, saved=()):
+        for store, (clocks, ahead_s) in self.clocks.items():
+            fields = {"free_bytes": 10**13, "rates": self.rates, "sent_at": self.moment(store), "saved": saved}
+            self.farm.store_reported(StoreReport(name=store, boot="1", **fields))
+            clocks.heard(self.farm.store_orders().sent_at, self.now_s + ahead_s)
+
+    def tick(self, seconds):
+        self.now_s += seconds
+        super().tick(seconds)
+
+    def pause(self, seconds):
+        self.now_s += seconds
+        self.farm.clock_advanced(seconds)
+
+    def commit(self, scan, slots, store="s0", takes_s=0):
+        """Returns what that store would report."""
+        records = {slot: Record("00", HOLDERS) for slot in slots}
+        record_frames(self.ledger, scan.id, records, self.moment(store))
+        self.pause(takes_s)
+        return SavedFrames(scan.id, records, self.moment(store))
+
+    def fail_over(self, ahead_s=0):
+        """It takes 2 s."""
+        self.now_s, self.terms, unix_s = self.now_s + 2, self.terms + 1, self.farm.unix_s
+        self.farm = take_over(self.config, self.ledger, f"term {self.terms}")
+        self.farm.took_over(unix_s + ahead_s)
+
+    def ended(self, scan):
+        self.finish(self.farm.catalog.open[scan.id])
+        for _ in range(2):
+            self.settle()
+            self.wait(4)
+        self.fail_over()
+        return told_of(self, scan)
+
+
+FAULTS = {
+    "none": lambda stage: None,
+    "its store dies too": lambda stage: stage.clocks.pop("s0"),
+    "all stores restart": lambda stage: stage.restart("s0", "s1", "s2"),
+    "all machines but one reboot": lambda stage: stage.boot("s0", "s1"),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("ahead_s", [120, -120])
+@pytest.mark.parametrize(("before_s", "told"), [(0, (3, False)), (8, (11, True))])
+def test_a_tail_is_true_across_a_takeover_whatever_the_wall_clocks_say(fault, ahead_s, before_s, told):
+    stage = TimedStage()
+    scan = stage.accept("g/a", settings(rows=2, deadline_s=10))
     stage.settle()
-    stage.farm.catalog.save_records(scan, scan.records)
-    stage.settle()
+    *earlier, last = scan.unsaved
+    stage.commit(scan, earlier, "s1")
+    stage.wait(5)
+    stage.commit(scan, [last])
+    stage.wait(before_s)
     stage.fail_over(ahead_s)
-    stage.wait(after_s)
-    assert stage.farm.tails.overdue_scans() == ["g/a"] * bool(missed)
-    stage.finish(stage.farm.catalog.open[scan.id])
-    stage.settle()
-    assert (stage.farm.counters["missed_deadlines"], stage.farm.tails.count) == (bool(missed), 0)
-    stage.fail_over()
-    assert told_of(stage, scan) == (None, missed)
-
-
-@pytest.mark.parametrize(("term", "tail_s"), [("first", None), ("second", 2)])
-def test_a_new_leader_times_a_tail_only_if_the_last_frame_came_in_its_own_term(term, tail_s):
-    stage = Stage()
-    scan = stage.accept("g/a", settings(rows=2))
-    stage.settle()
-    stage.fail_over(ahead_s=-120)
+    FAULTS[fault](stage)
     stage.wait(1)
-    report_saved(stage, scan, scan.unsaved, stage.farm.unix_s, term)
-    stage.wait(2)
-    stage.finish(stage.farm.catalog.open[scan.id])
+    assert stage.farm.tails.overdue_scans() == ["g/a"] * told[1]
+    assert stage.ended(scan) == told
+
+
+def test_a_tail_is_true_if_the_scan_ends_before_the_new_leader_has_heard_a_store():
+    stage = TimedStage()
+    stage.commit(scan := stage.accept("g/a", settings(rows=2)), scan.unsaved)
     stage.settle()
-    assert told_of(stage, scan)[0] == tail_s
+    stage.fail_over()
+    assert stage.ended(scan) == (2, False)
 
 
-def report_saved(stage, scan, slots, at_s, term="first"):
-    saved = SavedFrames(scan.id, {slot: Record("00", HOLDERS) for slot in slots}, Moment(term, at_s - 0.01, at_s))
-    stage.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=10**12, saved=[saved]))
+def test_a_reruns_tail_outlasts_the_reboot_of_one_machine_after_another():
+    stage = TimedStage()
+    stage.stores_report([stage.commit(source := stage.accept("g/a", settings(rows=2)), source.unsaved)])
+    stage.finish(source)
+    rerun = stage.rerun("g/b", source, center=2)
+    for store in 2 * ["s0", "s1", "s2"]:
+        stage.settle()
+        stage.fail_over(ahead_s=-50)
+        stage.boot(store)
+        stage.wait(4)
+    assert stage.ended(rerun) == (36, False)
+
+
+@pytest.mark.parametrize(("after_s", "missed"), [(4, None), (11, True)])
+def test_a_tail_is_unknown_if_all_machines_were_down_at_once(after_s, missed):
+    stage = TimedStage()
+    stage.commit(scan := stage.accept("g/a", settings(rows=2, deadline_s=10)), scan.unsaved)
+    stage.settle()
+    stage.fail_over()
+    stage.boot("s0", "s1", "s2")
+    stage.wait(after_s)
+    assert stage.ended(scan) == (None, missed)
+
+
+def test_a_tail_counts_the_time_for_which_the_leaders_clock_stood_still():
+    stage = TimedStage()
+    stage.stores_report([stage.commit(scan := stage.accept("g/a", settings(rows=2)), scan.unsaved)])
+    stage.now_s += 20
+    stage.wait(1)
+    assert stage.ended(scan) == (21, False)
 
 
 @pytest.mark.parametrize(("before_s", "write_s", "tail_s"), [(1, 0.05, 1.05), (1, 2, 3), (1, 15, 16), (6, 15, 21)])
@@ -92,21 +177,27 @@ def test_a_tail_runs_until_the_last_slice_is_in_the_ledger(before_s, write_s, ta
 
 
 @pytest.mark.parametrize("has_a_rerun", [False, True])
-@pytest.mark.parametrize(("dies", "told"), [("during that write", (None, None)), ("after the next", (1, False))])
-async def test_no_deadline_is_called_kept_or_missed_if_nobody_saw_the_last_write_land(dies, told, has_a_rerun):
-    stage = Stage()
-    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=5)))
+@pytest.mark.parametrize(
+    ("dies", "down_s", "told"),
+    [("during that write", 3, (4, False)), ("during that write", 9, (10, None)), ("after the next", 9, (1, False))],
+)
+async def test_a_tail_runs_until_the_takeover_if_no_leader_outlived_its_last_write(dies, down_s, told, has_a_rerun):
+    stage = TimedStage()
+    scan = stage.accept("g/a", settings(rows=2, deadline_s=5))
+    stage.stores_report([stage.commit(scan, scan.unsaved)])
     stage.wait(1)
     stage.finish(scan)
     if has_a_rerun:  # The takeover itself then loads the scan.
         stage.rerun("g/b", scan, center=2)
     (stage.land_writes if dies == "during that write" else stage.settle)()
     for _ in range(2):
+        stage.now_s += down_s
         async with next_term(stage) as term:
-            stage.farm.clock_advanced(100)
+            stage.wait(10)
             status = await term.status("g/a")
             await term.settle()
         assert (status.state, status.tail_s, status.missed_deadline) == ("complete", *told)
+        assert not stage.farm.counters["missed_deadlines"]
 
 
 async def test_no_reader_gets_the_tail_from_before_a_slow_last_write():
@@ -128,48 +219,38 @@ async def test_no_reader_gets_the_tail_from_before_a_slow_last_write():
         assert (await listed(term))["g/a"]["tail_s"] >= 15
 
 
-@pytest.mark.parametrize(
-    ("heard_by", "told"),
-    [
-        (["report"], (14, True)),
-        (["look", "report"], (14, True)),
-        (["look", "late report"], (14, True)),
-        (["look"], (None, None)),
-    ],
-)
-def test_a_tail_starts_while_the_leader_is_paused(heard_by, told):
-    stage = Stage()
-    scan = stage.accept("g/a", settings(rows=2, deadline_s=10))
-    *earlier, last = scan.unsaved
-    stage.save(scan, earlier)
-    saved_s = stage.farm.unix_s + 2
-    stage.farm.clock_advanced(15)
-    if "look" in heard_by:
-        stage.farm.frames.looked_for(scan, {last: Record("00", HOLDERS)}, 0.01)
-    if "report" in heard_by:
-        report_saved(stage, scan, [last], saved_s)
-    stage.wait(1)
-    stage.finish(scan)
+@pytest.mark.parametrize("heard_by", ["its report", "a look", "the report of a resend"])
+async def test_a_tail_starts_while_the_leader_is_paused(heard_by):
+    stage = TimedStage()
+    stage.accept("g/a", settings(rows=2, deadline_s=10))
     stage.settle()
-    stage.wait(0.5)
-    if "late report" in heard_by:
-        report_saved(stage, scan, [last], saved_s)
-    stage.wait(1)
-    stage.settle()
-    assert told_of(stage, scan) == told
+    async with next_term(stage) as term:
+        stage.wait(1)
+        saved = stage.commit(scan := await term.scan("g/a"), scan.unsaved)
+        stage.pause(13)
+        if heard_by != "a look":
+            stage.stores_report([saved if heard_by == "its report" else SavedFrames(scan.id, saved.records)])
+        await term.look_for_frames(scan)
+        stage.wait(1)
+        stage.finish(scan)
+        status = await term.status("g/a")
+    assert (status.tail_s, status.missed_deadline) == (pytest.approx(14, abs=0.05), True)
 
 
-def test_two_looks_time_a_last_frame_that_no_store_reports():
-    stage = Stage()
+def test_the_wait_for_a_slow_ledger_to_record_the_last_frame_is_no_part_of_the_tail():
+    stage = TimedStage()
     scan = stage.accept("g/a", settings(rows=2))
-    stage.wait(5)
-    stage.farm.frames.looked_for(scan, {}, 0.01)
-    stage.wait(0.3)
-    stage.farm.frames.looked_for(scan, {slot: Record("00", HOLDERS) for slot in scan.unsaved}, 0.01)
+    stage.stores_report([stage.commit(scan, scan.unsaved, takes_s=4)])
     stage.wait(1)
-    stage.finish(scan)
-    stage.settle()
-    assert told_of(stage, scan) == (1, False)
+    assert stage.ended(scan) == (1, False)
+
+
+def test_a_store_that_is_paused_before_it_reports_shortens_no_tail():
+    stage = TimedStage()
+    stage.save(scan := stage.accept("g/a", settings(rows=2)))
+    stage.wait(5)
+    stage.stores_report([stage.commit(scan, scan.records)])
+    assert stage.ended(scan) == (5, False)
 
 
 def test_a_reruns_tail_runs_from_its_acceptance():
@@ -203,16 +284,16 @@ def test_a_dry_run_gets_the_real_refusal_and_does_not_count_as_one():
     assert (dry.value.status, dry.value.detail, dry.value.extra) == (429, real.value.detail, real.value.extra)
 
 
-@pytest.mark.parametrize(("unreported", "loading_s", "tail_s"), [(0, 3, 4), (1, 0.5, 1), (1, 3, None)])
+@pytest.mark.parametrize(("unreported", "loading_s", "tail_s"), [(0, 3, 4), (1, 0.5, 1.5), (1, 3, 4)])
 async def test_a_stalled_scan_that_gets_its_last_frames_while_not_in_memory_has_a_tail(unreported, loading_s, tail_s):
-    stage = Stage(stall_after_s=1)
+    stage = TimedStage(stall_after_s=1)
     scan = stage.accept("g/a", settings(rows=2))
     stage.wait(2)
     stage.settle()
     async with next_term(stage) as term:
         stage.wait(5)
-        record_frames(stage.ledger, scan.id, {slot: Record("00", HOLDERS) for slot in scan.unsaved})
-        report_saved(stage, scan, list(scan.unsaved)[unreported:], stage.farm.unix_s, term.fence.term)
+        stage.commit(scan, list(scan.unsaved)[:unreported])
+        stage.stores_report([stage.commit(scan, list(scan.unsaved)[unreported:])])
         assert not stage.farm.catalog.in_memory(scan.id)
         stage.wait(loading_s)
         scan = await term.scan("g/a")

@@ -129,6 +129,14 @@ def test_reading_from_an_archive_that_hangs_does_not_freeze_the_stores(start_far
         os.close(os.open(blob, os.O_RDWR))
 
 
+def test_the_archive_is_timed_before_the_first_rerun_from_it_is_promised_a_deadline(start_farm, tmp_path):
+    farm = start_farm(archive_dir=tmp_path / "archive", capacities=None)
+    farm.run(scan := random_scan(deadline_s=600))
+    archived(farm, scan)
+    assert rerun(farm, scan, center=7, deadline_s=600).status_code == 201
+    assert any("The archive gives" in log.read_text() for log in Path(farm.file).parent.rglob("coordinator*.log"))
+
+
 def only_in_the_archive(farm, scan):
     """Stores serve recent frames from memory, and a re-run would never meet the archive."""
     archived(farm, scan)

@@ -58,6 +58,23 @@ def test_the_tail_counts_the_time_for_which_the_coordinator_was_paused(start_far
     eventually(lambda: farm.status(scan)["tail_s"] > 3)
 
 
+def test_the_tail_is_true_if_its_last_frame_came_with_no_leader_and_every_store_has_restarted_since(start_farm):
+    farm = start_farm()
+    farm.open(scan := random_scan(fps=0.01))
+    farm.send(scan, scan.slots[:-1])
+    farm.kill("coordinator-0")
+    sent_at = time.monotonic()
+    farm.send(scan, scan.slots[-1:])
+    saved_at = time.monotonic()
+    for store in ("store-0", "store-1", "store-2"):
+        farm.kill(store)
+        farm.restart(store)
+    restarted_at = time.monotonic()
+    farm.restart("coordinator-0")
+    farm.wait(scan)
+    assert restarted_at - saved_at < farm.status(scan)["tail_s"] < time.monotonic() - sent_at + 0.1
+
+
 def test_submit_sends_nothing_in_a_dry_run(farm, tmp_path):
     scan = random_scan()
     with h5py.File(file := tmp_path / "scan.h5", "w") as h5:

@@ -143,6 +143,10 @@ class Stores:
         """The share of a core that one of its threads gets."""
         return await self._call(store, "/core-probes", probe, float, probe.seconds + _PROBE_GRACE_S)
 
+    async def probe_bands(self, store: str, request: BandRequest) -> float:
+        """How many of these it can read from the archive in a second."""
+        return await self._call(store, "/band-probes", request, float, _ARCHIVE_TIMEOUT_S)
+
     async def list_scans(self, store: str) -> list[str]:
         return await self._call(store, "/scans", None, list[str], _LONG_LIST_TIMEOUT_S)
 

@@ -12,6 +12,7 @@ from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
+from slicefarm.coordinator.archive_timer import ArchiveTimer
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
@@ -65,7 +66,7 @@ class Term:
         self.packer, self.history = Packer(), History(farm.catalog, ledger)
         self._reader, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores, ledger)
         self.stores, self.manifests = stores, ManifestWriter(self, stores)
-        self._complaints = Complaints(log)
+        self.archive_timer, self._complaints = ArchiveTimer(farm.fleet, stores), Complaints(log)
         self._over = False
         farm.took_over(time.time())
         self._clock_read_at = time.monotonic()
@@ -259,9 +260,8 @@ class Term:
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
-            self.farm.frames.looked_for(
-                scan, stored.records_in(gaps | newest, only=scan.unsaved), time.monotonic() - began
-            )
+            found, at = stored.records_in(gaps | newest, only=scan.unsaved), stored.added_at(gaps | newest)
+            self.farm.frames.looked_for(scan, found, time.monotonic() - began, at)
             self._looked_at[scan] = began
             self.act()
             return
@@ -316,7 +316,7 @@ class Term:
                     await self.look_for_frames(scan, 0 if is_ending else STATUS_LAG_S)
 
     async def keep_waking_stalled_scans(self) -> None:
-        """Those that a store has reported frames of. Loading one makes it active."""
+        """Those that a store has reported frames of. Loading one makes it active. Resent frames are read here too."""
         to_load = self.farm.frames.to_load
         while True:
             await asyncio.sleep(_WAKE_S)
@@ -324,7 +324,7 @@ class Term:
             with self._waking(scan_ids):
                 for name, header in (await self.history.named(scan_ids)).items():
                     with self._waking([header.id]):
-                        if header.phase == "stalled":
+                        if not header.ended:
                             await self.look_for_frames(await self.scan(name))
 
     @contextlib.contextmanager

@@ -119,12 +119,14 @@ class Ledger:
         applied = await self._apply(txn, may_wait_s)
         return Outcome(applied.succeeded, applied.values)
 
-    async def add(self, entries: dict[str, Entries], expect: Mapping[str, bytes | None]) -> dict[str, Entries] | None:
+    async def add(
+        self, entries: dict[str, Entries], expect: Mapping[str, bytes | None], at: Mapping[str, float] = {}
+    ) -> dict[str, Entries] | None:
         """Adds entries to blocks, and returns those that it found in their place. None if an expectation is false.
 
         A retry may find the first attempt's own entries, and an attempt that was given up may still land.
         """
-        applied = await self._apply(Txn(expect=dict(expect), add=entries))
+        applied = await self._apply(Txn(expect=dict(expect), add=entries, at=dict(at)))
         if applied.rival is not None and applied.rival < len(self._urls) and time.monotonic() > self._stays_until:
             self._member, self._stays_until = self._urls[applied.rival], time.monotonic() + _FOLLOW_EVERY_S
         return applied.taken if applied.succeeded else None

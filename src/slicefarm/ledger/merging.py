@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.protocol import MAX_ADDING_KEYS, Applied, Reply, Request, Txn
 from slicefarm.model.blocks import Block, Entries, add_entries
+from slicefarm.model.clocks import Moment
 from slicefarm.model.errors import Problem, unavailable
 
 _REMEMBERED_BLOCKS = 4096
@@ -100,7 +101,7 @@ class Merger:
     def _merged(self, requests: Mapping[int, Request], seen: _Known) -> tuple[Txn, dict[int, dict[str, Entries]]]:
         """One transaction for all, and what was taken already of each request that succeeds if that does."""
         expect, blocks, taken = _Known(), dict[str, Entries](), dict[int, dict[str, Entries]]()
-        changed = set[str]()
+        changed = dict[str, Moment]()
         for place, request in requests.items():
             for key, value in request.txn.expect.items():
                 expect.setdefault(key, seen.get(key, value))
@@ -112,8 +113,9 @@ class Merger:
                     if there := add_entries(blocks[key], more):
                         taken[place][key] = there
                     if len(there) < len(more):
-                        changed.add(key)
-        return Txn(expect=expect, put={key: Block(blocks[key], self._place).encode() for key in changed}), taken
+                        changed[key] = request.txn.at
+        put = {key: Block(blocks[key], self._place, at).encode() for key, at in changed.items()}
+        return Txn(expect=expect, put=put), taken
 
     def _earlier_rival(self, found: _Known) -> int | None:
         """A member before this one that has added to a block since this one saw it, and so is serving."""

@@ -6,6 +6,7 @@ import msgspec
 
 from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
 from slicefarm.model.blocks import Entries
+from slicefarm.model.clocks import Moment
 from slicefarm.model.errors import Problem, invalid
 
 MAX_KEYS = 5000
@@ -46,6 +47,8 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
     page: Page | None = None
     add: dict[str, Entries] = {}
     """Entries for the blocks under these keys. Only `expect` can go with this. See `merging`."""
+    at: Moment = {}
+    """Each block that gets an entry keeps this, as its `added_at`."""
 
     def key_count(self) -> int:
         listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read) + len(self.add)

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 import msgspec
 import zstandard
 
+from slicefarm.model.clocks import Moment
+
 Entries = dict[int, bytes]
 
 
@@ -12,6 +14,8 @@ class Block(msgspec.Struct, frozen=True, array_like=True):
     entries: Entries = {}
     writer: int | None = None
     """The place of the ledger member that last added to it."""
+    added_at: Moment = {}
+    """When a store asked for that."""
 
     @classmethod
     def decode(cls, value: bytes | None) -> "Block":

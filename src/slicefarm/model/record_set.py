@@ -17,6 +17,7 @@ from collections.abc import Collection, Container, Iterable, Mapping
 import msgspec
 
 from slicefarm.model.blocks import Block, Entries
+from slicefarm.model.clocks import Moment
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.records import Record, ScanKeys
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
@@ -99,6 +100,10 @@ class RecordSet:
             for slot, value in encoded.items()
             if only is None or slot in only
         }
+
+    def added_at(self, values: Mapping[str, bytes]) -> list[Moment]:
+        """When each block among these values last got a frame."""
+        return [Block.decode(value).added_at for key, value in values.items() if key.startswith(self.blocks)]
 
     def _block(self, kind: str, number: int) -> str:
         return f"{self.blocks}{kind}/{number:08x}"

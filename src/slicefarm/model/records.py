@@ -43,6 +43,7 @@ import msgspec
 import xxhash
 
 from slicefarm.model.api import ArchiveState, ScanStatus
+from slicefarm.model.clocks import Moment
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.moments import LedgerMoment
@@ -86,8 +87,11 @@ class Header(msgspec.Struct, frozen=True):
     accepted_at: float | None = None
     """Unix time. Only shown to people."""
     tail_s: float | None = None
-    surely_late: bool = False
-    """Its tail may be unknown, but the part that its last leader saw was longer than its deadline."""
+    """It is never too short."""
+    least_tail_s: float | None = None
+    """This is never too long."""
+    tail_from: Moment | None = None
+    """Until `tail_s` is settled: its start, or {} if the frames' blocks say that. A scan gets it by its last slice."""
     rerun_of: str | None = None
     flats_from: str | None = None
     reason: str | None = None
@@ -116,6 +120,13 @@ class Header(msgspec.Struct, frozen=True):
 
     def __post_init__(self) -> None:
         check_format(self.format)
+
+    def has_missed(self, deadline_s: float) -> bool | None:
+        """None if that cannot be known."""
+        least_s = self.tail_s if self.least_tail_s is None else self.least_tail_s
+        if least_s and least_s > deadline_s:
+            return True
+        return False if self.tail_s is not None and self.tail_s <= deadline_s else None
 
     @property
     def is_patient(self) -> bool:

@@ -75,7 +75,11 @@ async def _own(
 async def _serve(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
 ) -> None:
-    outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers, node, config.membership.values())
+    outbox, previews, places = (
+        Outbox(node.name),
+        Previews(),
+        LedgerPlaces(config.ledgers, node, config.membership.values()),
+    )
     archive = FolderArchive(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)

@@ -101,6 +101,8 @@ async def _accept_rerun(
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
     for each in (sources := [source, lender] if lender else [source]):
         await term.look_for_frames(each)
+    if source.header.in_archive and not term.farm.config.capacities:
+        await term.archive_timer.require_rate(source)
     new = not await term.entry(name)
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.

@@ -43,6 +43,7 @@ from slicefarm.coordinator.core.upkeep.planner import Planner
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.silences import Silences
 from slicefarm.coordinator.core.writes import Flush
+from slicefarm.model.clocks import Clocks
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.probes import LinkProbe, Probed
@@ -51,6 +52,8 @@ from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import Header
 
 _ENDING_S = 1.5
+_CLOCKS_READ = 8
+"""The next leader must hear of one of them."""
 
 
 class Farm:
@@ -59,6 +62,7 @@ class Farm:
         self.catalog: CatalogView = catalog
         self.unix_s = 0.0
         """The wall clock at the takeover, and all time since, pauses included."""
+        self.clocks = Clocks(term, _CLOCKS_READ)
         self.changed: set[Topic] = set()
         self.notes = notes = Notes()
         self.containing: Containing = functools.partial(containing, notes)
@@ -81,7 +85,7 @@ class Farm:
         )
         self.probes = Probes(fleet, config)
         self.admission = Admission(config, fleet, self.probes, notes)
-        self.tails = Tails(catalog, fleet.meters.archive, logbook, notes, self.counters, clock)
+        self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, engine)
         self.staffing = Staffing(catalog, fleet, engine)
@@ -114,7 +118,7 @@ class Farm:
             engine,
             clock,
         )
-        self.frames = Frames(catalog, fleet, leasing, audits, term, clock)
+        self.frames = Frames(catalog, fleet, leasing, audits, self.clocks, clock)
         self.publishing = Publishing(
             catalog,
             fleet,
@@ -122,6 +126,7 @@ class Farm:
             audits,
             self.restoring,
             self.lifecycle,
+            self.tails,
             logbook,
             notes,
             self.counters,
@@ -141,7 +146,6 @@ class Farm:
             logbook,
             notes,
             self._unknown_stores,
-            clock,
         )
         self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep)
 
@@ -155,6 +159,7 @@ class Farm:
         self._silences.time_passed()
         self.planner.time_passed()
         self.probes.time_passed()
+        self.tails.time_passed()
         self.previewing.time_passed(elapsed_s)
         for scan in self.catalog.active():
             with self.containing(scan):
@@ -172,9 +177,7 @@ class Farm:
     def took_over(self, unix_s: float) -> None:
         """The first event of a term."""
         self.unix_s = unix_s
-        for scan in self.catalog.active():
-            scan.last_frame.all_known_by(unix_s)
-            self.tails.scan_taken_on(scan)
+        self.tails.took_over()
 
     def roll_called(self, roll_call: RollCall) -> None:
         self.roll_call = roll_call
@@ -198,14 +201,13 @@ class Farm:
 
     def scan_loaded(self, entry: Entry, built: Scan, is_salvaged: bool = False) -> Scan:
         """Its silence counts from now. A salvaged one is from another manifest than the one that its header names."""
-        told = entry.header.summary
         scan = self._catalog.take_in(entry, built)
         if is_salvaged:
             (self._catalog.mark_archived if entry.header.in_archive else self._catalog.recall)(scan)
             self.audits.add(scan.id, repair=True)
         scan.silent_since_s = self.fleet.now_s
-        self.tails.scan_taken_on(scan)
-        self.frames.scan_loaded(scan, told.saved_frames if told else None)
+        self.tails.scan_loaded(scan)
+        self.frames.scan_loaded(scan)
         if not scan.source:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
         return scan
@@ -236,6 +238,8 @@ class Farm:
             if scan := self.catalog.open.get(scan_id):
                 most_bytes = scan.settings.packed_slice_bytes if are_slices else scan.settings.frame_bytes
                 (scan.slice_packing if are_slices else scan.frame_packing).add(blobs, size_bytes / blobs / most_bytes)
+        if self._term in report.sent_at:  # Otherwise it may have waited long for a leader.
+            self.clocks.heard(report.sent_at, self.unix_s)
         for saved in report.saved:
             self.frames.reported(saved)
 
@@ -260,8 +264,7 @@ class Farm:
             fleet.crowding,
             unhurried,
             *drains,
-            term=self._term,
-            clock_s=self.unix_s,
+            sent_at=self.clocks.own_at(self.unix_s),
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:

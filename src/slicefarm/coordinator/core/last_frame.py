@@ -1,37 +1,30 @@
-"""When a scan's last frame was saved, as far as this leader can tell. All times are by its own clock."""
+"""When a scan's last frame was saved, as far as this leader can tell."""
 
 import math
-from collections.abc import Iterable
+
+from slicefarm.model.clocks import Clocks, Moment
 
 
 class LastFrame:
     def __init__(self) -> None:
-        self.earliest_s = -math.inf
-        self._latest_s = -math.inf
-        self._untimed: dict[str, float] = {}
-        """When it heard of each frame that no store has timed yet."""
+        self.heard_at: Moment = {}
+        """When this leader last learnt of a frame."""
+        self._latest: dict[frozenset[str], Moment] = {}
+        """By the clocks that they name, since moments on different ones cannot always be compared yet."""
 
-    @property
-    def latest_s(self) -> float:
-        """Of the frames that are known."""
-        return max([self._latest_s, *self._untimed.values()])
+    def not_before(self, *moments: Moment) -> None:
+        """Each frame is known together with such a moment, from its own commit or a later one."""
+        for moment in moments:
+            known = self._latest.setdefault(names := frozenset(moment), moment)
+            if sum(moment.values()) > sum(known.values()):
+                self._latest[names] = moment
 
-    @property
-    def awaits_a_report(self) -> bool:
-        return bool(self._untimed)
+    def is_timed(self, clocks: Clocks) -> bool:
+        return all(clocks.since(moment, 0) is not None for moment in self._latest.values())
 
-    def not_before(self, at_s: float) -> None:
-        self.earliest_s = max(self.earliest_s, at_s)
-
-    def all_known_by(self, at_s: float) -> None:
-        """For the frames that a scan has when it comes into memory."""
-        self._latest_s = max(self._latest_s, at_s)
-
-    def heard_of(self, slots: Iterable[str], now_s: float) -> None:
-        self._untimed.update(dict.fromkeys(slots, now_s))
-
-    def timed(self, slots: Iterable[str], earliest_s: float, latest_s: float) -> None:
-        """Their store has said when it saved these frames."""
-        heard_s = max([self._untimed.pop(slot, -math.inf) for slot in slots], default=-math.inf)
-        self.not_before(min(earliest_s, heard_s))
-        self.all_known_by(min(latest_s, heard_s))
+    def ago_s(self, clocks: Clocks, now_s: float) -> tuple[float, float]:
+        """At least and at most. They differ only if nobody can read the clocks of some commit."""
+        heard_s = clocks.since(self.heard_at, now_s) or 0
+        each_s = [ago_s for moment in self._latest.values() if (ago_s := clocks.since(moment, now_s)) is not None]
+        most_s = max(0, heard_s, min(each_s, default=math.inf))
+        return most_s if each_s and self.is_timed(clocks) else max(0, heard_s), most_s

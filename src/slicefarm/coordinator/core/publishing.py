@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.model.messages.work import Result
@@ -28,6 +29,7 @@ class Publishing:
     _audits: Audits
     _restoring: Restoring
     _lifecycle: Lifecycle
+    _tails: Tails
     _logbook: Logbook
     _notes: Notes
     _counters: Counter[str]
@@ -69,6 +71,8 @@ class Publishing:
             elif not is_sealed:
                 if result.check:  # First, so that a complete scan never lacks its report.
                     self._catalog.record_check(scan, result.check)
+                if len(scan.unpublished) == 1:
+                    self._tails.about_to_complete(scan)
                 self._catalog.publish(scan, result.row, result.record)
                 scan.publishers[result.row] = result.boot
                 self._changed.add((scan.id, result.row))

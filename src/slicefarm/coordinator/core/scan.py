@@ -36,8 +36,6 @@ class Scan(ScanRecords):
         self.silent_since_s = 0.0
         self.last_frame = LastFrame()
         self.blockage = Blockage()
-        self.archive_was_untimed = False
-        """It reads the archive, whose speed this leader did not know. So no deadline could be promised."""
         self.leased_as_cold = False
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""

@@ -37,6 +37,10 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
             name, header, settings, RecordSet(header.id).records_in(values), decoded(values.get(keys.origin), Origin)
         )
         scan.compacted = header.ended and header.summary is not None
+        if not header.ended or header.tail_from is not None:
+            scan.last_frame.not_before(
+                *[header.tail_from] if header.tail_from else RecordSet(header.id).added_at(values)
+            )
         scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())
         if search and (objection := scan.objection_to(search)):  # Up to release 0.7.0 any centre was recorded.
             scan.failures.verdict = None if header.ended else objection

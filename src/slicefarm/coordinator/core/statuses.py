@@ -36,8 +36,6 @@ class Statuses:
             return replace(status, warnings=[why_put_off(holders), *status.warnings])
         if scan.blocked:
             return replace(status, warnings=[blockage.WARNING, *status.warnings])
-        if scan.archive_was_untimed:
-            return status
         return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
 
     def stored(self, header: Header) -> ScanStatus | None:

@@ -1,7 +1,7 @@
-"""Timing each scan's tail, from its last frame being saved until its last slice is in the ledger.
+"""Timing each scan's tail, from its last frame being saved until a leader knows that its last slice is in the ledger.
 
-Both ends are read from one leader's monotonic clock, since no two machines' clocks need agree. So a tail that spans a
-takeover is unknown, and so is one whose leader dies before it has saved the figure.
+The start is in the ledger with the frames, on clocks that the next leader can read too. The write that completes a
+scan leaves its tail open, and the next one closes it. If the leader dies between them, it runs until the takeover.
 """
 
 import logging
@@ -9,79 +9,102 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.health.logbook import Logbook
-from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
-
-_MOST_DOUBT_S = 1.0
-"""If a store dies before it reports the last frame, only two looks at the ledger bound the time of its saving."""
-_REPORT_WITHIN_S = 2.0
-"""After a pause of the leader, a small scan can end before its last frame is reported. Its status waits for that."""
+from slicefarm.model.clocks import Clocks, Moment
 
 
 class Tails:
     def __init__(
         self,
         catalog: Catalog,
-        archive: ArchiveSpeed,
+        clocks: Clocks,
         logbook: Logbook,
         notes: Notes,
         counters: Counter[str],
-        clock: Callable[[], float],
+        now_s: Callable[[], float],
     ) -> None:
-        self._catalog, self._logbook, self._notes, self._counters, self._clock = (
-            catalog,
-            logbook,
-            notes,
-            counters,
-            clock,
-        )
-        self._archive = archive
+        self._catalog, self._clocks, self._logbook, self._notes = catalog, clocks, logbook, notes
+        self._counters, self._now_s = counters, now_s
         counters.update(completed_scans=0, missed_deadlines=0)
         self.ending: set[Scan] = set()
-        """They are complete, but their tails run on until that is in the ledger."""
+        """They are complete, but their tails are still open."""
         self._ended_s: dict[Scan, float] = {}
+        self._took_over_s = -math.inf
+        self._inherited: list[Scan] = []
         self.count, self.sum_s = 0, 0.0
         """Of the tails that are known."""
 
-    def scan_taken_on(self, scan: Scan) -> None:
-        """It has been accepted, or has come into memory."""
-        scan.archive_was_untimed = scan.reads_archive and self._archive.rate == math.inf
+    def took_over(self) -> None:
+        self._took_over_s, active = self._now_s(), self._catalog.active()
+        self._inherited = [scan for scan in active if not scan.unsaved]
+        for loaded in {each for scan in active for each in (scan, *scan.sources)}:
+            self.scan_loaded(loaded)
+
+    def scan_loaded(self, scan: Scan) -> None:
+        scan.last_frame.heard_at = scan.last_frame.heard_at or self._clocks.own_at(self._now_s())
+        if scan.header.phase == "complete" and scan.header.tail_from is not None and scan not in self.ending:
+            self.ending.add(scan)
+            self._ended_s[scan] = self._took_over_s
+
+    def about_to_accept(self, scan: Scan) -> None:
+        scan.last_frame.heard_at = now = self._clocks.at(self._now_s())
+        scan.last_frame.not_before(now)
+        if not scan.unsaved:
+            scan.header = replace(scan.header, tail_from=now)
+
+    def about_to_complete(self, scan: Scan) -> None:
+        least_s, _ = scan.last_frame.ago_s(self._clocks, self._now_s())
+        scan.header = replace(scan.header, tail_from=self._start(scan) or {}, least_tail_s=round(least_s, 2))
+
+    def time_passed(self) -> None:
+        """Tails of earlier terms are put on today's clocks, so they outlast one machine's reboot after another."""
+        while self._inherited and self._has_heard_the_stores:
+            if not (scan := self._inherited.pop()).header.ended:
+                self._catalog.change_header(scan, tail_from=self._start(scan))
 
     def overdue_scans(self) -> list[str]:
         """Those that are surely past their deadlines, and still run."""
-        saved = (scan for scan in self._catalog.open.values() if not scan.unsaved and self._is_bound(scan))
-        return [scan.name for scan in saved if self._clock() - scan.last_frame.latest_s > scan.settings.deadline_s]
+        return [scan.name for scan in self._catalog.open.values() if self.so_far_s(scan) > scan.settings.deadline_s]
+
+    def so_far_s(self, scan: Scan) -> float:
+        return 0 if scan.unsaved else scan.last_frame.ago_s(self._clocks, self._now_s())[0]
 
     def endings_settled(self, scans: set[Scan]) -> None:
         """They were among `ending` before the writes that have now landed were taken."""
         for scan in scans & self.ending:
-            ended_s, last = self._ended_s.setdefault(scan, self._clock()), scan.last_frame
-            if _is_timed(scan) or not last.awaits_a_report or self._clock() - last.latest_s > _REPORT_WITHIN_S:
+            ended_s = self._ended_s.setdefault(scan, self._now_s())
+            if scan.last_frame.is_timed(self._clocks) or self._has_heard_the_stores:
                 self.ending.remove(scan)
                 del self._ended_s[scan]
-                self._close(scan, round(max(0, ended_s - last.latest_s), 2))
+                least_s, most_s = scan.last_frame.ago_s(self._clocks, ended_s)
+                if ended_s == self._took_over_s:  # The last leader may have given its slices to a reader.
+                    least_s = scan.header.least_tail_s or 0
+                self._close(scan, least_s, max(least_s, most_s))
 
-    def _is_bound(self, scan: Scan) -> bool:
-        """By its deadline. It is not if an archive of unknown speed has since kept workers waiting."""
-        return not (scan.archive_was_untimed and self._archive.rate < math.inf)
+    @property
+    def _has_heard_the_stores(self) -> bool:
+        return self._now_s() - self._took_over_s > STORE_LOST_S
 
-    def _close(self, scan: Scan, least_s: float) -> None:
+    def _start(self, scan: Scan) -> Moment | None:
+        least_s, most_s = scan.last_frame.ago_s(self._clocks, self._now_s())
+        return self._clocks.at(self._now_s() - most_s) if least_s == most_s else scan.header.tail_from
+
+    def _close(self, scan: Scan, least_s: float, most_s: float) -> None:
         self._counters["completed_scans"] += 1
-        tail_s, is_late = least_s if _is_timed(scan) else None, least_s > scan.settings.deadline_s
+        tail_s = round(most_s, 2) if most_s < math.inf else None
         if tail_s is not None:
             self.count, self.sum_s = self.count + 1, self.sum_s + tail_s
-        self._catalog.change_header(scan, tail_s=tail_s, surely_late=is_late)
-        if is_late and self._is_bound(scan):
+        self._catalog.change_header(scan, tail_s=tail_s, tail_from=None, least_tail_s=(least_s := round(least_s, 2)))
+        if least_s > scan.settings.deadline_s:
             self._counters["missed_deadlines"] += 1
             text = f"Scan {scan.name!r} missed its {scan.settings.deadline_s:g} s deadline, with a tail of "
             text += f"at least {least_s:g} s." if tail_s is None else f"{tail_s:g} s."
             self._notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
             self._logbook.add("missed_deadline", scan.name)
         self._notes.add("scan_complete", f"Scan {scan.name!r} is complete.", scan=scan.name, tail_s=tail_s)
-
-
-def _is_timed(scan: Scan) -> bool:
-    return scan.last_frame.latest_s - scan.last_frame.earliest_s <= _MOST_DOUBT_S

@@ -4,19 +4,12 @@ import math
 
 import msgspec
 
+from slicefarm.model.clocks import Moment
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.records import Record
 
 DRAINS_VALID_S = 1.0
 """A store begins no write by older knowledge of the drains, unless the ledger is slow."""
-
-
-class Moment(msgspec.Struct, frozen=True, array_like=True):
-    """Bounds on a time, by the clock of the leader of that term."""
-
-    term: str
-    earliest_s: float
-    latest_s: float
 
 
 class SavedFrames(msgspec.Struct, frozen=True, array_like=True):
@@ -60,6 +53,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None
     saved: list[SavedFrames] = []
+    sent_at: Moment = {}
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung."""
     trouble: str = ""
@@ -85,8 +79,6 @@ class StoreOrders(msgspec.Struct, frozen=True):
     """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""
     draining: frozenset[str] = frozenset()
     sealed: frozenset[str] = frozenset()
-    term: str = ""
-    clock_s: float = 0
-    """The leader's clock, as it answered."""
+    sent_at: Moment = {}
     asked_s: float = -math.inf
     """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,12 +11,14 @@ from typing import TypeVar
 from slicefarm.archive.objects import Archive
 from slicefarm.archive.scans import prefixes_of
 from slicefarm.blobs.format import ReadAt
+from slicefarm.blobs.protocol import BandRequest
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 
 T = TypeVar("T")
 
 _THREADS = 4
 _TIMEOUT_S = 10.0
+_PROBE_S = 0.25
 
 
 class ArchiveSource(BlobSource):
@@ -33,6 +36,23 @@ class ArchiveSource(BlobSource):
         except TimeoutError as error:
             self.complaints.add("The archive does not answer", f"a read took over {_TIMEOUT_S:g} s")
             raise NoCopyError("The archive does not answer") from error
+
+    async def bands_per_s(self, asked: BandRequest) -> float:
+        """Reads some of them, on all its threads."""
+        names, began = iter(asked.blobs), time.monotonic()
+
+        def keep_reading() -> float:
+            count = 0
+            for name in names:
+                count += self.has(asked.scan_id, name) and all(
+                    self.read_bands(asked.scan_id, [name], asked.shape, asked.rows)
+                )
+                if time.monotonic() - began > _PROBE_S:
+                    break
+            return count
+
+        counts = await asyncio.gather(*(self.run(keep_reading) for _ in range(_THREADS)), return_exceptions=True)
+        return sum(count for count in counts if isinstance(count, int)) / (time.monotonic() - began)
 
     def has(self, scan_id: str, name: str) -> bool:
         for prefix in prefixes_of(scan_id):

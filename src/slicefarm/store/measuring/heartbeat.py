@@ -11,15 +11,15 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
+from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
-from slicefarm.model.records import Record
+from slicefarm.model.records import Record, digest_of
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.measuring.leader_clock import LeaderClock
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.saving.copies import CopyWriter
 
@@ -27,24 +27,29 @@ _LEAST_GAP_S = 0.02
 _QUIET_S = 2.0
 _MOST_UNREPORTED = 20_000
 """Frames. The leader finds older ones in the ledger."""
+_TERMS_READ = 3
 
 
 class Outbox:
-    def __init__(self) -> None:
+    def __init__(self, store: str = "") -> None:
         self.saved: deque[SavedFrames] = deque()
         self._unreported = 0
-        self.leader_clock = LeaderClock()
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()  # The monotonic clock outlasts this process.
+        self.clocks = Clocks(digest_of(store.encode(), boot_id)[:12], _TERMS_READ)
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
         self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
         self.complaints, self.ledger_trouble = Complaints(logging.getLogger(__name__)), ""
+
+    def now(self) -> Moment:
+        return self.clocks.at(time.monotonic())
 
     def note_ledger(self, trouble: str) -> None:
         """Without the ledger, a store takes no frame and serves no reader."""
         self.ledger_trouble = trouble
 
     def frames_saved(self, scan_id: str, records: dict[str, Record], just_now: bool = False) -> None:
-        self.saved.append(SavedFrames(scan_id, records, self.leader_clock.at(time.monotonic()) if just_now else None))
+        self.saved.append(SavedFrames(scan_id, records, self.now() if just_now else None))
         self._unreported += len(records)
         while self._unreported > _MOST_UNREPORTED:
             self._unreported -= len(self.saved.popleft().records)
@@ -105,6 +110,7 @@ async def keep_reporting(
             takes_writes=not disk.pulse.trouble,
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=outbox.take_saved(),
+            sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
@@ -113,7 +119,7 @@ async def keep_reporting(
         asked_s = time.monotonic()
         orders = await leader.call("/stores", report, StoreOrders)
         rates, outbox.unhurried = orders.rates, orders.unhurried
-        outbox.leader_clock.heard(orders.term, orders.clock_s, asked_s, time.monotonic())
+        outbox.clocks.heard(orders.sent_at, time.monotonic())
         obey(replace(orders, asked_s=asked_s))
         await asyncio.sleep(_LEAST_GAP_S)
         await wait_until_set(outbox.has_news, HEARTBEAT_S)

@@ -80,7 +80,7 @@ class Committer:
             is_large = len(expect) + len(entries) > MAX_ADDING_KEYS or sum(map(len, offered.values())) > _MOST_RECORDS
             if is_large and (half := len(commits) // 2):
                 return [*await self._commit_all(commits[:half]), *await self._commit_all(commits[half:])]
-            if (taken := await self._ledger.add(entries, expect)) is not None:
+            if (taken := await self._ledger.add(entries, expect, self._outbox.now())) is not None:
                 break
             values = (await self._ledger.transact(read=list(expect))).values
             self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}

@@ -39,7 +39,11 @@ class BandService:
         self._tally = tally
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.post("/bands", self._serve), web.post("/manifests", self._give_manifest)]
+        return [
+            web.post("/bands", self._serve),
+            web.post("/band-probes", self._probe),
+            web.post("/manifests", self._give_manifest),
+        ]
 
     async def _serve(self, request: web.Request) -> web.Response:
         asked = await read_message(request, BandRequest)
@@ -61,6 +65,12 @@ class BandService:
             return join_bands([band or next(found) for band in recent] or list(found))
 
         return await self._read(asked.scan_id, older[0], read)
+
+    async def _probe(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, BandRequest)
+        if not all(map(_NAME.fullmatch, asked.blobs)):
+            raise invalid("A request for bands must name blobs.")
+        return message_response(await self._archive.bands_per_s(asked) if self._archive else 0.0)
 
     async def _give_manifest(self, request: web.Request) -> web.Response:
         asked = await read_message(request, BlobRequest)

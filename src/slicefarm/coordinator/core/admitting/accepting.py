@@ -113,9 +113,7 @@ class Accepting:
                 self._counters["refused_scans"] += 1
             raise
         scan.silent_since_s = self._fleet.now_s
-        scan.last_frame.not_before(self._unix_s())
-        scan.last_frame.all_known_by(self._unix_s())
-        self._tails.scan_taken_on(scan)
+        self._tails.about_to_accept(scan)
         for other in take_place(scan, place, self._catalog):
             self._let_pass(other, scan)
         self._logbook.scan_accepted(scan.name)

@@ -212,7 +212,7 @@ class Admission:
             return
         needed_s = [outlook.archive_s(other) for other in scans if other.reads_archive]
         if sum(needed_s) > (allowed_s := outlook.usable * scan.settings.deadline_s):
-            detail = f"The archive has lately been too slow for this re-run's {scan.settings.deadline_s:g} s deadline."
+            detail = f"The archive is too slow for this re-run's {scan.settings.deadline_s:g} s deadline."
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
             raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
 

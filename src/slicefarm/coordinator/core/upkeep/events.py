@@ -1,7 +1,7 @@
 """What operators and audits change: scans' copies, manifests and archiving, and the drains of nodes."""
 
 import logging
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.catalog import Catalog
@@ -38,7 +38,6 @@ class Upkeep:
     _logbook: Logbook
     _notes: Notes
     _unknown_stores: set[str]
-    _unix_s: Callable[[], float]
     archive_troubles: dict[str, str] = field(default_factory=dict)
     """Why archiving gets no further, by the scan's id."""
 
@@ -77,7 +76,6 @@ class Upkeep:
         scan.catch_up_with(ended)
         if not scan.header.ended:
             scan.last_frame = LastFrame()  # It ended long ago, and nobody has its tail.
-            scan.last_frame.all_known_by(self._unix_s())
             self._catalog.change_phase(scan, "complete")
             self._lifecycle.release(scan)
         self.scan_archived(scan)

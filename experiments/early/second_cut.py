@@ -12,7 +12,7 @@ from slicefarm.cli import main
 from slicefarm.engine.estimates import FIRST_LAYER, first_cut
 from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.speed import CORE_BYTES_PER_S
-from slicefarm.worker.conveyor import Conveyor
+from slicefarm.worker.conveyor import Conveyor, Cut
 from slicefarm.worker.job import Job
 
 _SECOND_LAYER, _PACE, _END_S, _LEAST_GAIN = 0.35, 0.75, 0.9, 0.1
@@ -20,7 +20,7 @@ _cut_once = WeakKeyDictionary[Job[Any], dict[int, int]]()
 """The rows that have had only their first cut, each with the projections that were in it."""
 
 
-def _next_cut(self: Conveyor[Any], cores: int) -> tuple[Job[Any], int] | None:
+def _next_cut(self: Conveyor[Any], cores: int) -> Cut[Any] | None:
     """First cuts go first, so a worker that falls behind gives up second ones."""
     jobs = [job for job in self.jobs.values() if job.computable]
     if self.returns or any(job.is_behind for job in jobs):
@@ -39,12 +39,12 @@ def _next_cut(self: Conveyor[Any], cores: int) -> tuple[Job[Any], int] | None:
                 _cut_once[job][row] = job.projections
                 job.cut_rows.add(row)
                 job.cutting.add(row)
-                return job, row
+                return Cut(job, row)
         for at, job, row in sorted(once, key=lambda each: each[0]) if not uncut and scan.left_s > _END_S else ():
             if row not in job.cutting and job.projections - at > _LEAST_GAIN * scan.settings.angles:
                 del _cut_once[job][row]
                 job.cutting.add(row)
-                return job, row
+                return Cut(job, row)
     return None
 
 

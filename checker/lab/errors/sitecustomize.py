@@ -55,14 +55,14 @@ def _cuts_due(job: Job[Any]) -> int:
     return min(2, 3 * job.projections // job.scan.settings.angles) * (int(job.scan.id, 16) % 2)
 
 
-def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[Job[Any], int] | None:
+def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> conveyor.Cut[Any] | None:
     for job in self.jobs.values():
         for row in set(job.task.rows) - job.cutting - job.started_rows:
             if _cuts.setdefault(job, []).count(row) < _cuts_due(job):
                 _cuts[job].append(row)
                 job.cut_rows.add(row)
                 job.cutting.add(row)
-                return job, row
+                return conveyor.Cut(job, row)
     return _own_next_cut(self, cores)
 
 

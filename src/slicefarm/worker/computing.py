@@ -57,7 +57,7 @@ class Computer:
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         """Chunks are added in the order of these calls."""
         job = chunk.job
-        if not job.position and job.computing == len(chunk.frames):  # An earlier pass is over.
+        if chunk.is_first:
             self._sums.pop(job, None)
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.scan.settings.updates(*work)

@@ -9,7 +9,7 @@ import itertools
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import FIRST_LAYER, LAST_PART, first_cut
@@ -54,6 +54,13 @@ class ComputeChunk(Generic[Pixels]):
     job: Job[Pixels]
     kind: FrameKind
     frames: list[Pixels]
+    is_first: bool = False
+    """Of a pass over the job's frames."""
+
+
+class Cut(NamedTuple, Generic[Pixels]):
+    job: Job[Pixels]
+    row: int
 
 
 @dataclass(eq=False)
@@ -168,7 +175,7 @@ class Conveyor(Generic[Pixels]):
                 ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
                 frames = [job.staged[position] for position in ready]
                 job.computing += len(frames)
-                return ComputeChunk(job, kind, frames)
+                return ComputeChunk(job, kind, frames, not start)
         return None
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
@@ -258,7 +265,7 @@ class Conveyor(Generic[Pixels]):
             job.told_rows -= lost
             job.started_rows -= lost
 
-    def next_cut(self, cores: int) -> tuple[Job[Pixels], int] | None:
+    def next_cut(self, cores: int) -> Cut[Pixels] | None:
         """A row for an early layer. A later cut leaves less to send, so each waits while the rest can still follow.
 
         Only a worker with nothing else to do cuts, and it counts on half of its cores.
@@ -273,7 +280,7 @@ class Conveyor(Generic[Pixels]):
             is_time = uncut * layer_bytes / bytes_per_s >= scan.left_s - _CUTS_END_S
             if is_time and sum(len(job.cutting) for job in jobs) * layer_bytes < scan.windows.early:
                 far_enough = (job for job in jobs if job.projections >= (first_cut(scan.settings) or math.inf))
-                rows = ((job, row) for job in far_enough for row in job.task.rows if row not in job.cut_rows)
+                rows = (Cut(job, row) for job in far_enough for row in job.task.rows if row not in job.cut_rows)
                 if cut := min(rows, key=lambda cut: abs(2 * cut[1] - scan.settings.slices), default=None):
                     cut[0].cut_rows.add(cut[1])
                     cut[0].cutting.add(cut[1])

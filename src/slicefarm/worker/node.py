@@ -8,11 +8,12 @@ import contextlib
 import gc
 import itertools
 import logging
+import math
 import os
 import secrets
 import time
 import traceback
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
@@ -38,10 +39,10 @@ from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import take_call
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk, Return
-from slicefarm.worker.courier import Courier
+from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, Cut, FetchChunk, Return
+from slicefarm.worker.courier import Courier, Parcel
 from slicefarm.worker.fetching import Fetcher, Pixels
-from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.own_test import OwnTest
@@ -51,6 +52,7 @@ from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
+from slicefarm.worker.stages import Stage, keep_stepping
 from slicefarm.worker.testimony import LastWords
 
 log = logging.getLogger(__name__)
@@ -130,30 +132,44 @@ class _Worker:
         self._parts: list[Part] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
+        self._untested: list[Failure] = []
         self._probe: LinkProbe | None = None
-        self._last_probe_id = ""
+        self._last_probe_id, self._starved_since_s = "", math.inf
 
     def watched(self, config: ClusterConfig, zone: Placement) -> contextlib.AbstractContextManager[None]:
         report = replace(self._report(), term="over")  # With no term, it would pass for a new start under its name.
         return self._computer.witness.watching(msgspec.msgpack.encode(LastWords(config, zone, report)))
 
     async def run(self) -> None:
+        conveyor = self._conveyor
+
+        def of_jobs(
+            lanes: int, next_step: Callable[[], Any], take: Callable[[Any], Awaitable[None]], on_threads: bool = False
+        ) -> Stage[Any]:
+            """Its transfers end with their job. Work on threads cannot be cancelled, and so keeps its lane."""
+            contained = partial(self._containing_errors, take)
+            return Stage(lanes, next_step, contained, lambda step: on_threads or conveyor.holds(step.job))
+
+        stages: list[Stage[Any]] = [
+            of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic()), self._fetch),
+            of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic(), from_archive=True), self._fetch),
+            of_jobs(_COMPUTE_LANES, lambda: conveyor.next_compute(self._computer.speed), self._add, on_threads=True),
+            of_jobs(MOST_SENDS, conveyor.next_send, self._send),
+            of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
+            of_jobs(MOST_SENDS, lambda: conveyor.next_cut(self._cores), self._cut),
+            of_jobs(_SECTOR_LANES, lambda: self._courier.next_parcel(conveyor.jobs.values()), self._deliver),
+            Stage(1, lambda: take_call(self._results) or None, self._report_results),
+            Stage(1, conveyor.next_search, self._search),
+            Stage(1, self._next_failures, self._blame),
+            Stage(1, self._next_probe, self._probe_the_link),
+        ]
         await run_together(
             self._keep_in_touch(),
             self._stores.greeter.keep_greeting(self._stores.members.in_zone("tier")),
             self._leader.keep_greeting(),
-            *(self._keep_stepping(partial(self._fetch_a_chunk, archive)) for archive in [False, True] * _FETCH_LANES),
-            *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),
-            self._keep_timing_starvation(),
-            *(self._keep_stepping(self._pack_a_batch) for _ in range(self._cores)),
-            *(self._keep_stepping(self._send_a_batch) for _ in range(MOST_SENDS)),
-            *(self._keep_stepping(self._cut_a_layer) for _ in range(MOST_SENDS)),
-            *(self._keep_stepping(self._send_sectors) for _ in range(_SECTOR_LANES)),
-            self._keep_stepping(self._report_results),
+            keep_stepping(stages, self._news, self._time_starvation),
             self._previewer.keep_previewing(self._news),
-            self._keep_stepping(self._search_a_center),
             self._keep_sending_checks(),
-            self._keep_stepping(self._probe_the_link),
             self._reserve_and_keep_calibrating(),
             self.own_test.keep_testing(),
         )
@@ -164,13 +180,6 @@ class _Worker:
             with contextlib.suppress(TimeoutError, Problem):
                 async with asyncio.timeout(_LEAVE_TAKING_S):
                     await self._leader.call("/workers", replace(self._report(), leaving=True), WorkerOrders)
-
-    async def _keep_stepping(self, step: Callable[[], Awaitable[None]]) -> None:
-        """Each step's locals end with it, so a finished job's memory is freed at once."""
-        while True:
-            await step()
-            self._conveyor.begin_other_passes()
-            self._news.ring()
 
     async def _keep_in_touch(self) -> None:
         while True:
@@ -183,15 +192,11 @@ class _Worker:
             self._stores.crowded = orders.crowding
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
             for task, error in self._conveyor.orders_received(orders).items():
-                self._report_failure(task, self._drop(task, error))
+                self._drop(task, error)
             self._conveyor.return_lost_rows(answered)
+            self._conveyor.begin_other_passes()
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
             self._news.ring()
-
-    async def _fetch_a_chunk(self, from_archive: bool) -> None:
-        chunk = await self._news.until(lambda: self._conveyor.next_fetch(time.monotonic(), from_archive))
-        self._news.ring()  # An idle compute stage is starved from now on.
-        await self._while_held(chunk.job, self._fetch(chunk))
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
         job, path = chunk.job, self._from_archive if chunk.job.scan.from_archive else self._from_stores
@@ -205,22 +210,13 @@ class _Worker:
         if len(frames) < len(chunk.positions):
             asyncio.get_running_loop().call_later(RETRY_S + 0.01, self._news.ring)
 
-    async def _compute_a_chunk(self) -> None:
-        chunk = await self._news.until(lambda: self._conveyor.next_compute(self._computer.speed))
-        async with self._containing_errors(chunk.job):
-            await self._computer.add(chunk)
-            self._conveyor.chunk_computed(chunk)
+    async def _add(self, chunk: ComputeChunk[Pixels]) -> None:
+        await self._computer.add(chunk)
+        self._conveyor.chunk_computed(chunk)
 
-    async def _keep_timing_starvation(self) -> None:
-        while True:
-            starved, began = self._conveyor.waits_for_data(), time.monotonic()
-            await self._news.wait()
-            self._usage.starved_s += starved * (time.monotonic() - began)
-
-    async def _pack_a_batch(self) -> None:
-        batch = await self._news.until(self._next_return)
-        async with self._containing_errors(batch.job):
-            await self._pack(batch)
+    def _time_starvation(self) -> None:
+        self._usage.starved_s += max(0, time.monotonic() - self._starved_since_s)
+        self._starved_since_s = time.monotonic() if self._conveyor.waits_for_data() else math.inf
 
     async def _pack(self, batch: Return[Pixels]) -> None:
         def pack(row: int) -> tuple[Packed, tuple[str, ...]] | None:
@@ -234,34 +230,20 @@ class _Worker:
         packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
         self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
         self._conveyor.packed(batch, {row: each for row, each in packed.items() if each})
+        self._conveyor.begin_other_passes()
 
-    async def _send_sectors(self) -> None:
-        parcel = await self._news.until(lambda: self._courier.next_parcel(self._conveyor.jobs.values()))
+    async def _deliver(self, parcel: Parcel) -> None:
+        saved = await self._courier.deliver(parcel)
+        self._parts += saved
 
-        async def deliver() -> None:
-            saved = await self._courier.deliver(parcel)
-            self._parts += saved
-
-        await self._while_held(parcel.job, deliver())
-
-    async def _cut_a_layer(self) -> None:
-        job, row = await self._news.until(lambda: self._conveyor.next_cut(self._cores))
-
-        async def cut() -> None:
-            layer = await self._layering.cut(job, row)
-            job.cutting.remove(row)
-            self._parts += [layer] if layer else []
-
-        await self._while_held(job, cut())
+    async def _cut(self, cut: Cut[Pixels]) -> None:
+        layer = await self._layering.cut(*cut)
+        cut.job.cutting.remove(cut.row)
+        self._parts += [layer] if layer else []
 
     def _next_return(self) -> Return[Pixels] | None:
         held_bytes = sum(each.job.scan.settings.slice_bytes for each in self._conveyor.returns if not each.slices)
         return self._conveyor.next_return(self._cores + 1) if self._memory.can_return_more(held_bytes) else None
-
-    async def _send_a_batch(self) -> None:
-        batch = await self._news.until(self._conveyor.next_send)
-        self._news.ring()  # The next one may be packed.
-        await self._while_held(batch.job, self._send(batch))
 
     async def _send(self, batch: Return[Pixels]) -> None:
         job, scan, records = batch.job, batch.job.scan, list[Record]()
@@ -284,6 +266,7 @@ class _Worker:
             self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
             self._unanswered += 1
             job.told_rows.add(row)
+        self._conveyor.begin_other_passes()
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
         if batch.holders:
@@ -292,8 +275,7 @@ class _Worker:
             await self._pack(batch)  # Its parts are forgotten by now, so it is packed whole.
         return await self._returner.store_slices(batch.job.scan.id, batch.slices, priority)
 
-    async def _report_results(self) -> None:
-        results = take_call(await self._news.until(lambda: self._results or None))
+    async def _report_results(self, results: list[msgspec.Raw]) -> None:
         has_backlog = bool(self._results)
         if put_off := [results[place] for place in await self._leader.call("/results", results, list[int])]:
             asyncio.get_running_loop().call_later(_PUT_OFF_S, self._report_again, put_off)
@@ -304,13 +286,12 @@ class _Worker:
         self._results += results
         self._news.ring()
 
-    async def _search_a_center(self) -> None:
-        scan = await self._news.until(self._conveyor.next_search)
+    async def _search(self, scan: KnownScan) -> None:
         try:
             with self._computer.witness.busy_with(scan.work):
                 outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan))
         except Exception as error:
-            await self._give_up(scan.all_rows, error)
+            self._drop(scan.all_rows, error)
             return
         if outcome:
             await self._leader.call("/searches", Searched(scan.id, outcome), type(None))
@@ -324,10 +305,10 @@ class _Worker:
                 while checks:
                     await self._leader.call("/checks", take_call(checks), type(None))
 
-    async def _probe_the_link(self) -> None:
-        order = await self._news.until(
-            lambda: self._probe if self._probe and self._probe.id != self._last_probe_id else None
-        )
+    def _next_probe(self) -> LinkProbe | None:
+        return self._probe if self._probe and self._probe.id != self._last_probe_id else None
+
+    async def _probe_the_link(self, order: LinkProbe) -> None:
         self._last_probe_id = order.id
         with self._complaints.noting("Cannot probe the link"):
             probed = await probe_link(order, self._boot, self._stores)
@@ -342,36 +323,29 @@ class _Worker:
             if has_room and self._conveyor.may_calibrate((self._usage.compute_s - computed_s) / rest_s):
                 await self.own_test.calibrates()
 
-    async def _while_held(self, job: Job[Pixels], transfer: Coroutine[Any, Any, None]) -> None:
-        async def dropped() -> None:
-            await self._news.until(lambda: None if self._conveyor.holds(job) else job)
-
-        async with self._containing_errors(job):
-            await run_together(transfer, dropped())
-
-    @contextlib.asynccontextmanager
-    async def _containing_errors(self, job: Job[Pixels]) -> AsyncIterator[None]:
+    async def _containing_errors(self, take: Callable[[Any], Awaitable[None]], step: Any) -> None:
         """An error ends its job and nothing else. Once a job is dropped, its other steps may fail in turn."""
         try:
-            yield
+            await take(step)
         except Exception as error:
-            if self._conveyor.holds(job):
-                await self._give_up(job.task, error)
+            if self._conveyor.holds(step.job):
+                self._drop(step.job.task, error)
 
-    async def _give_up(self, task: Task, error: Exception) -> None:
-        """A worker that cannot even compute made-up frames is set aside instead, and so blames no scan."""
-        text = self._drop(task, error)
-        if await self.own_test.calibrates():
-            self._report_failure(task, text)
-
-    def _drop(self, task: Task, error: Exception) -> str:
+    def _drop(self, task: Task, error: Exception) -> None:
         log.error("%s failed.", task, exc_info=error)
         self._conveyor.task_failed(task)
         traceback.clear_frames(error.__traceback__)  # They hold the task's memory.
-        return "".join(traceback.format_exception_only(error)).strip()
+        text = "".join(traceback.format_exception_only(error)).strip()
+        self._untested.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
-    def _report_failure(self, task: Task, text: str) -> None:
-        self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
+    def _next_failures(self) -> list[Failure] | None:
+        failures, self._untested = self._untested, []
+        return failures or None
+
+    async def _blame(self, failures: list[Failure]) -> None:
+        """A worker that cannot even compute made-up frames is set aside instead, and so blames no scan."""
+        if await self.own_test.calibrates():
+            self._failures += failures
 
     def _report(self) -> WorkerReport:
         conveyor, parts, self._parts = self._conveyor, self._parts, []

@@ -3,6 +3,7 @@
 import json
 import re
 import signal
+import socket
 from unittest.mock import Mock
 from urllib.parse import parse_qsl, urlsplit
 
@@ -174,6 +175,12 @@ def _use_scans(farm):
 
 def _operate(farm):
     farm.ask("PUT", "/v1/cluster/archive")
+    farm.ask("POST", "/v1/cluster/confirm-deletions")
+    spare = farm.get("/v1/cluster/members").json()["nodes"]["coordinators"][0] | {"name": "spare", "data_dir": "/spare"}
+    with socket.create_server(("127.0.0.1", 0)) as held:
+        farm.ask("POST", "/v1/cluster/members", json={"coordinators": [spare | {"port": held.getsockname()[1]}]})
+        for node in ("spare", "coordinator-0", "store-1", "nobody"):
+            farm.ask("DELETE", f"/v1/cluster/members/{node}")
     for method, node in (("PUT", "worker-0"), ("DELETE", "worker-0"), ("PUT", "store-0"), ("PUT", "nobody")):
         farm.ask(method, f"/v1/cluster/draining/{node}")
     for worker in ("worker-0", "nobody"):

@@ -15,6 +15,7 @@ from slicefarm.archive.identity import Identity, follow_move
 from slicefarm.ledger.places import LedgerPlaces, Mark, Places, places_of
 from slicefarm.model.config import LedgerNode, Node
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.membership import Membership
 from slicefarm.net.calls import node_session
 from tests.ledger.conftest import etcd  # noqa: F401
 from tests.ledger.rig import ALL, TIMEOUT_S
@@ -243,7 +244,7 @@ def may_erase_from(archive, places, is_of_earlier_release=False):
 def seen_by_store(ledger, store, name="store", others=()):
     members = [LedgerNode(name="ledger", port=1, data_dir=str(ledger))]
     stores = [Node(name=each, port=2, data_dir=str(store)) for each in (name, *others)]
-    return LedgerPlaces(members, stores[0], stores).current()
+    return LedgerPlaces(members, stores[0], Membership(stores, [], members)).current()
 
 
 @pytest.mark.parametrize(

@@ -25,7 +25,7 @@ async def test_the_first_real_request_finds_a_connection_although_another_store_
         node_session(cluster) as session,
     ):
         stores = Stores(session, cluster, "tier")
-        greeting = asyncio.create_task(stores.greeter.keep_greeting(stores.members))
+        greeting = asyncio.create_task(stores.greeter.keep_greeting(stores.members, stores.members.keys))
         greeted_on = await arrived.get()
         await asyncio.sleep(0.5)
         await stores.list_scans("up")

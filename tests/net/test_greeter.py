@@ -2,6 +2,7 @@ import asyncio
 from unittest.mock import Mock
 
 from slicefarm.model.errors import unavailable
+from slicefarm.model.membership import Membership
 from slicefarm.net.greeter import Greeter
 
 
@@ -32,7 +33,7 @@ async def test_a_peer_is_out_of_reach_only_while_greetings_keep_failing_and_it_i
     monkeypatch.setattr("slicefarm.net.greeter.time", Mock(monotonic=clock))
     monkeypatch.setattr(asyncio, "sleep", rest)
     greeter = Greeter(["s0"], greet, is_down)
-    greeting = asyncio.create_task(greeter.keep_greeting(["s0"], every_s=0.5))
+    greeting = asyncio.create_task(greeter.keep_greeting(Membership([]), lambda: ["s0"], every_s=0.5))
     await asked.get()
     assert not greeter.answering
     assert await is_reached_after(600)  # It was paused.

@@ -32,6 +32,7 @@ from slicefarm.blobs.protocol import (
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.probes import Probe, Probed
+from slicefarm.model.segments import outer_id
 from slicefarm.net.calls import handshake_of, pool_of
 from slicefarm.net.greeter import Greeter
 from slicefarm.net.handshake import Handshake
@@ -51,6 +52,8 @@ class Stores:
         self.down: set[str] = set()
         """Those that the coordinator has not heard from just now."""
         self.crowded: dict[str, float] = {}
+        self.homes: dict[str, list[str]] = {}
+        """As in `WorkerOrders`."""
         self.greeter = Greeter(
             self.members, lambda store: self._call(store, "/greetings", None, type(None)), self.is_down
         )
@@ -66,6 +69,10 @@ class Stores:
 
     def is_down(self, store: str) -> bool:
         return store in self.down
+
+    def is_away_from(self, scan_id: str, store: str) -> bool:
+        """Whether the scan has homes, and this is none of them."""
+        return store not in (self.homes.get(outer_id(scan_id)) or [store])
 
     def crowding(self, store: str) -> float:
         """How many times the usual amount it has under way, as the coordinator last said. It is at least 1."""

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import typer
 
-from slicefarm.cli import access, bridges, export, manage, nodes, reruns, scans, upgrades, upkeep, watch
+from slicefarm.cli import access, bridges, export, manage, members, nodes, reruns, scans, upgrades, upkeep, watch
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -23,6 +23,7 @@ _PANELS: dict[str, list[Any]] = {
     "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, upkeep.archive],
     "Upgrading": [upgrades.versions, upgrades.finalize],
     "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
+    "Adding and removing nodes": [members.join, members.leave],
     "Its data": [upkeep.begin_archive, upkeep.confirm_deletions],
     "Running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
     "A cluster on several machines": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],

@@ -138,6 +138,7 @@ def worker(
     config: ConfigFile,
     name: Annotated[str | None, typer.Option(help="A name that no other worker has. Default: the host name.")] = None,
     zone: Annotated[Placement | None, typer.Option(help="tier, if it is on the stores' side of the link.")] = None,
+    rack: Annotated[str | None, typer.Option(help="The rack that it may fail with.")] = None,
     cores: Annotated[int | None, typer.Option(help="Cores to compute on.")] = None,
     gups: Gups = None,
     memory_mb: Annotated[float | None, typer.Option(help="Memory for running sums.")] = None,

@@ -17,7 +17,7 @@ from slicefarm.model.health import Health
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
 
-_POLL_S = 0.25
+POLL_S = 0.25
 _ADVISE_AFTER_S = 10.0
 _ADVICE = (
     "A copy leaves once two other machines have it. If this lasts, see with `slicefarm nodes` that stores on two are "
@@ -26,7 +26,7 @@ _ADVICE = (
     "If only those are left and its disk is gone for good, take the store out of the configuration."
 )
 
-_Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]
+Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]
 
 
 @functools.partial(connected, timeout_s=10)
@@ -49,23 +49,14 @@ async def drain(
     client: "AsyncClient",
     node: Annotated[str, typer.Argument(metavar="NODE", help="A worker's or a store's name.")],
     undo: Annotated[bool, typer.Option("--undo", help="Put the node back in use.")] = False,
-    wait: _Wait = True,
+    wait: Wait = True,
 ) -> None:
     """Empty a worker or a store, so that it can be stopped at no cost."""
-    found, told, advise_at_s = await client.drain(node, not undo), None, math.inf
+    await client.drain(node, not undo)
     if undo or not wait:
         typer.echo(f"{node} is {'back in use' if undo else 'draining'}.")
         return
-    while left := _left_to_drain(found, node):
-        if left != told:
-            typer.echo(f"{node} {(told := left)}.", err=True)
-            holds_copies = any(store.name == node and store.scans_to_move for store in found.stores)
-            advise_at_s = time.monotonic() + _ADVISE_AFTER_S if holds_copies else math.inf
-        elif time.monotonic() > advise_at_s:
-            typer.echo(_ADVICE, err=True)
-            advise_at_s = math.inf
-        await asyncio.sleep(_POLL_S)
-        found = await client.cluster()
+    found = await until_drained(client, node)
     if any(store.name == node and not store.healthy for store in found.stores):
         typer.echo(f"{node} is down, and all its data is on two other machines. It can be removed.")
     else:
@@ -78,8 +69,8 @@ async def retire(
     workers: Annotated[list[str], typer.Argument(metavar="WORKER...", help="Workers that are down.")],
 ) -> None:
     """Stop missing workers that are gone for good. One that reports again is back in use."""
-    while _is_taking_over(found := await client.cluster()):
-        await asyncio.sleep(_POLL_S)
+    while is_taking_over(found := await client.cluster()):
+        await asyncio.sleep(POLL_S)
     if unknown := set(workers) - {worker.name for worker in found.workers}:
         raise Problem(404, "unknown_node", f"No worker is named {min(unknown)!r}. See `slicefarm nodes`.")
     await client.retire(workers)
@@ -106,7 +97,7 @@ async def confirm_deletions(client: "AsyncClient") -> None:
 async def archive(
     client: "AsyncClient",
     scans: Annotated[list[str], typer.Argument(metavar="GROUP/NAME...", help="Scans that have ended.")],
-    wait: _Wait = True,
+    wait: Wait = True,
     as_json: Json = False,
 ) -> None:
     """Move scans from the stores' disks to the archive. They stay readable."""
@@ -116,20 +107,39 @@ async def archive(
     answer(as_json, found, "\n".join(lines))
 
 
+async def until_drained(client: "AsyncClient", node: str) -> ClusterStatus:
+    found, told, advise_at_s = await client.cluster(), None, math.inf
+    while left := _left_to_drain(found, node):
+        if left != told:
+            typer.echo(f"{node} {(told := left)}.", err=True)
+            holds_copies = any(store.name == node and store.scans_to_move for store in found.stores)
+            advise_at_s = time.monotonic() + _ADVISE_AFTER_S if holds_copies else math.inf
+        elif time.monotonic() > advise_at_s:
+            typer.echo(_ADVICE, err=True)
+            advise_at_s = math.inf
+        await asyncio.sleep(POLL_S)
+        found = await client.cluster()
+    return found
+
+
 async def _until_archived(client: "AsyncClient", status: ScanStatus) -> ScanStatus:
     told: set[str] = set()
     while status.archive != "done":
         troubles = {warning for warning in status.warnings if warning.startswith("Archiving is held up")}
         warn(f"{status.name}: {trouble}" for trouble in troubles - told)
         told |= troubles
-        await asyncio.sleep(_POLL_S)
+        await asyncio.sleep(POLL_S)
         status = await client.status(status.name)
     return status
 
 
 def _verdict(health: Health) -> str:
     lines = [printable(f"{alarm.level.upper()}: {alarm.detail} {alarm.advice}") for alarm in health.alarms]
-    roles = [f"{role.role + 's':14}{role.up} of {role.total} up, {role.can_lose} to spare" for role in health.roles]
+    racks = {None: "", 0: ", but no whole rack", 1: ", or any one rack"}
+    roles = [
+        f"{role.role + 's':14}{role.up} of {role.total} up, {role.can_lose} to spare{racks[role.can_lose_racks]}"
+        for role in health.roles
+    ]
     return "\n".join([*(lines or [health.summary]), "", *roles])
 
 
@@ -146,13 +156,13 @@ def _left_to_drain(cluster: ClusterStatus, node: str) -> str | None:
         return f"still holds copies of {store.scans_to_move:,} scan{'s' * (store.scans_to_move > 1)}: {names}"
     if worker and worker.leased_rows:
         return "is finishing its rows"
-    if not cluster.admitting or (not found and _is_taking_over(cluster)):
+    if not cluster.admitting or (not found and is_taking_over(cluster)):
         return "is waiting for a new leader to hear from every node"
     if not found:
         raise Problem(404, "unknown_node", f"{cluster.leader} now leads, and knows no node named {node!r}.")
     return None
 
 
-def _is_taking_over(cluster: ClusterStatus) -> bool:
+def is_taking_over(cluster: ClusterStatus) -> bool:
     """Until that is over, workers that are down are not listed."""
     return any(alarm.code == "taking_over" for alarm in cluster.health.alarms)

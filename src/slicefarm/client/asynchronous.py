@@ -26,6 +26,7 @@ from slicefarm.blobs.strips import npy_image
 from slicefarm.client.access import Access, load_access
 from slicefarm.client.early import EarlyParts
 from slicefarm.client.endpoints import Endpoints
+from slicefarm.client.homes import IngestUrls
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.retries import Retrier
@@ -44,6 +45,7 @@ from slicefarm.model.api import (
     ScanList,
     ScanStatus,
 )
+from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.events import Event, Events
 from slicefarm.model.recipe import Recipe, Rerun
@@ -79,7 +81,7 @@ class Preview:
 @dataclass(frozen=True)
 class _OpenScan:
     settings: ScanSettings
-    ingest_urls: list[str]
+    ingest_urls: IngestUrls
 
 
 class AsyncClient:
@@ -133,7 +135,7 @@ class AsyncClient:
         True if the scan is new. Otherwise it may hold frames.
         """
         answer = await self._endpoints.ask("PUT", path := scan_path(scan), data=_json(settings))
-        self._open_scans[scan] = _OpenScan(settings, _decoded(answer.body, Accepted, f"PUT {path}").ingest)
+        self._open_scans[scan] = _OpenScan(settings, IngestUrls(_decoded(answer.body, Accepted, f"PUT {path}")))
         return answer.status == 201
 
     async def dry_run(self, scan: str, settings: ScanSettings) -> float | None:
@@ -350,6 +352,18 @@ class AsyncClient:
         """Empties a worker or a store so that it can be stopped, or with False puts it back in use."""
         path = f"/v1/cluster/draining/{quote(node, safe='')}"
         return await self._ask(ClusterStatus, "PUT" if draining else "DELETE", path)
+
+    async def members(self) -> Members:
+        """The cluster's ledger members, coordinators and stores."""
+        return await self._ask(Members, "GET", "/v1/cluster/members")
+
+    async def join(self, nodes: Nodes) -> Members:
+        """Adds stores and coordinators, or gives members another address or rack."""
+        return await self._ask(Members, "POST", "/v1/cluster/members", data=_json(nodes))
+
+    async def leave(self, node: str) -> Members:
+        """Removes a coordinator, or a store that is drained."""
+        return await self._ask(Members, "DELETE", f"/v1/cluster/members/{quote(node, safe='')}")
 
     async def retire(self, workers: list[str]) -> ClusterStatus:
         """Stops missing workers that are gone for good."""

@@ -21,6 +21,7 @@ from slicefarm.blobs.sending import (
     SIZES_HEADER,
     Frame,
 )
+from slicefarm.client.homes import IngestUrls
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
 from slicefarm.net.connections import Bytes
@@ -146,7 +147,7 @@ class Ingest:
 
         async def attempt() -> None:
             nonlocal silence_s
-            url, began = self._choose(urls), time.monotonic()
+            url, began = self._choose(urls, len(body)), time.monotonic()
             waits = silence_s == _FIRST_SILENCE_S and (is_large or began < self._wary_until)
             self._rotation.begin(url)
             limits = {"timeout_s": timeout_s, "silence_s": silence_s, "may_trickle": True}
@@ -170,10 +171,13 @@ class Ingest:
 
         await self._retrier.persist(attempt)
 
-    def _choose(self, urls: Sequence[str]) -> str:
+    def _choose(self, urls: Sequence[str], size_bytes: int) -> str:
         """Whose turn it is, unless it is silent or has just refused."""
         lately, ranked = time.monotonic() - _AVOID_S, self._rotation.order(urls)
-        return min(ranked, key=lambda url: (url in self._silent, self._refused_at.get(url, lately) > lately))
+        faults = {url: (url in self._silent, self._refused_at.get(url, lately) > lately) for url in ranked}
+        fewest = min(faults.values())
+        sound = [url for url in ranked if faults[url] == fewest]
+        return urls.next_among(sound, size_bytes) if isinstance(urls, IngestUrls) else sound[0]
 
     def _greet(self, url: str) -> None:
         """Until the store answers, so that no frame is spent on finding out whether it is back."""

@@ -17,7 +17,7 @@ from slicefarm.access.tokens import Holder
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.ledger.protocol import ROLLED_BACK
-from slicefarm.model.config import ClusterConfig
+from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.rpc import RpcConnection, serve_rpc
 from slicefarm.net.server import BODY, ROLE, decode, problem_response
@@ -58,20 +58,22 @@ class _PassedOn(dict[Any, Any]):
 
 class Forwarder:
     def __init__(self, config: ClusterConfig, session: aiohttp.ClientSession, standby: Standby) -> None:
-        self._standby = standby
-        self._connections = {node.name: RpcConnection(session, node.url + STANDBY_PATH) for node in config.coordinators}
+        self._members, self._session, self._standby = config.membership, session, standby
+        self._connections: dict[Node, RpcConnection] = {}
 
     async def forward(self, request: web.Request) -> web.Response:
         leader, trouble = self._standby.leader, self._standby.trouble
         if not leader or ROLE in request or (trouble and trouble.code == ROLLED_BACK):  # None is passed on twice.
             raise unavailable(f"No coordinator leads just now. {trouble.detail if trouble else ''}".strip())
-        if leader not in self._connections:
+        if not (node := next((node for node in self._members.coordinators if node.name == leader), None)):
             raise unavailable(f"{leader} leads, but is not yet in this coordinator's configuration.")
+        if node not in self._connections:
+            self._connections[node] = RpcConnection(self._session, node.url + STANDBY_PATH)
         path, query = (
             part.encode(errors=_RAW) for part in (request.rel_url.raw_path, request.rel_url.raw_query_string)
         )
         asked = _Asked(request.method, path, query, request[HOLDER], request.get(BODY, bytearray()))
-        answer = await self._connections[leader].call("", asked, _Answer, wait_s(request) + _ANSWER_S)
+        answer = await self._connections[node].call("", asked, _Answer, wait_s(request) + _ANSWER_S)
         return web.Response(status=answer.status, headers=answer.headers, body=answer.body)
 
     async def keep_following(self) -> NoReturn:
@@ -79,11 +81,11 @@ class Forwarder:
         try:
             while True:
                 await self._standby.leader_changed.wait()
-                for name, rpc in self._connections.items():
-                    if name != self._standby.leader:
+                for node, rpc in list(self._connections.items()):
+                    if node.name != self._standby.leader:
                         await rpc.aclose()
         finally:
-            for rpc in self._connections.values():
+            for rpc in list(self._connections.values()):
                 await rpc.aclose()
 
 

@@ -13,7 +13,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from time import CLOCK_BOOTTIME, clock_gettime
 from typing import Protocol, TypeVar
 
@@ -139,7 +139,7 @@ class Standby:
         """Why it did not serve the last read."""
         self.leader_changed, self._complaints = Bell(), Complaints(log)
 
-    async def win(self, hold_back_s: float = 0) -> Fence:
+    async def win(self, hold_back_s: float = 0, is_a_member: Callable[[], bool] = lambda: True) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
         claim, seen, beats_owed = msgspec.msgpack.encode(mine), None, 0
@@ -166,7 +166,7 @@ class Standby:
                 self._follow(None if holder.coordinator == self._name else holder.coordinator)
                 if answered_at > max(due, earliest) - _HEAD_START_S:
                     self._preparation.begin()
-                if asked_at >= earliest and (has_ended or asked_at > due):
+                if asked_at >= earliest and (has_ended or asked_at > due) and is_a_member():
                     put, claimed_at = {LEADER_KEY: claim}, time.monotonic()
                     if (await self._ledger.transact(expect={LEADER_KEY: value}, put=put)).succeeded:
                         self._follow(None)

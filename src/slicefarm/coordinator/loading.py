@@ -21,7 +21,9 @@ from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import upgrade
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
+from slicefarm.model.changes import MEMBERS_KEY, Changes
 from slicefarm.model.errors import Problem
+from slicefarm.model.membership import Membership
 from slicefarm.model.old_formats import (
     FORGOTTEN_KEY,
     headers_in,
@@ -54,6 +56,7 @@ _SINGLE_KEYS = [
     FORGOTTEN_KEY,
     FORMAT_KEY,
     INCIDENTS_KEY,
+    MEMBERS_KEY,
     RESCUED_KEY,
     ROSTER_KEY,
     SEALED_KEY,
@@ -75,11 +78,13 @@ class Loader:
         """Until then a takeover could be slow."""
         self._large_reads = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
 
-    async def keep_reading_settings(self) -> None:
+    async def keep_reading_settings(self, members: Membership | None = None) -> None:
         """For a standby. Those of the active scans can take seconds to decode and never change, so it reads ahead."""
         self.has_read_ahead = False
         while True:
             with contextlib.suppress(Problem):  # A takeover reads whatever is lacking.
+                if members:
+                    members.change(Changes.found_in(await read_keys(self._ledger, [MEMBERS_KEY])))
                 active = headers_in(await self._ledger.read_prefix(ACTIVE_PREFIX))
                 keys = {ScanKeys(header.id).settings for header in active.values()}
                 self._settings = {key: self._settings[key] for key in keys & self._settings.keys()}

@@ -35,6 +35,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import handshake_of, node_session
+from slicefarm.net.following import keep_one_for_each, keep_up_with
 from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode
@@ -93,9 +94,9 @@ class _Coordinator:
     async def run(self) -> None:
         hold_back_s = 0.0
         while True:
-            reading_ahead = asyncio.create_task(self._loader.keep_reading_settings())
+            reading_ahead = asyncio.create_task(self._loader.keep_reading_settings(self._config.membership))
             try:
-                fence = await self._standby.win(hold_back_s)
+                fence = await self._standby.win(hold_back_s, self._is_a_member)
             finally:
                 reading_ahead.cancel()
             log.info("Leading, in term %s.", fence.term, extra={"event": "leading", "term": fence.term})
@@ -104,6 +105,9 @@ class _Coordinator:
             except (DeposedError, Problem) as reason:
                 log.warning("Standing by: %s", reason, extra={"event": "standing_by"})
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
+
+    def _is_a_member(self) -> bool:
+        return any(node.name == self._name for node in self._config.membership.coordinators)
 
     def _is_prepared(self) -> bool:
         return self._loader.has_read_ahead
@@ -125,7 +129,16 @@ class _Coordinator:
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
         caretaker = Caretaker(term)
         farm.roll_called(self._roll_caller.latest)
-        self._term = term
+        self._term, members = term, farm.fleet.members
+
+        def archiving() -> list[str]:
+            return members.in_zone("tier") if self._config.archive_dir else []
+
+        async def resign_if_gone() -> None:
+            if not self._is_a_member():
+                await term.settle()
+                raise DeposedError("it has left the cluster")
+
         try:
             await run_together(
                 term.keep_writing(),
@@ -134,12 +147,9 @@ class _Coordinator:
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
                 caretaker.run(),
-                *(keep_calling_back(farm, stores, store) for store in farm.fleet.stores),
-                *(
-                    keep_asking_for_archive(farm, stores, s)
-                    for s in stores.members.in_zone("tier")
-                    if self._config.archive_dir
-                ),
+                keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),
+                keep_one_for_each(members, archiving, functools.partial(keep_asking_for_archive, farm, stores)),
+                keep_up_with(members, resign_if_gone),
                 Prober(term, stores).keep_probing(),
             )
         finally:
@@ -156,7 +166,7 @@ class _Coordinator:
                 except Problem as problem:
                     if problem.status != 503 or not (term := await self._own_term_for(request)):
                         raise
-            elif len(self._config.coordinators) > 1 and not term.fence.probably_leads:
+            elif len(self._config.membership.coordinators) > 1 and not term.fence.probably_leads:
                 raise unavailable("This coordinator has probably lost the lead.")  # Waiting would cost a connection.
             try:
                 response = await handler(term, request)

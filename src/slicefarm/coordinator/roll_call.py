@@ -1,4 +1,5 @@
-"""Standbys and the ledger's members send no reports, so the leader asks them how they are.
+"""Standbys and the ledger's members send no reports, so the leader asks them how they are. With that it tells the
+members who has joined, moved or left.
 
 Standbys ask the members too, and so can say why nobody leads.
 """
@@ -17,6 +18,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members
+from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
@@ -66,8 +68,9 @@ class RollCaller:
         config, able_since = self._config, dict[str, float]()
         while True:
             leads = leading() is not None
-            others = [node for node in config.coordinators if node.name != self._name and leads]
-            standbys, members = await asyncio.gather(self._ask(others, _Candidacy), self._ask(config.ledgers, Status))
+            others = [node for node in config.membership.coordinators if node.name != self._name and leads]
+            told = self._ask(config.membership.ledgers, Status, config.membership.changes if leads else None)
+            standbys, members = await asyncio.gather(self._ask(others, _Candidacy), told)
             serving = fit_members(members, config.uses_etcd)
             voters = max((sum(seat.votes for seat in it.seats) for it in members.values()), default=0)
             # A store that is being added or removed is listed, but does not run.
@@ -83,12 +86,12 @@ class RollCaller:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)
 
-    async def _ask(self, nodes: Sequence[Node], kind: type[T]) -> dict[str, T]:
+    async def _ask(self, nodes: Sequence[Node], kind: type[T], news: Changes | None = None) -> dict[str, T]:
         answers: dict[str, T] = {}
 
         async def ask(node: Node) -> None:
             with contextlib.suppress(Problem):
-                answers[node.name] = await call(self._session, node.url + _PATH, None, kind, _ANSWER_S)
+                answers[node.name] = await call(self._session, node.url + _PATH, news, kind, _ANSWER_S)
 
         await asyncio.gather(*map(ask, nodes))
         return answers

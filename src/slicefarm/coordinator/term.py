@@ -301,7 +301,7 @@ class Term:
             if self.fence.probably_leads:
                 self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
                 self.act()
-            if len(self.farm.config.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
+            if len(fleet.members.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
                 raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
             if self.farm.roll_call.has_a_better_leader:
                 raise IsolatedError("its certificate has expired")

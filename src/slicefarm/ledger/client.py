@@ -27,6 +27,7 @@ from slicefarm.ledger.protocol import (
     Request,
     Txn,
 )
+from slicefarm.ledger.remembering import remembering
 from slicefarm.ledger.vetting import machine_of
 from slicefarm.model.blocks import Entries
 from slicefarm.model.config import ClusterConfig, Node, Placement
@@ -80,7 +81,7 @@ class Ledger:
     ) -> None:
         self._urls, self._caller, self._mark_file, self._machine = urls, caller, mark_file, machine
         self._is_node, self._is_store, self._process = is_node, is_store, secrets.randbits(32)
-        self._connections = {url: RpcConnection(session, url) for url in urls}
+        self._session, self._connections = session, {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
         self._slots_of_groups = WeakValueDictionary[str, asyncio.Semaphore]()
@@ -99,6 +100,11 @@ class Ledger:
     @property
     def attended(self) -> Mapping[str, int]:
         return self._mark_file.attended
+
+    def follow(self, urls: list[str]) -> None:
+        """Members have moved. Each keeps its place in the list."""
+        self._connections = {url: RpcConnection(self._session, url) for url in urls} | self._connections
+        self._member, self._urls = urls[self._urls.index(self._member)], urls
 
     async def transact(
         self,
@@ -252,7 +258,7 @@ class Ledger:
         """
         self._round = max(self._round, request.round + 1)
         async with self._choosing:
-            place = self._urls.index(member)
+            place = self._urls.index(self._member)
             if self._member == member and (others := self._urls[place + 1 :] + self._urls[:place]):
                 self._member = others[0]
                 candidates = [*sorted(others, key=self._pings.suspects), member]
@@ -305,12 +311,17 @@ class Ledger:
 @contextlib.asynccontextmanager
 async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = "tier") -> AsyncIterator[Ledger]:
     """The ledger as `node` sees it. Nothing is sent until the first call."""
-    urls = [config.url(member, seen_from) for member in config.ledgers]
-    is_node = any(each.name == node.name for each in (*config.coordinators, *config.membership.values()))
+
+    def urls() -> list[str]:
+        return [config.url(member, seen_from) for member in config.membership.ledgers]
+
+    is_node = any(each.name == node.name and each.role != "ledger" for each in config.nodes)
     machine, is_store = machine_of(config, node), node.name in config.membership
     async with (
         kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark_file,
+        remembering(config.membership, Path(node.data_dir)),
         node_session(config) as session,
-        contextlib.aclosing(Ledger(session, urls, node.name, mark_file, machine, is_node, is_store)) as ledger,
+        contextlib.aclosing(Ledger(session, urls(), node.name, mark_file, machine, is_node, is_store)) as ledger,
     ):
-        yield ledger
+        with config.membership.watched(lambda: ledger.follow(urls())):
+            yield ledger

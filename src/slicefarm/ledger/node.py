@@ -14,8 +14,10 @@ from slicefarm.ledger.merging import Merger
 from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.places import PLACES_CALL, Places, places_of
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
+from slicefarm.ledger.remembering import remembering
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.ledger.vetting import Vetter
+from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import Role
@@ -60,6 +62,8 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         return message_response(await apply(request[ROLE], await read_message(request, Request)))
 
     async def status(request: web.Request) -> web.Response:
+        if request[ROLE] == "coordinator" and request.content_length:
+            config.membership.change(await read_message(request, Changes | None))  # type: ignore[arg-type]
         found = await back_end.status(is_fresh="fresh" in request.query)
         return message_response(msgspec.structs.replace(found, expired=expiry.has_passed()))
 
@@ -70,4 +74,5 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
             await wait_for_company(config, node, coordinator_called)
             stamp_folder(folder)
             places = places_of(node)
-            await run_together(back_end.run(), merger.run(), keep_stamped(folder, handshake))
+            async with remembering(config.membership, folder):
+                await run_together(back_end.run(), merger.run(), keep_stamped(folder, handshake))

@@ -18,6 +18,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.config import LedgerNode, Node, is_loopback
 from slicefarm.model.errors import Problem
+from slicefarm.model.membership import Membership
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.rpc import RpcConnection
 
@@ -103,15 +104,18 @@ def _paths_of(node: LedgerNode) -> set[str]:
 class LedgerPlaces:
     """As the members themselves last said, since they can be moved while a store runs on its old configuration."""
 
-    def __init__(self, members: Iterable[LedgerNode], store: Node | None = None, stores: Iterable[Node] = ()) -> None:
+    def __init__(
+        self, members: Iterable[LedgerNode], store: Node | None = None, cluster: Membership | None = None
+    ) -> None:
         self._told: dict[LedgerNode, Places | None] = dict.fromkeys(members)
-        self._nodes = {node.name for node in (*self._told, store, *stores)} if store else set()
+        self._cluster = cluster or Membership([], [], self._told)
         self._store, self._is_cut_off = store, False
         self._mark: Mark | None = None
         self._ledger: Ledger | None = None
 
     def current(self) -> Places:
-        places = Places(set(), nodes=self._nodes, attending=self._attending())
+        nodes = {node.name for node in (*self._told, self._store, *self._cluster.values())} if self._store else set()
+        places = Places(set(), nodes=nodes, attending=self._attending())
         for member, told in self._told.items():
             known = told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
             places.paths |= known.paths
@@ -145,11 +149,12 @@ class LedgerPlaces:
     async def keep_following(self, session: aiohttp.ClientSession, note: Callable[[Places], None]) -> NoReturn:
         """Has each move noted in the archive, in a thread, so that the two always share a place."""
         complaints, noted = Complaints(logging.getLogger(__name__)), None
-        connections = {member: RpcConnection(session, member.url) for member in self._told}
+        connections: dict[LedgerNode, RpcConnection] = {}
         try:
             while True:
-                answers = 0
-                for member, connection in connections.items():
+                answers, self._told = 0, {member: self._told.get(member) for member in self._cluster.ledgers}
+                for member in self._told:
+                    connection = connections.setdefault(member, RpcConnection(session, member.url))
                     with contextlib.suppress(Problem):
                         self._told[member] = await connection.call(PLACES_CALL, None, Places, _ANSWER_S)
                         answers += 1

@@ -67,14 +67,22 @@ class _Generation(msgspec.Struct):
 class Vetter:
     def __init__(self, config: ClusterConfig, back_end: BackEnd, clock: Callable[[], float] = time.monotonic) -> None:
         self._back_end, self._clock, self._complaints = back_end, clock, Complaints(logging.getLogger(__name__))
-        self._stores = {node.name: machine_of(config, node) for node in config.membership.values()}
-        self._machines = {node.name: machine_of(config, node) for node in config.coordinators} | self._stores
+        self._config = config
+        self._list_nodes()
         self._has_one_disk = not config.uses_etcd
         self._strangers: dict[str, tuple[float, str | None]] = {}
         """When each last called, and its machine."""
         self._generation = _Generation("", 0)
 
+    def _list_nodes(self) -> None:
+        config, members = self._config, self._config.membership
+        self._stores = {node.name: machine_of(config, node) for node in members.values()}
+        self._machines = {node.name: machine_of(config, node) for node in members.coordinators} | self._stores
+        self._listed_for = members.digest
+
     async def apply(self, request: Request) -> Reply:
+        if self._listed_for != self._config.membership.digest:
+            self._list_nodes()
         lineage = self._back_end.lineage()
         if request.token != lineage.token:
             ancestor = lineage.ancestor(request.token)

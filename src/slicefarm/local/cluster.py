@@ -42,6 +42,8 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
             (folder.path / name).mkdir(mode=0o700, exist_ok=True)
         in_tier = workers[plan.workers - plan.tier_workers :]
         flags = {name: ["--name", name, *["--zone", "tier"] * (name in in_tier)] for name in roles}
+        for name in workers if plan.racks else ():
+            flags[name] += ["--rack", str(plan.rack_of(name))]
         nodes = [
             _program(folder, name, "slicefarm", role, *flags[name], config=folder.role_file(role))
             for name, role in roles.items()
@@ -69,7 +71,7 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     if config.archive_dir and config.archive_dir != (previous and previous.archive_dir):
         create_archive(config, identity, holds_scans)
     # The secret is saved first. All nodes are on one host, so each role has one file.
-    for node in (config.coordinators[0], config.ledgers[0], config.stores[0]):
+    for node in (config.coordinators[0], config.ledgers[0], config.nodes[-1]):
         write_private(folder.role_file(node.role), msgspec.toml.encode(for_role(config, node.role, node.host)))
     write_private(folder.role_file("worker"), msgspec.toml.encode(for_role(config, "worker")))
     return config

@@ -79,7 +79,7 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
             yield fault
     if config.uses_etcd and any(node in config.ledgers for node in here) and not shutil.which("etcd"):
         yield "Three ledgers need etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server"
-    archives = any(store in here for store in config.stores if store.zone == "tier")
+    archives = any(store in here for store in config.membership.values() if store.zone == "tier")
     if config.archive_dir and archives and not _is_writable_folder(Path(config.archive_dir)):
         yield f"archive_dir {config.archive_dir} is not a folder that this user may write. Is it mounted?"
 

@@ -100,10 +100,10 @@ def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConf
         kind, flag = ("etcd", "--coordinators 2 or more") if previous.uses_etcd else ("SQLite", "--coordinators 1")
         raise invalid(f"The scans in {directory} are recorded in {kind}. Reopen it with {flag}, or use a new folder.")
     wanted = _store_homes(plan)
-    for store in previous.stores:
+    for store in previous.membership.values():
         if store.name not in wanted:
             flags = "--stores" if store.zone == "tier" else "--placement nodes --workers"
-            count = sum(other.zone == store.zone for other in previous.stores)
+            count = sum(other.zone == store.zone for other in previous.membership.values())
             raise invalid(
                 f"These flags leave out {store.name}, which may hold data. "
                 f"Reopen {directory} with {flags} {count} or more, or use a new folder."
@@ -112,5 +112,5 @@ def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConf
 
 def _ports_of(previous: ClusterConfig) -> dict[tuple[str, str], int]:
     """By node and field. Any may change, since the ledgers found etcd anew at a start."""
-    old = {(node.name, "port"): node.port for node in [*previous.ledgers, *previous.coordinators, *previous.stores]}
+    old = {(node.name, "port"): node.port for node in previous.nodes}
     return old | {(node.name, "peer_port"): node.peer_port for node in previous.ledgers if node.peer_port}

@@ -15,6 +15,7 @@ from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members
 from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
+from slicefarm.model.changes import Changes, Members, Nodes
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
@@ -40,6 +41,7 @@ def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Super
         if time.monotonic() > deadline:
             advice = f" See the logs in {processes.programs[0].log_file.parent}." if processes.programs else ""
             raise unavailable(f"After {timeout_s} s the cluster still waits for {lacking}.{advice}")
+        _forget_those_that_left(config, access)
         time.sleep(0.05)
 
 
@@ -57,24 +59,26 @@ def wait_until_whole(config: ClusterConfig, timeout_s: float) -> None:
             steady_since = time.monotonic()
             if steady_since - began > timeout_s:
                 # Without a leader nobody would say which stores are down as well.
-                silent = ", ".join(store.name for store in config.stores if not _listens(store))
+                silent = ", ".join(store.name for store in config.membership.values() if not _listens(store))
                 also = f" There is no answer from {silent}." if silent else ""
                 raise unavailable(f"After {timeout_s:g} s the cluster still waits for {lacking}.{also}")
+            _forget_those_that_left(config, access)
         time.sleep(0.1)
 
 
 def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired: bool = False) -> str:
     """What is not ready yet, or nothing."""
-    if silent := [node.name for node in [*config.ledgers, *config.coordinators] if not _listens(node)]:
+    members = config.membership
+    if silent := [node.name for node in [*members.ledgers, *members.coordinators] if not _listens(node)]:
         return ", ".join(silent)
-    bodies = {node.name: _ask(node, access, "GET", "/v1/cluster") for node in config.coordinators}
+    bodies = {node.name: _ask(node, access, "GET", "/v1/cluster") for node in members.coordinators}
     if (body := next(filter(None, bodies.values()), None)) is None or not (
         status := msgspec.json.decode(body, type=ClusterStatus)
     ).admitting:
         return "a coordinator that admits scans"
     healthy = {node.name for node in status.workers if node.healthy}
     healthy |= {node.name for node in status.stores if node.healthy}
-    absent = ", ".join(name for name in [*(store.name for store in config.stores), *workers] if name not in healthy)
+    absent = ", ".join(name for name in [*config.membership, *workers] if name not in healthy)
     if not repaired:
         return absent or ("the probes of its disks and link" if status.measuring else "")
     if status.lost_scans and not (absent or status.repairs_pending):
@@ -93,6 +97,17 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
         status.repairs_pending and not absent and f"the repair of {status.repairs_pending} scans",
     ]
     return "; ".join(lack for lack in lacks if isinstance(lack, str) and lack)
+
+
+def _forget_those_that_left(config: ClusterConfig, access: Access) -> None:
+    """The file may still list them."""
+    members = config.membership
+    bodies = (_ask(node, access, "GET", "/v1/cluster/members") for node in members.coordinators)
+    if body := next(filter(None, bodies), None):
+        left = msgspec.json.decode(body, type=Members).left
+        members.change(
+            (members.changes or Changes()).replacing([it for it in members.nodes if it.name in left], Nodes())
+        )
 
 
 def _named(count: int, some: list[str]) -> str:

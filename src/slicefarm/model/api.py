@@ -24,6 +24,8 @@ class Accepted(msgspec.Struct, frozen=True, omit_defaults=True):
     ingest: list[str]
     expected_tail_s: float | None = None
     """Admission's forecast, in a dry run for a scan that does not exist yet."""
+    preferred: int | None = None
+    """So many of the first URLs are enough for its rate. The others stand in when those fail."""
 
 
 class Absent(msgspec.Struct, frozen=True):

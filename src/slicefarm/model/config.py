@@ -85,6 +85,8 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """`tier` for a worker on the stores' side of the link. In scaled runs, one such worker cut a re-run from 17 s to
     5 s. It is off because compute nodes are usually beyond the link. Turn it on for spare cores in the tier, if re-runs
     or cold scans wait for the link. See journal/layers.md."""
+    rack: Text | None = None
+    """Admission and health allow for the loss of all workers in one rack."""
     cores: Count | None = None
     """Defaults to all that the process may use."""
     memory_mb: Positive | None = None
@@ -126,7 +128,7 @@ class ClusterConfig(
     """One is a SQLite ledger. Three or five are etcd members."""
     coordinators: list[Node]
     stores: list[StoreNode]
-    """Roles ask `membership` instead."""
+    """For all three lists, roles ask `membership` instead."""
     tls: bool | None = None
     """Turns TLS on or off for every node."""
     authority: str | None = None
@@ -192,11 +194,11 @@ class ClusterConfig(
 
     @functools.cached_property
     def membership(self) -> Membership:
-        return Membership(self.stores)
+        return Membership(self.stores, self.coordinators, self.ledgers)
 
     @property
     def nodes(self) -> list[Node]:
-        return [*self.ledgers, *self.coordinators, *self.stores]
+        return self.membership.nodes
 
     @property
     def uses_tls(self) -> bool:
@@ -213,7 +215,11 @@ class ClusterConfig(
     def url(self, node: Node, seen_from: Placement) -> str:
         """Where to reach `node` from one side of the link. Clients and coordinators are on the tier's side."""
         zone = node.zone if isinstance(node, StoreNode) else "tier"
-        return node.url if zone == seen_from else self.relays.get(node.url, node.url)
+        return (
+            node.url
+            if zone == seen_from
+            else self.relays.get(node.url) or self.membership.relays.get(node.url, node.url)
+        )
 
 
 AnyNode = TypeVar("AnyNode", bound=Node)
@@ -238,9 +244,13 @@ def load_config(path: Path) -> ClusterConfig:
         config = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ClusterConfig)
     except (OSError, UnicodeError, RecursionError, msgspec.DecodeError) as error:
         raise invalid(f"Cannot use the configuration {path}: {error}{_advice(str(error))}") from error
-    if mistakes := [*_mistakes_in_nodes(config), *_mistakes_in_relays(config)]:
+    if mistakes := mistakes_in(config):
         raise invalid(f"Cannot use the configuration {path}: {' '.join(mistakes)}")
     return config
+
+
+def mistakes_in(config: ClusterConfig) -> list[str]:
+    return [*_mistakes_in_nodes(config), *_mistakes_in_relays(config)]
 
 
 def _advice(error: str) -> str:

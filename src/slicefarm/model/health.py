@@ -28,6 +28,8 @@ class RoleHealth(msgspec.Struct, frozen=True):
     """How many more may fail at once before scans stop, or data is out of reach. Stores count by machine."""
     down: list[str] = []
     """Empty while a new leader is `taking_over`."""
+    can_lose_racks: int | None = None
+    """1 if it outlasts the loss of any one rack now, and otherwise 0. Null if none of its nodes has a rack."""
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -41,6 +43,8 @@ class Health(msgspec.Struct, frozen=True):
     """The least of any role."""
     unproven: list[str] = []
     """The stores and standbys that some node has not reached since one of the two started. They are no spares."""
+    can_lose_racks: int | None = None
+    """The least of any role that has racks."""
 
 
 class Retirement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

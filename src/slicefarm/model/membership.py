@@ -1,24 +1,64 @@
-"""Which stores the cluster has.
+"""Which nodes the cluster has.
 
-The configuration lists them, but no role reads that list. Each process has one `Membership`, and asks it whenever it
-needs an answer. So the list can come from elsewhere, and change, without its users knowing.
+The configuration lists them, but no role reads those lists. Each process has one `Membership`, and asks it whenever it
+needs an answer, since nodes join and leave while it runs. See `changes`.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from slicefarm.model.config import Placement, StoreNode
+    from slicefarm.model.changes import Changes
+    from slicefarm.model.config import LedgerNode, Node, Placement, StoreNode
 
 
 class Membership(Mapping[str, "StoreNode"]):
-    """The stores by name."""
+    """The stores by name. One that has left can still be looked up, for the sake of work that began before."""
 
-    def __init__(self, stores: Iterable["StoreNode"]) -> None:
+    def __init__(
+        self, stores: Iterable["StoreNode"], coordinators: Iterable["Node"] = (), ledgers: Iterable["LedgerNode"] = ()
+    ) -> None:
         self._stores = {store.name: store for store in stores}
+        self.coordinators, self.ledgers, self._ever = list(coordinators), list(ledgers), self._stores
+        self._listed = list(self._stores.values()), self.coordinators, self.ledgers
+        self.changes: Changes | None = None
+        self.digest, self.relays = "", dict[str, str]()
+        """Of those changes, and of the nodes that joined by them."""
+        self._watchers: list[Callable[[], object]] = []
+
+    def change(self, changes: "Changes | None") -> None:
+        """None is no news."""
+        self.changes = changes or self.changes
+        if changes and changes.digest != self.digest:
+            (stores, coordinators, ledgers), joined = self._listed, changes.joined
+            self._stores = {store.name: store for store in changes.laid_over(stores, joined.stores)}
+            self.coordinators = changes.laid_over(coordinators, joined.coordinators)
+            self.ledgers, self._ever = changes.laid_over(ledgers, joined.ledgers), self._ever | self._stores
+            self.digest, self.relays = changes.digest, joined.relays
+            for watcher in self._watchers:
+                watcher()
+
+    def news_for(self, digest: str) -> "Changes | None":
+        return None if digest == self.digest else self.changes
+
+    @contextlib.contextmanager
+    def watched(self, on_change: Callable[[], object]) -> Iterator[None]:
+        self._watchers.append(on_change)
+        try:
+            yield
+        finally:
+            self._watchers.remove(on_change)
+
+    @property
+    def nodes(self) -> list["Node"]:
+        return [*self.ledgers, *self.coordinators, *self._stores.values()]
 
     def __getitem__(self, name: str) -> "StoreNode":
-        return self._stores[name]
+        return self._ever[name]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._stores
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._stores)
@@ -31,7 +71,7 @@ class Membership(Mapping[str, "StoreNode"]):
 
     def machine_of(self, name: str) -> str:
         """Stores on one machine never hold two copies of anything."""
-        store = self._stores[name]
+        store = self._ever[name]
         return store.machine or store.host
 
     def machines(self, names: Iterable[str]) -> int:
@@ -40,7 +80,7 @@ class Membership(Mapping[str, "StoreNode"]):
 
     def rack_of(self, name: str) -> str:
         """Where no racks are named, each machine is one."""
-        return self._stores[name].rack or self.machine_of(name)
+        return self._ever[name].rack or self.machine_of(name)
 
     def racks(self, names: Iterable[str]) -> int:
         return len({self.rack_of(name) for name in names if name in self._stores})

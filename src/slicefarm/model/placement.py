@@ -1,11 +1,17 @@
 """Which stores get the copies of a blob, and how much such data they have room for."""
 
 import math
+import random
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from slicefarm.model.membership import Membership
+from slicefarm.model.segments import outer_id
+
+LISTED_STORES = 4
+"""A sender is told of at least so many, so that one pair can stand in for another. If there are no more, every scan
+uses all of them in turn."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +48,35 @@ def place(
             break
         chosen.append(min(left, key=rank).store)
     return chosen
+
+
+def pairs_of(members: Membership, scan_id: str) -> list[tuple[str, str]]:
+    """The tier's stores in pairs, each in two racks. Every node finds the same ones, and each scan has others.
+
+    A store is in several only if there is no other way, as with an odd number.
+    """
+    draw, racks = random.Random(outer_id(scan_id)), defaultdict[str, list[str]](list)
+    domain_of = failure_domains(members, tier := sorted(members.in_zone("tier")))
+    for name in draw.sample(tier, len(tier)):
+        racks[domain_of(name)].append(name)
+    ring = [(name, rack) for rack, names in racks.items() for name in names]
+    paired, pairs = set[str](), []
+    for index, (name, rack) in enumerate(ring):
+        mate, its_rack = ring[(index + len(ring) // 2) % len(ring)]
+        if name not in paired:
+            if its_rack == rack:
+                mate = draw.choice([other for other, elsewhere in ring if elsewhere != rack])
+            paired.update(pair := (name, mate))
+            pairs.append(pair)
+    return pairs
+
+
+def partners_of(members: Membership, scan_id: str, store: str) -> list[str]:
+    """Who gets this store's second copies of a scan, and then who stands in. None, where stores take turns."""
+    if len(tier := members.in_zone("tier")) <= LISTED_STORES or store not in tier:
+        return []
+    mates = [pair[pair[0] == store] for pair in pairs_of(members, scan_id) if store in pair]
+    return list(dict.fromkeys([*mates, *random.Random(outer_id(scan_id) + store).sample(tier, len(tier))]))
 
 
 def failure_domains(members: Membership, usable: Iterable[str]) -> Callable[[str], str]:

@@ -1,13 +1,13 @@
 """A node's session. aiohttp opens its WebSockets, and its pool makes every other request."""
 
 from collections.abc import Callable, Mapping
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar, cast, get_args
 
 import aiohttp
 import msgspec
 from yarl import URL
 
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.credentials import Credentials, RoleKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING
@@ -68,14 +68,13 @@ def handshake_of(session: aiohttp.ClientSession) -> Handshake:
 def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.ClientSession:
     """For one node to call others, each with the token for it. Whoever has the secret calls as a coordinator."""
     key = RoleKey(config.keys.role_key) if config.keys else Credentials(config.secret).of("coordinator")
-    nodes = {
-        (url.host, url.port): node
-        for node in config.nodes
-        for url in map(URL, (node.url, config.relays.get(node.url, node.url)))
-    }
+    nodes: dict[tuple[str | None, int | None], Node] = {}
 
     def node_at(server: str) -> Node | None:
-        return nodes.get(((url := URL(server)).host, url.port))
+        if (address := ((url := URL(server)).host, url.port)) not in nodes:  # It may have joined since.
+            urls = ((URL(config.url(node, side)), node) for node in config.nodes for side in get_args(Placement))
+            nodes.update({(url.host, url.port): node for url, node in urls})
+        return nodes.get(address)
 
     def token_for(server: str) -> str:
         return key.token_for(node.role, node.host) if (node := node_at(server)) else ""

@@ -8,7 +8,9 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.membership import Membership
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.following import keep_one_for_each
 from slicefarm.net.pool import KEEP_IDLE_S
 
 GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
@@ -37,16 +39,18 @@ class Greeter:
     def answered(self, peer: str) -> None:
         self._answered_s[peer] = time.monotonic()
 
-    async def keep_greeting(self, peers: Iterable[str], every_s: float = GREET_EVERY_S) -> None:
+    async def keep_greeting(
+        self, members: Membership, peers: Callable[[], Iterable[str]], every_s: float = GREET_EVERY_S
+    ) -> None:
         """Each of these, once it has answered nothing for so long."""
-        async with asyncio.TaskGroup() as greetings:
-            for peer in peers:
-                greetings.create_task(self._keep_greeting(peer, every_s * random.uniform(0.8, 1)))
-            await asyncio.Event().wait()
+        await keep_one_for_each(
+            members, peers, lambda peer: self._keep_greeting(peer, every_s * random.uniform(0.8, 1))
+        )
 
     async def _keep_greeting(self, peer: str, every_s: float) -> None:
         """One failure proves nothing, since either side may have been paused or restarted."""
         failing_since_s, failure = math.inf, ""
+        self.reached.add(peer)
 
         def is_due() -> bool:
             return not self._is_down(peer) and self._answered_s.get(peer, -math.inf) < began_s - every_s

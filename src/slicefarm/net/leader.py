@@ -27,10 +27,10 @@ _COMPLAIN_EVERY = 100
 
 class LeaderClient:
     def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
-        self._connections = [
-            RpcConnection(session, config.url(node, seen_from), _SILENCE_S) for node in config.coordinators
-        ]
-        self._names = dict(zip(self._connections, (node.name for node in config.coordinators), strict=True))
+        self._session, self._config, self._seen_from = session, config, seen_from
+        self._opened: dict[str, RpcConnection] = {}
+        self._names: dict[RpcConnection, str] = {}
+        self._follow()
         self.greeter = Greeter(self._names.values(), self._greet)
         self._leader = self._connections[0]
         self._refusing: set[RpcConnection] = set()
@@ -38,6 +38,13 @@ class LeaderClient:
         self._was_let_in = False
         self.hold_s = HEARTBEAT_S
         """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""
+
+    def _follow(self) -> None:
+        """Coordinators may have joined, moved or left."""
+        urls = {self._config.url(node, self._seen_from): node.name for node in self._config.membership.coordinators}
+        self._opened = {url: RpcConnection(self._session, url, _SILENCE_S) for url in urls} | self._opened
+        self._names |= {self._opened[url]: name for url, name in urls.items()}
+        self._connections = [self._opened[url] for url in urls]
 
     async def call(self, path: str, message: object, answer: type[T]) -> T:
         """Keeps asking until a coordinator answers. The last leader gets a head start, and then the others are asked.
@@ -60,15 +67,18 @@ class LeaderClient:
 
     async def keep_greeting(self) -> None:
         """A standby is otherwise first called when it is needed."""
-        await self.greeter.keep_greeting(self._names.values())
+        self._follow()
+        with (members := self._config.membership).watched(self._follow):
+            await self.greeter.keep_greeting(members, lambda: (node.name for node in members.coordinators))
 
     async def aclose(self) -> None:
-        for connection in self._connections:
+        for connection in self._opened.values():
             await connection.aclose()
 
     async def _greet(self, name: str) -> None:
-        connection = next(each for each in self._connections if self._names[each] == name)
-        await connection.call(GREETING, None, type(None), _TIMEOUT_S)
+        for connection in self._connections:
+            if self._names[connection] == name:
+                await connection.call(GREETING, None, type(None), _TIMEOUT_S)
 
     async def _keep_asking(self, connection: RpcConnection, path: str, message: object, answer: type[T]) -> T:
         failures = 0

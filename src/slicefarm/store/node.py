@@ -78,7 +78,7 @@ async def _serve(
     outbox, previews, places = (
         Outbox(node.name),
         Previews(),
-        LedgerPlaces(config.ledgers, node, config.membership.values()),
+        LedgerPlaces(config.ledgers, node, config.membership),
     )
     archive = FolderArchive(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
@@ -156,9 +156,11 @@ async def _join(node: StoreNode, ledger: Ledger, stores: Stores) -> None:
 
 
 async def _keep_greeting(node: StoreNode, stores: Stores) -> None:
-    peers = {*stores.members.in_zone("tier"), *stores.members.in_zone(node.zone)} - {node.name}
-    every_s = min(max(_TIER_GREETS_EVERY_S, len(peers) / _MOST_GREETINGS_PER_S), GREET_EVERY_S)
-    await stores.greeter.keep_greeting(peers, every_s if node.zone == "tier" else GREET_EVERY_S)
+    def peers() -> set[str]:
+        return {*stores.members.in_zone("tier"), *stores.members.in_zone(node.zone)} - {node.name}
+
+    every_s = min(max(_TIER_GREETS_EVERY_S, len(peers()) / _MOST_GREETINGS_PER_S), GREET_EVERY_S)
+    await stores.greeter.keep_greeting(stores.members, peers, every_s if node.zone == "tier" else GREET_EVERY_S)
 
 
 async def _help(

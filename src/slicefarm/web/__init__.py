@@ -22,13 +22,9 @@ _TYPES = {
 
 def routes(config: ClusterConfig) -> list[web.RouteDef]:
     """`/` and `/page/...`. The files are read once, so an upgrade on disk cannot mix two versions."""
-    endpoints = [node.url for node in config.coordinators]
     bodies = {file.name: file.read_bytes() for file in files(__name__).joinpath("page").iterdir()}
-    bodies["endpoints.json"] = msgspec.json.encode(endpoints)
     bodies["settings.json"] = msgspec.json.encode([_described(name) for name in SETTINGS])
-    store_urls = [config.url(store, "tier") for store in config.membership.values()]
     headers = {
-        "Content-Security-Policy": _policy([*endpoints, *store_urls]),
         "X-Content-Type-Options": "nosniff",
         "Referrer-Policy": "no-referrer",
         "Cache-Control": "no-cache",
@@ -36,12 +32,17 @@ def routes(config: ClusterConfig) -> list[web.RouteDef]:
 
     def serve(name: str) -> Handler:
         async def handle(_: web.Request) -> web.Response:
+            bodies["endpoints.json"] = msgspec.json.encode([node.url for node in config.membership.coordinators])
+            urls = [config.url(node, "tier") for node in config.nodes if node.role != "ledger"]
+            headers["Content-Security-Policy"] = _policy(urls)
             kind = _TYPES[PurePath(name).suffix]
             return web.Response(body=bodies[name], content_type=kind, charset="utf-8", headers=headers)
 
         return handle
 
-    return [web.get("/" if name == "index.html" else f"/page/{name}", serve(name)) for name in bodies]
+    return [
+        web.get("/" if name == "index.html" else f"/page/{name}", serve(name)) for name in (*bodies, "endpoints.json")
+    ]
 
 
 def _described(name: str) -> dict[str, object]:

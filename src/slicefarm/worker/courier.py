@@ -151,7 +151,7 @@ class Courier:
                 row = self._begin_again(job, number)
             if len(sectors) <= row.count or not (row.saved or job.scan.left_s):
                 continue
-            if not (pair := self._pair(sending, job.lot_of(number), row)) or (parcel and {*pair} != {*parcel.pair}):
+            if not (pair := self._pair(sending, job, number, row)) or (parcel and {*pair} != {*parcel.pair}):
                 continue
             parcel, unsent = parcel or Parcel(job, pair, {}), sectors[row.count :]
             fitting = sum(size <= most_bytes for size in itertools.accumulate(map(len, unsent)))
@@ -160,13 +160,13 @@ class Courier:
                 break
         return parcel
 
-    def _pair(self, sending: _Sending, lot: int, row: _Row) -> Pair:
+    def _pair(self, sending: _Sending, job: Job[Pixels], number: int, row: _Row) -> Pair:
         """A store that has missed a part and is still away is replaced. The other one fills in the new one."""
         if row.saved and (len(row.saved[-1].holders) == 2 or self._is_sound(row.pair)):
             return row.pair
-        holders = row.saved[-1].holders if row.saved else ()
+        holders, lot = row.saved[-1].holders if row.saved else (), job.lot_of(number)
         if not (self._is_sound(pair := sending.pairs.get(lot, ())) and set(holders) <= set(pair)):
-            sending.pairs[lot] = self._pairs.choose(keeping=holders)
+            sending.pairs[lot] = self._pairs.choose(job.scan.id, keeping=holders)
         return sending.pairs[lot]
 
     def _is_sound(self, pair: Pair) -> bool:

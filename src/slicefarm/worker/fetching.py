@@ -33,7 +33,6 @@ class Fetcher:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage = stores, usage
         self._hedger = Hedger(is_down=stores.is_down)
-        self._tier = stores.members.in_zone("tier")
         self._complaints = Complaints(log)
 
     async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
@@ -101,7 +100,7 @@ class Fetcher:
 
     def _share_archived(self, positions: list[int], avoiding: str | None) -> dict[str, list[int]]:
         """Any store of the tier can read these frames. The archive may be slow, so several read it at once."""
-        stores = [store for store in self._tier if store != avoiding] if positions else []
+        stores = [store for store in self._stores.members.in_zone("tier") if store != avoiding] if positions else []
         stores = [store for store in stores if not self._hedger.suspects(store)] or stores
         chosen = random.sample(stores, min(len(stores), math.ceil(len(positions) / _LEAST_FROM_THE_ARCHIVE)))
         return {store: positions[turn :: len(chosen)] for turn, store in enumerate(chosen)}

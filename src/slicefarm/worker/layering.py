@@ -52,7 +52,7 @@ class Layering:
                 return _pack(row, self._computer.estimate(job, row), below)
 
         layer = await asyncio.wrap_future(self._packers.submit(pack))
-        if not layer or not (holders := holders or self._pairs.choose()):
+        if not layer or not (holders := holders or self._pairs.choose(job.scan.id)):
             return None
         try:
             (holders,) = await self._pairs.put(job.scan.id, [layer], holders)

@@ -106,7 +106,7 @@ class _Worker:
     ) -> None:
         self._name, self._boot = name, secrets.token_hex(8)
         self._cores = settings.cores or len(os.sched_getaffinity(0))
-        self._behind_link = settings.zone == "nodes"
+        self._behind_link, self._rack = settings.zone == "nodes", settings.rack
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
@@ -165,7 +165,7 @@ class _Worker:
         ]
         await run_together(
             self._keep_in_touch(),
-            self._stores.greeter.keep_greeting(self._stores.members.in_zone("tier")),
+            self._stores.greeter.keep_greeting(self._stores.members, partial(self._stores.members.in_zone, "tier")),
             self._leader.keep_greeting(),
             keep_stepping(stages, self._news, self._time_starvation),
             self._previewer.keep_previewing(self._news),
@@ -189,7 +189,8 @@ class _Worker:
                 self._failures.remove(failure)
                 self._conveyor.given_up.discard(failure.task)
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
-            self._stores.crowded = orders.crowding
+            self._stores.crowded, self._stores.homes = orders.crowding, orders.homes
+            self._stores.members.change(orders.members)
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
             for task, error in self._conveyor.orders_received(orders).items():
                 self._drop(task, error)
@@ -354,6 +355,8 @@ class _Worker:
             boot=self._boot,
             engine=self.own_test.engine,
             behind_link=self._behind_link,
+            rack=self._rack,
+            members=self._stores.members.digest,
             cores=self._cores,
             memory_bytes=self._memory.sums_bytes,
             staging_bytes=self._memory.staging_bytes,

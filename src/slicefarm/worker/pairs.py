@@ -28,11 +28,11 @@ class Pairs:
         self._early = Hedger(2.0, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding)
         self._last = Hedger(0.3, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding)
 
-    def choose(self, keeping: Collection[str] = ()) -> Pair:
+    def choose(self, scan_id: str, keeping: Collection[str] = ()) -> Pair:
         """At a crowded store, an early part would delay frames."""
         stores = self._stores
         running = self._early.best_first([s for s in stores.members.in_zone("tier") if not stores.is_down(s)])
-        offers = [Offer(s, cost=stores.crowding(s) > _CROWDED) for s in running]
+        offers = [Offer(s, cost=2 * stores.is_away_from(scan_id, s) + (stores.crowding(s) > _CROWDED)) for s in running]
         return (*keeping, *place(stores.members, 2 - len(keeping), offers, beside=keeping))
 
     @property

@@ -29,7 +29,7 @@ class Returner:
         """
         batch = BlobBatch.of({packed.name: packed.blob for packed in slices})
         answers = await self._hedger.ask(
-            self._candidates("tier" if priority is Priority.AWAITED else self._placement),
+            self._candidates(scan_id, "tier" if priority is Priority.AWAITED else self._placement),
             lambda store: self._stores.put_two_copies(store, scan_id, batch, priority),
             len(batch.body),
             patience_s=SILENCE_S,
@@ -44,17 +44,18 @@ class Returner:
         async def put(store: str) -> None:
             await self._stores.put_preview(store, scan_id, packed.name, packed.blob)
 
-        return (await self._hedger.ask(self._candidates("tier"), put, len(packed.blob))).popitem()[0]
+        return (await self._hedger.ask(self._candidates(scan_id, "tier"), put, len(packed.blob))).popitem()[0]
 
-    def _candidates(self, zone: Placement) -> list[str]:
+    def _candidates(self, scan_id: str, zone: Placement) -> list[str]:
         """The store on this machine, then others in the zone, then the tier; but suspects after all of those."""
 
-        def rank(name: str) -> tuple[bool, bool, bool]:
+        def rank(name: str) -> tuple[bool, ...]:
             store = self._stores.members[name]
             return (
                 self._hedger.suspects(name),
                 store.zone != zone,
                 zone == "tier" or self._stores.members.machine_of(name) != self._machine,
+                self._stores.is_away_from(scan_id, name),
             )
 
         names = [name for name, store in self._stores.members.items() if store.zone in (zone, "tier")]

@@ -16,7 +16,7 @@ async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     term.read_clock()
     term.farm.store_reported(report)
     term.act()
-    return term.farm.store_orders()
+    return term.farm.store_orders(report.members)
 
 
 async def hear_worker(term: Term, report: WorkerReport) -> object:

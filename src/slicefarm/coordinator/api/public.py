@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.api.listing import list_scans
+from slicefarm.coordinator.api.members import get_members, join, leave
 from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
@@ -24,7 +25,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import confirm_deletions
-from slicefarm.model.api import Accepted, Publications, ScanStatus
+from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
 from slicefarm.model.old_formats import (
@@ -71,7 +72,9 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time())
     elif (scan := await term.scan(name)).origin or not _is_a_repeat(scan.declared, settings):
         raise _name_taken(name)
-    return json_response(Accepted([store.url for store in farm.fleet.ingest_stores()], tail_s), 201 if new else 200)
+    entry = farm.catalog.entry(name)
+    accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
+    return json_response(replace(accepted, expected_tail_s=tail_s), 201 if new else 200)
 
 
 @_listing_refusals
@@ -248,6 +251,9 @@ ROUTES = [
     ("GET", SCAN_PATH + "/layers", get_layers),
     ("GET", "/v1/cluster", get_cluster),
     ("GET", "/v1/cluster/health", get_health),
+    ("GET", "/v1/cluster/members", get_members),
+    ("POST", "/v1/cluster/members", join),
+    ("DELETE", "/v1/cluster/members/{node:[^/]+}", leave),
     ("GET", "/v1/cluster/versions", get_versions),
     ("POST", "/v1/cluster/finalize", finalize),
     ("PUT", "/v1/cluster/archive", put_archive),

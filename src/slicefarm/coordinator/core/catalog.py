@@ -27,6 +27,7 @@ from slicefarm.coordinator.core.scan_values import (
 )
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
+from slicefarm.model.changes import Changes
 from slicefarm.model.errors import Problem
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import (
@@ -75,6 +76,7 @@ class Catalog(CatalogView):
         self.sealed: set[str] = decoded(values.get(SEALED_KEY), set[str]) or set()
         """The draining stores that no new record of a frame or a slice may name."""
         self.draining |= self.sealed  # A rescued ledger may have kept only that record.
+        self.changes = Changes.found_in(values)
         self.archive_identity = decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
         self.forgotten = {

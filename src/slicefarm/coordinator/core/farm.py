@@ -35,10 +35,12 @@ from slicefarm.coordinator.core.statuses import Statuses
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.balancing import Balancing
+from slicefarm.coordinator.core.upkeep.enrolling import Enrolling
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
 from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.coordinator.core.upkeep.placing import Placing
 from slicefarm.coordinator.core.upkeep.planner import Planner
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.silences import Silences
@@ -50,6 +52,7 @@ from slicefarm.model.messages.probes import LinkProbe, Probed
 from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import Header
+from slicefarm.model.segments import outer_id
 
 _ENDING_S = 1.5
 _CLOCKS_READ = 8
@@ -74,11 +77,14 @@ class Farm:
             return self.unix_s
 
         self.fleet = fleet = Fleet(config, catalog.draining)
+        fleet.members_changed(catalog.changes)
         self.logbook = logbook = Logbook(catalog, clock)
         self.audits = audits = Audits()
         self.losses = losses = Losses(catalog, notes)
         self._silences = Silences(catalog, fleet, config.repair_after_s)
         self.findings, self.forgotten = Findings(), Forgotten(catalog, fleet.stores)
+        self.enrolling = Enrolling(config, catalog, fleet, audits, notes, self._unknown_stores)
+        self.placing = Placing(catalog, fleet)
         self.balancing = Balancing(fleet, audits)
         self.planner = Planner(
             config, catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, clock
@@ -166,6 +172,7 @@ class Farm:
                 self.lifecycle.look_after(scan)
         self._leasing.time_passed(elapsed_s)
         if self.staffing.admitting:
+            self.placing.time_passed()
             with self.notes.surviving("reordering scans"):
                 self.accepting.reorder()
             self.accepting.grant()
@@ -227,7 +234,7 @@ class Farm:
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
             self._unknown_stores.add(report.name)
-            raise unavailable(f"The leader's configuration has no store named {report.name!r} yet.")
+            raise unavailable(f"The cluster has no store named {report.name!r} yet. Add it with `slicefarm join`.")
         self.audits.survey_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
@@ -253,7 +260,7 @@ class Farm:
             self.publishing.set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))
 
-    def store_orders(self) -> StoreOrders:
+    def store_orders(self, members: str = "") -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
         order, drains = [scan.id for scan in scans], (frozenset(fleet.draining), frozenset(self.catalog.sealed))
@@ -264,12 +271,15 @@ class Farm:
             fleet.crowding,
             unhurried,
             *drains,
+            members=fleet.members.news_for(members),
             sent_at=self.clocks.own_at(self.unix_s),
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
         orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term, self.containing)
-        return replace(orders, stores_down=self._stores_to_avoid())
+        homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
+        members = self.fleet.members.news_for(worker.report.members)
+        return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members)
 
     def _stores_to_avoid(self) -> list[str]:
         """A slice on a store that this leader's file lacks could not be published."""

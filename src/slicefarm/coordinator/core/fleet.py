@@ -4,7 +4,7 @@ import contextlib
 import math
 import statistics
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
@@ -13,7 +13,9 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
+from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.membership import Membership
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
@@ -136,6 +138,17 @@ class Store:
             self._unreported_bytes = self._unreported_bytes[0], self._unreported_bytes[1] + size_bytes
 
 
+class _Stores(dict[str, Store]):
+    """To work that began before a store left, it is one that was given up on."""
+
+    def __init__(self, members: Membership) -> None:
+        super().__init__({name: Store(node) for name, node in members.items()})
+        self._members = members
+
+    def __missing__(self, name: str) -> Store:
+        return Store(self._members[name], lost=True)
+
+
 class Fleet:
     def __init__(self, config: ClusterConfig, draining: Set[str] = frozenset()) -> None:
         self.draining = draining
@@ -145,7 +158,9 @@ class Fleet:
         self.workers: dict[str, Worker] = {}
         """By boot."""
         self.members = config.membership
-        self.stores = {name: Store(node) for name, node in self.members.items()}
+        self.stores = _Stores(self.members)
+        self.homes: dict[str, list[str]] = {}
+        """By running scan or series. `Placing` keeps this. A scan with none uses all stores."""
         self.stores_down: list[str] = []
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
@@ -155,6 +170,14 @@ class Fleet:
         self.meters = Meters(config)
         self.link_probe: LinkProbe | None = None
         self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
+
+    def members_changed(self, changes: Changes) -> None:
+        """A store that joins is asked for nothing until it has reported."""
+        self.members.change(changes)
+        for name in self.stores.keys() - self.members.keys():
+            del self.stores[name]
+        for name, node in self.members.items():
+            self.stores.setdefault(name, Store(node, lost=self.now_s > 0)).node = node
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         report = replace(report, speed=self.meters.speed_of(report))
@@ -205,7 +228,10 @@ class Fleet:
         for store in (tier := self.tier_in_use()):
             latest_bytes = store.report.under_way_bytes if store.report else 0
             store.under_way_bytes -= (latest_bytes - store.under_way_bytes) * math.expm1(-elapsed_s / _CROWDING_S)
-        usual_bytes = statistics.median([store.under_way_bytes for store in tier] or [0])
+        homes = set[str]().union(*self.homes.values())
+        usual_bytes = statistics.median(
+            [it.under_way_bytes for it in tier if it.node.name in homes or not homes] or [0]
+        )
         ratios = ((s.node.name, (s.under_way_bytes + _FEW_BYTES) / (usual_bytes + _FEW_BYTES)) for s in tier)
         self.crowding = {name: ratio for name, ratio in ratios if ratio > _LEAST_CROWDING}
 
@@ -255,14 +281,16 @@ class Fleet:
         """Those that are up, whether or not they are draining."""
         return list(filter(self.is_up, self.members.in_zone("tier")))
 
-    def ingest_stores(self) -> list[StoreNode]:
-        """Where a scan's frames are sent. Those that are down come last."""
-        names = [name for name in self.members.in_zone("tier") if name not in self.draining]
-        return [self.members[name] for name in sorted(names, key=lambda name: not self.is_up(name))]
-
     def room_bytes(self, spare: bool) -> float | None:
         """For data that needs two copies in the tier, as `room_for_pairs` has it."""
         return room_for_pairs(self.members, {store.node.name: store.free_bytes for store in self.tier_in_use()}, spare)
+
+    def stores_in_a_rack(self) -> int:
+        """How many of those in use may fail together. Two racks are not planned to stand in for each other."""
+        return _in_a_rack(store.node.rack for store in self.tier_in_use())
+
+    def workers_in_a_rack(self) -> int:
+        return _in_a_rack(worker.report.rack for worker in self.workers_in_use())
 
     def store_cores(self) -> list[int]:
         """Of each store of the tier that is in use."""
@@ -335,3 +363,8 @@ class Fleet:
             draining=name in self.draining,
             leases=[LeaseStatus(scan_names[e.task.scan_id], e.task.start, e.task.stop, e.projections) for e in leases],
         )
+
+
+def _in_a_rack(racks: Iterable[str | None]) -> int:
+    sizes = Counter(filter(None, racks))
+    return max(sizes.values()) if len(sizes) > 2 else 1

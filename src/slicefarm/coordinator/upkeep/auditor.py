@@ -266,8 +266,10 @@ class Auditor:
         gives_way = balancing and self._farm.catalog.open and not repairs.at_risk
         copied = await self._copier.take_a_round(scan.id, repairs.copies, streams=1 if gives_way else len(listings))
 
-        without_room = self._farm.findings.without_room
-        (without_room.add if repairs.lacks_room and not copied else without_room.discard)(scan.name)
+        (findings := self._farm.findings).lacks_no_copy(scan.name)
+        for names, holds in ((findings.without_room, repairs.lacks_room), (findings.in_one_rack, repairs.in_one_rack)):
+            if holds and not copied:
+                names.add(scan.name)
         if repairs.short:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
         unfinished = repairs.copies or repairs.short or recomputing or silent or not all_dropped

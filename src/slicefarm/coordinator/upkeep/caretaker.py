@@ -80,12 +80,12 @@ class Caretaker:
     async def on_stores(self, name: str, header: Header) -> Outcome:
         farm = self._farm
         if header.on_stores:
-            may_move = farm.fleet.draining or farm.balancing.is_moving(header.id)
+            may_move = farm.fleet.draining & farm.fleet.stores.keys() or farm.balancing.is_moving(header.id)
             if header.ended and not may_move and await self.surveyor.is_whole(name, header):
-                farm.findings.without_room.discard(name)
+                farm.findings.lacks_no_copy(name)
                 return Outcome()
             return await self.auditor.audit(name)
-        farm.findings.without_room.discard(name)
+        farm.findings.lacks_no_copy(name)
         if not header.in_archive:
             self.archiver.forget(header)
             return await self.eraser.erase_deleted(name, header)

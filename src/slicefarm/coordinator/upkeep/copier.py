@@ -18,7 +18,7 @@ from slicefarm.blobs.protocol import (
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.upkeep.targets import Copy
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -71,6 +71,8 @@ class Copier:
 
         async def drop(store: str) -> None:
             if blobs := drops.get(store):
+                if not self._farm.fleet.stores[store].report:  # It may be the original's, and this cluster a copy.
+                    raise unavailable("It has not reported to this leader.")
                 await self._stores.drop(store, DropRequest(scan_id, blobs, listings[store].ticket))
                 self._farm.counters["dropped_copies"] += len(blobs)
 

@@ -41,7 +41,7 @@ class Drainer:
     async def run(self) -> NoReturn:
         fleet = self._farm.fleet
         while True:
-            for name, store in fleet.stores.items():
+            for name, store in list(fleet.stores.items()):
                 left, drain_changes = None, store.drain_changes
                 if name in fleet.draining and (store.lost or fleet.is_up(name)):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):

@@ -37,6 +37,7 @@ from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, 
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
+from slicefarm.net.following import keep_up_with
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 
@@ -112,7 +113,21 @@ class Launcher:
         return self._incarnation
 
     async def run(self) -> None:
-        await run_together(self._keep_a_member(), self._keep_trying_the_disk())
+        async def follow() -> None:
+            peers.follow(members.ledgers)
+            self._owners.clear()  # The running member has this very mapping.
+            self._owners.update({peer_url(member): member.name for member in members.ledgers})
+
+        async with node_session(self._config) as session:
+            members = self._config.membership
+            peers = Peers(session, self._node.name, members.ledgers)
+            await run_together(keep_up_with(members, follow), self._keep_a_member(peers), self._keep_trying_the_disk())
+
+    def _own_seat(self, seats: list[Seat]) -> Seat | None:
+        """If it has moved, the seat at its former address comes first, to be given up."""
+        former = changes.former.ledgers if (changes := self._config.membership.changes) else []
+        urls = [peer_url(node) for node in (*former, self._node) if node.name == self._node.name]
+        return next((seat for url in urls for seat in seats if seat.peer_url == url), None)
 
     async def _keep_trying_the_disk(self) -> NoReturn:
         """While this member cannot commit, the others must know whether that is its disk or a link."""
@@ -121,26 +136,24 @@ class Launcher:
             if not (self._incarnation and self._incarnation.fitness.commits):
                 await self._disk.try_a_write()
 
-    async def _keep_a_member(self) -> NoReturn:
-        async with node_session(self._config) as session:
-            peers = Peers(session, self._node.name, self._members)
-            while True:
-                try:
-                    await self._step(peers)
-                except (Problem, DamagedError, OSError) as error:
-                    self._explain(str(error) or "etcd did not catch up in time.", log_after_s=0)
-                except Exception as error:  # Stopping etcd is always safe, and the others may depend on this node.
-                    log.exception("Stopped etcd after an unexpected error.")
-                    self._explain(repr(error), log_after_s=math.inf)
-                    await asyncio.sleep(_BACK_OFF_S)
-                finally:
-                    if self._seat and not (self._incarnation and self._incarnation.votes):
-                        # etcd takes one learner at a time, so one that cannot start must leave room for another.
-                        self._back_off_until = time.monotonic() + _BACK_OFF_S
-                    if self._incarnation and self._incarnation.founding:
-                        self._has_served, self._failed_foundings = True, 0
-                    self._incarnation = self._seat = None  # Only now that etcd is dead may the others count on it.
-                await asyncio.sleep(_LOOK_AGAIN_S)
+    async def _keep_a_member(self, peers: Peers) -> NoReturn:
+        while True:
+            try:
+                await self._step(peers)
+            except (Problem, DamagedError, OSError) as error:
+                self._explain(str(error) or "etcd did not catch up in time.", log_after_s=0)
+            except Exception as error:  # Stopping etcd is always safe, and the others may depend on this node.
+                log.exception("Stopped etcd after an unexpected error.")
+                self._explain(repr(error), log_after_s=math.inf)
+                await asyncio.sleep(_BACK_OFF_S)
+            finally:
+                if self._seat and not (self._incarnation and self._incarnation.votes):
+                    # etcd takes one learner at a time, so one that cannot start must leave room for another.
+                    self._back_off_until = time.monotonic() + _BACK_OFF_S
+                if self._incarnation and self._incarnation.founding:
+                    self._has_served, self._failed_foundings = True, 0
+                self._incarnation = self._seat = None  # Only now that etcd is dead may the others count on it.
+            await asyncio.sleep(_LOOK_AGAIN_S)
 
     async def _step(self, peers: Peers) -> None:
         statuses, report = await peers.statuses(), self._report
@@ -311,11 +324,12 @@ class Launcher:
             status = statuses.get(sponsor, Status())
             if not status.seats or status.cluster != self._cluster:
                 raise unavailable(f"{sponsor} stopped while this member was joining.")
-            if unknown := [seat.peer_url for seat in status.seats if seat.votes and seat.peer_url not in self._owners]:
+            own = self._own_seat(status.seats)
+            voters = [seat.peer_url for seat in status.seats if seat.votes and seat != own]
+            if unknown := [url for url in voters if url not in self._owners]:
                 failure = f"This node's configuration lists no ledger at {unknown[0]}. Give all the same one."
                 await asyncio.sleep(_BACK_OFF_S)
                 continue
-            own = next((seat for seat in status.seats if seat.peer_url == own_url), None)
             try:
                 if own is None:
                     await asyncio.sleep(self._back_off_until - time.monotonic())

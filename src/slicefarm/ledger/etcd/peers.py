@@ -65,12 +65,15 @@ def peer_routes(
 class Peers:
     def __init__(self, session: aiohttp.ClientSession, own_name: str, members: list[LedgerNode]) -> None:
         self._session, self.own_name = session, own_name
-        self._urls = {node.name: node.url for node in members if node.name != own_name}
+        self.follow(members)
         self._timeout_s = _LEAST_TIMEOUT_S
         self._complaints = Complaints(log)
         self.heard: dict[str, int | None] = {}
         self.heard_at: dict[int | None, float] = {}
         self._outdated: dict[str, str] = {}
+
+    def follow(self, members: list[LedgerNode]) -> None:
+        self._urls = {node.name: node.url for node in members if node.name != self.own_name}
 
     async def statuses(self, is_fresh: bool = True) -> dict[str, Status]:
         """Of those that answer, unless their disks hang."""

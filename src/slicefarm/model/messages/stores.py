@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from slicefarm.model.changes import Changes
 from slicefarm.model.clocks import Moment
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.records import Record
@@ -62,6 +63,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """The stores and coordinators of its configuration, but for those that it cannot call."""
     answering: frozenset[str] | None = None
     """Those of them that have answered it since either last started or failed."""
+    members: str = ""
+    """The digest of the `Changes` that it knows."""
     to_repair: list[str] = []
     """Scans with a copy that turned out damaged or missing here."""
     to_tidy: list[str] = []
@@ -79,6 +82,8 @@ class StoreOrders(msgspec.Struct, frozen=True):
     """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""
     draining: frozenset[str] = frozenset()
     sealed: frozenset[str] = frozenset()
+    members: Changes | None = None
+    """Unless the store knows them."""
     sent_at: Moment = {}
     asked_s: float = -math.inf
     """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

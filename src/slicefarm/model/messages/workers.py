@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from slicefarm.model.changes import Changes
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Progress, Task
@@ -79,7 +80,9 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     fails_own_test: bool = False
     reaches: frozenset[str] | None = None
     answering: frozenset[str] | None = None
-    """Both as in `StoreReport`."""
+    members: str = ""
+    """These three are as in `StoreReport`."""
+    rack: str | None = None
 
 
 class Windows(msgspec.Struct, frozen=True, array_like=True):
@@ -152,3 +155,7 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     probe: LinkProbe | None = None
     crowding: dict[str, float] = {}
     """By store: how many times the usual amount it has under way. Those that have no more are left out."""
+    homes: dict[str, list[str]] = {}
+    """By scan or series, the stores that should get its slices."""
+    members: Changes | None = None
+    """Unless the worker knows them."""

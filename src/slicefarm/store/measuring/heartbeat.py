@@ -113,6 +113,7 @@ async def keep_reporting(
             sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
+            members=stores.members.digest,
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )
@@ -120,7 +121,7 @@ async def keep_reporting(
         orders = await leader.call("/stores", report, StoreOrders)
         rates, outbox.unhurried = orders.rates, orders.unhurried
         outbox.clocks.heard(orders.sent_at, time.monotonic())
-        obey(replace(orders, asked_s=asked_s))
+        obey(replace(orders, members=orders.members or stores.members.changes, asked_s=asked_s))
         await asyncio.sleep(_LEAST_GAP_S)
         await wait_until_set(outbox.has_news, HEARTBEAT_S)
 

@@ -90,6 +90,7 @@ class Intake:
         if orders.asked_s > self.orders.asked_s:  # Without a leader, a helper is told the last ones again and again.
             self._stores.down = set(orders.stores_down)
         self.orders, self._stores.crowded = orders, orders.crowding
+        self._stores.members.change(orders.members)
         self.urgency.hear(orders.order)
         self.writer.drains.hear(Marks(orders.draining, orders.sealed), orders.asked_s)
 

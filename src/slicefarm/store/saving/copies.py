@@ -4,6 +4,7 @@ import abc
 import asyncio
 import contextlib
 import functools
+import random
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -12,7 +13,7 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.placement import failure_domains
+from slicefarm.model.placement import failure_domains, partners_of
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
@@ -34,8 +35,9 @@ class Writer(abc.ABC):
         self._within_a_rack = hedger(machine_of=stores.members.machine_of)
         self._hedger = hedger(machine_of=self._domain_of) if node.rack else self._within_a_rack
         self._domains_without = functools.lru_cache(1)(
-            lambda down: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
+            lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
         )
+        self._partners = functools.lru_cache(512)(lambda scan_id, _: partners_of(stores.members, scan_id, node.name))
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 
@@ -54,7 +56,7 @@ class Writer(abc.ABC):
             else:
                 await self._stores.put_copy(store, scan_id, batch)
 
-        return await self.on_two(write, len(batch.body))
+        return await self.on_two(write, len(batch.body), self._partner(scan_id))
 
     async def on_two(
         self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
@@ -76,8 +78,16 @@ class Writer(abc.ABC):
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return tuple(holders)
 
+    def _partner(self, scan_id: str) -> str:
+        """One that is twice as crowded as is usual gets one copy in eight."""
+        for store in self._partners(scan_id, self._stores.members.digest):
+            is_passed = self._hedger.suspects(store) or random.random() > self._stores.crowding(store) ** -3
+            if not is_passed and self._domain_of(store) != self._domain_of(self._node.name):
+                return store
+        return ""
+
     def _domain_of(self, store: str) -> str:
-        return self._domains_without(frozenset(self._stores.down))(store)
+        return self._domains_without(frozenset(self._stores.down), self._stores.members.digest)(store)
 
 
 class CopyWriter(Writer):

@@ -28,7 +28,7 @@ from slicefarm.blobs.parts import BASE_HEADER, KIND, above, is_part, renamed
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link, Priority
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS, npy_image
-from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
@@ -249,10 +249,10 @@ class ReaderService:
         return f" If the scan is archived, its file in the archive cannot be read ({reason}). Check archive_dir."
 
     def _send_elsewhere(self, link: Link, cause: str = "") -> web.Response:
-        onward = msgspec.structs.replace(link, holders=link.holders[1:])
+        onward = msgspec.structs.replace(link, holders=[it for it in link.holders[1:] if it in self._config.membership])
         if not onward.holders:
             raise unavailable(f"No store could serve this just now.{cause}")
-        url = self._config.url(node_named([*self._config.membership.values()], onward.holders[0]), "tier")
+        url = self._config.url(self._config.membership[onward.holders[0]], "tier")
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
 
 

@@ -18,6 +18,7 @@ from slicefarm.model.api import (
     ScanList,
     ScanStatus,
 )
+from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.events import Events
 from slicefarm.model.health import Health, Retirement
 from slicefarm.model.recipe import Recipe, Rerun
@@ -109,7 +110,8 @@ ERRORS = {
     403: "forbidden",
     404: "not_found unknown_scan unknown_node unknown_token",
     405: "method_not_allowed",
-    409: "conflict not_final no_preview not_saved cancelled frames_missing in_use not_ended no_archive",
+    409: "conflict not_final no_preview not_saved cancelled frames_missing in_use not_ended no_archive "
+    "not_now not_drained",
     410: "deleted events_missed revoked",
     413: "request_entity_too_large",
     422: "invalid offset_axis",
@@ -225,6 +227,17 @@ OPERATIONS = [
     Operation("get_health", "GET /v1/cluster/health", "For the operator: whether all is well", Health),
     Operation(
         "retire", "POST /v1/cluster/retire", "For the operator: forgets workers", ClusterStatus, "conflict", Retirement
+    ),
+    Operation("get_members", "GET /v1/cluster/members", "For the operator: the nodes and their addresses", Members),
+    Operation(
+        "join", "POST /v1/cluster/members", "For the operator: adds or moves nodes", Members, "conflict not_now", Nodes
+    ),
+    Operation(
+        "leave",
+        "DELETE /v1/cluster/members/{node}",
+        "For the operator: removes a coordinator, or a store that is drained",
+        Members,
+        "unknown_node conflict not_now not_drained",
     ),
     Operation("get_versions", "GET /v1/cluster/versions", "For the operator: the release of each node", Versions),
     Operation("finalize", "POST /v1/cluster/finalize", "For the operator: finalises an upgrade", Versions, "conflict"),

@@ -67,7 +67,7 @@ class Outlook:
         self._memories = Counter(self._left_of(sorted(worker.memory_bytes for worker in workers)))
         self._memory_bytes = sum(self._memories.elements())
         self._staging_bytes = sum(self._left_of(sorted(worker.staging_bytes for worker in workers)))
-        self._stores = max(2, len(fleet.tier_in_use()) - (not bad_data))
+        self._stores = max(2, len(fleet.tier_in_use()) - fleet.stores_in_a_rack() * (not bad_data))
         self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
         self._leases = fleet.leases_by_scan()
         self._sending = [scan for scan in queue if scan.unsaved and scan.arrival.flowing]

@@ -33,16 +33,19 @@ class RollCall:
         """No client can call the caller, and a standby could lead."""
         return bool(self.coordinators) and self.caller not in self.coordinators
 
+    def coordinators_besides(self, name: str, config: ClusterConfig) -> set[str]:
+        """Those that could lead, and have not left since."""
+        return {node.name for node in config.membership.coordinators if node.name in self.coordinators} - {name}
+
     def roles(self, config: ClusterConfig, out_of_reach: Set[str] = frozenset()) -> tuple[RoleHealth, RoleHealth]:
+        members, able = config.membership, self.coordinators_besides("", config)
         coordinators, ledgers = (
             [node.name for node in nodes if node.name not in up]
-            for nodes, up in ((config.coordinators, self.coordinators), (config.ledgers, self.ledgers))
+            for nodes, up in ((members.coordinators, able), (members.ledgers, self.ledgers))
         )
         spare = len(self.ledgers) - (self.voters // 2 + 1)
         return (
-            role_health(
-                "coordinator", len(self.coordinators), coordinators, len({*self.coordinators} - out_of_reach) - 1
-            ),
+            role_health("coordinator", len(able), coordinators, len(able - out_of_reach) - 1),
             role_health("ledger", len(self.ledgers), ledgers, spare),
         )
 

@@ -1,7 +1,7 @@
 """The one judgement of the cluster, which the page, the commands and the metrics all show."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.fleet import LEASE_S, Fleet
 from slicefarm.coordinator.core.health.alarms import alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
 from slicefarm.coordinator.core.health.roll import role_health
+from slicefarm.model.config import Node
 from slicefarm.model.health import Alarm, Health, RoleHealth
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.workers import WorkerReport
@@ -55,7 +56,9 @@ def judge(farm: Farm, leader: str) -> Health:
     # Two copies survive one failure at a time, however many machines there are.
     has_two_copies = not farm.upkeep.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
     stores = role_health("store", len(up), silent, min(sound_machines - 2, has_two_copies))
-    coordinators, ledgers = called.roles(farm.config, unproven.union(*(cut := cut_stores | cut_workers).values()))
+    coordinators, ledgers = called.roles(
+        farm.config, unreached := unproven.union(*(cut := cut_stores | cut_workers).values())
+    )
 
     found: dict[str, Collection[str]] = {
         "data_lost": farm.losses.lost,
@@ -78,7 +81,21 @@ def judge(farm: Farm, leader: str) -> Health:
     found |= {kind: [incident.name for incident in farm.logbook.recent(kind)] for kind in kinds}
     found["missed_deadline"] = list(dict.fromkeys([*farm.tails.overdue_scans(), *found["missed_deadline"]]))
     found["wrong_result"] = {*found["wrong_result"], *(worker.report.name for worker in running if worker.set_aside)}
-    roles = [coordinators, ledgers, stores, workers]
+    members, standing_by = fleet.members, {*called.coordinators} - unreached
+    roles = [
+        _with_racks(coordinators, members.coordinators, lambda left: bool(left & standing_by)),
+        _with_racks(ledgers, members.ledgers, lambda left: 2 * len(left.intersection(called.ledgers)) > called.voters),
+        _with_racks(
+            stores,
+            members.values(),
+            lambda left: (
+                has_two_copies
+                and members.machines(left.intersection(tier) - unsound) >= 2
+                and not farm.findings.in_one_rack
+            ),
+        ),
+        _with_racks(workers, at_work, lambda left: bool(left & able - cut_from_stores)),
+    ]
     if fleet.now_s <= LEASE_S or not (called.caller and called.asked_standbys):  # Nobody can be missed yet.
         found["taking_over"] = [leader]
         roles = [replace(role, down=[]) for role in roles]
@@ -95,6 +112,13 @@ def judge(farm: Farm, leader: str) -> Health:
     return replace(_health(alarms_for(found), roles), unproven=sorted(unproven))
 
 
+def _with_racks(
+    role: RoleHealth, nodes: Collection[Node | WorkerReport], goes_on_with: Callable[[set[str]], bool]
+) -> RoleHealth:
+    survivors = ({it.name for it in nodes if it.rack != rack} for rack in {node.rack for node in nodes} - {None})
+    return replace(role, can_lose_racks=min((int(goes_on_with(left)) for left in survivors), default=None))
+
+
 def _greeted_stores(fleet: Fleet) -> set[str]:
     tier = (store for store in fleet.tier_in_use() if store.heard_s - store.up_since_s > _GREETED_AFTER_S)
     return {store.node.name for store in tier if fleet.is_up(store.node.name)}
@@ -107,9 +131,15 @@ def _out_of_reach(needed: set[str], reports: Iterable[StoreReport | WorkerReport
 
 def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:
     can_lose = min(role.can_lose for role in roles)
+    racks = min((role.can_lose_racks for role in roles if role.can_lose_racks is not None), default=None)
     if alarms:
         more = f" There is more: {len(alarms)} troubles in all." * (len(alarms) > 1)
-        return Health(alarms[0].level, f"{alarms[0].detail} {alarms[0].advice}{more}", alarms, roles, can_lose)
+        return Health(
+            alarms[0].level, f"{alarms[0].detail} {alarms[0].advice}{more}", alarms, roles, can_lose, [], racks
+        )
     needed = " or ".join(role.role for role in roles if not role.can_lose)
     margin = f"It has no {needed} to spare." if needed else "Any one node may fail."
-    return Health("ok", f"All is well. {margin}", [], roles, can_lose)
+    if racks is not None:
+        short = " and ".join(f"{role.role}s" for role in roles if role.can_lose_racks == 0)
+        margin += f" The loss of a rack could leave too few {short}." if short else " Any one rack may fail."
+    return Health("ok", f"All is well. {margin}", [], roles, can_lose, [], racks)

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 class Findings:
     without_room: set[str] = field(default_factory=set)
     """The names of scans with data on one machine, for whose second copy no store has room."""
+    in_one_rack: set[str] = field(default_factory=set)
+    """Those with data in one rack, because no other takes a copy."""
     kept_in_archive: dict[str, str] = field(default_factory=dict)
     """Why a deleted scan is not erased there, by its id."""
     unconfirmed: dict[str, set[str]] = field(default_factory=dict)
@@ -25,3 +27,7 @@ class Findings:
     """Why one that can does not list the folder of `archived_id`."""
     archived_id: str = "0"
     """Of the scan that stores are tried on. The folder of the default never exists."""
+
+    def lacks_no_copy(self, name: str) -> None:
+        self.without_room.discard(name)
+        self.in_one_rack.discard(name)

@@ -1,0 +1,113 @@
+"""Nodes join, move and leave while scans run, and no other node is restarted or given a new file."""
+
+import contextlib
+import json
+import shutil
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import load_config
+from tests.system.commands import refusal, succeeds
+from tests.system.farm import Farm, found_in
+from tests.system.scans import random_scan
+from tests.waiting import eventually
+
+
+class Growing(Farm):
+    """With the operator's own file, which only new nodes are started on."""
+
+    def __init__(self, file, ports):
+        super().__init__(file)
+        self.config, self.toml, self._ports = load_config(file.with_name("config.toml")), None, ports
+
+    def start(self, name, **fields):
+        role = name.partition("-")[0]
+        nodes = {node.name: node for node in getattr(self.config, f"{role}s")}
+        fields |= {"port": self._ports.claim_any()} | ({"machine": name} if role == "store" else {})
+        fields |= {"peer_port": self._ports.claim_any()} if role == "ledger" else {}
+        folder = self.file.with_name(f"{name}-at-{fields['port']}")
+        nodes[name] = replace(next(iter(nodes.values())), name=name, data_dir=str(folder), **fields)
+        self.config, self.toml = replace(self.config, **{f"{role}s": [*nodes.values()]}), folder.with_suffix(".toml")
+        self.toml.write_bytes(msgspec.toml.encode(self.config))
+        argv = [sys.executable, "-m", "slicefarm", role, "--config", self.toml, "--name", name]
+        self.nodes[name] = {"name": name, "argv": argv, "data_dir": folder}
+        self.restart(name)
+        if role == "coordinator":
+            self.endpoints.append(nodes[name].url)
+            self.file.write_text(json.dumps(json.loads(self.file.read_text()) | {"endpoints": self.endpoints}))
+
+    def join(self, *names):
+        succeeds("join", *names, "--config", self.toml)
+
+    def leave(self, *names):
+        succeeds("leave", *names, "--cluster", self.file)
+
+    def destroy(self, *names):
+        for name in names:
+            self.kill(name)
+            shutil.rmtree(self.nodes.pop(name)["data_dir"])
+
+    def wait_until_well(self):
+        eventually(lambda: self.cluster()["health"]["level"] == "ok", patience_s=120)
+
+
+@pytest.fixture
+def growing(start_cluster):
+    with Ports() as ports, contextlib.ExitStack() as stack:
+        yield lambda **plan: stack.enter_context(
+            contextlib.closing(Growing(start_cluster(workers=1, store_cores=1, **plan), ports))
+        )
+
+
+def test_every_store_and_the_coordinator_are_replaced_during_a_scan(growing):
+    farm, old, live = growing(stores=2, tls=True), random_scan(), random_scan(angles=60)
+    farm.run(old)
+    farm.open(live)
+    farm.send(live, live.slots[:20])
+    assert "could lead" in refusal("leave", "coordinator-0", "--cluster", farm.file)
+    for name in (new := ["store-7", "store-8", "coordinator-7"]):
+        farm.start(name)
+    farm.join(*new)
+    farm.send(live, live.slots[20:40])
+    farm.leave("store-0", "store-1", "coordinator-0")
+    farm.destroy("store-0", "store-1", "coordinator-0")
+
+    farm.ingest = farm.declare(live).json()["ingest"]
+    farm.send(live, live.slots[40:])
+    farm.check(live)
+    farm.check(old)
+    assert [store["name"] for store in farm.cluster()["stores"]] == new[:2]
+    succeeds("ready", "--config", farm.toml)
+
+
+def test_a_ledger_member_moves_and_the_others_find_it_after_a_power_cut_with_their_old_files(growing):
+    farm, scan = growing(stores=2, coordinators=2), random_scan()
+    farm.run(scan)
+    farm.wait_until_well()
+    farm.destroy("ledger-0")
+    farm.start("ledger-0")
+    farm.join("ledger-0")
+    eventually(lambda: all(Path(farm.nodes[name]["data_dir"], "members").exists() for name in ("ledger-1", "ledger-2")))
+    for act in (farm.kill, farm.restart):
+        for name in farm.nodes:
+            act(name)
+    farm.check(scan)
+    farm.wait_until_well()
+    farm.kill("ledger-1")
+    farm.run(random_scan())
+
+
+def test_a_small_scan_and_its_slices_go_to_one_pair_of_stores_in_two_racks(growing):
+    farm = growing(stores=5, racks=3)
+    succeeds("simulate", "--cluster", farm.file, "--scan", "g/a", "--rows", 8, "--columns", 64, "--angles", 100)
+    eventually(lambda: not farm.cluster()["audits_pending"])
+    indexes = found_in(farm.file.parent, "store-*/blobs/*/index")
+    for kind in ("projections", "slices"):
+        held = sorted((index.read_text().count(kind), farm.nodes[index.parts[-4]]["rack"]) for index in indexes)
+        assert held[-1][0] + held[-2][0] > sum(count for count, _ in held) / 2  # A busy machine makes writers hedge.
+        assert held[-1][1] != held[-2][1]

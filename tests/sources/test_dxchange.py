@@ -266,18 +266,18 @@ def test_a_copy_under_another_name_gives_equal_settings(h5, tmp_path):
 
 def test_a_volume_replaces_its_file_whole_or_not_at_all(tmp_path):
     volume = np.arange(18, dtype="f4").reshape(2, 3, 3)
-    write_volume(volume, 2, 3, tmp_path / "out.npy")
+    write_volume(volume, (2, 3, 3), tmp_path / "out.npy")
 
     def interrupted():
         yield volume[1]
         raise KeyboardInterrupt
 
     with pytest.raises(KeyboardInterrupt):
-        write_volume(interrupted(), 2, 3, tmp_path / "out.npy")
+        write_volume(interrupted(), (2, 3, 3), tmp_path / "out.npy")
     assert np.array_equal(np.load(tmp_path / "out.npy"), volume)
     assert [path.name for path in tmp_path.iterdir()] == ["out.npy"]
     with pytest.raises(Problem, match="Cannot write"):
-        write_volume(volume, 2, 3, tmp_path / "absent" / "out.npy")
+        write_volume(volume, (2, 3, 3), tmp_path / "absent" / "out.npy")
 
 
 def test_a_recorded_turn_keeps_its_projections_across_a_pause(h5):

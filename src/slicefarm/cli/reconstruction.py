@@ -1,6 +1,8 @@
 """`reconstruct`: a file's slices on this machine, and their recipe."""
 
 import contextlib
+import itertools
+import math
 import tempfile
 import uuid
 from collections.abc import Iterable, Iterator
@@ -49,26 +51,40 @@ class Reconstruction:
 
     def rows(self, text: str, trust_angles: bool) -> None:
         """The frames are checked first, so that wrong angles are refused before any time is spent on them."""
-        scan, flaws = self.scan, list[Flaws]()
+        scan, flaws, count = self.scan.volume(0), list[Flaws](), self.scan.settings.windowing.count
         rows = scan.settings.slices_of(*row_range(text, scan.settings.rows))
-        band, size_bytes = scan.settings.with_margins(rows), len(rows) * scan.settings.slice_bytes
-        with self._npy(for_sweep=False) as npy, self._by_bands(band, size_bytes) as source:
+        band, size_bytes = scan.settings.with_margins(rows), count * len(rows) * scan.settings.slice_bytes
+        with self._npy(for_sweep=False) as npy, self._by_bands(scan, band, size_bytes) as source:
             checks = check_scan(scan.settings, source.read_band, rows, scan.packed)
             refuse_mixed_up_frames(checks, scan.settings)
             if not trust_angles:
                 refuse_wrong_angles(report_of(checks, scan.settings, rows))
-            settings, search = self._with_center(source if len(band) == scan.settings.rows else None)
+            self.scan.settings, search = self._with_center(source if len(band) == scan.settings.rows else None)
+            settings = self.scan.volume(0).settings
             slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append)
-            _write(slices, len(rows), settings, npy)
+            later = (image for number in range(1, count) for image in self._volume(number, rows, band))
+            _write(itertools.chain(slices, later), len(rows), self.scan.settings, npy)
             total, report = total_flaws(flaws), report_of(checks, settings, rows)
-            made = self._write_recipe(npy, settings, rows, search, total, listing_frames(report, total, len(rows)))
+            report = listing_frames(report, total, len(rows))
+            made = self._write_recipe(npy, self.scan.settings, rows, search, total, report)
         self._tell(made)
+
+    def _volume(self, number: int, rows: range, band: range) -> Iterator[np.ndarray]:
+        """A later one of a series. The recipe tells of the first, so the flaws of this one are told here."""
+        scan, flaws = self.scan.volume(number), list[Flaws]()
+        with self._by_bands(scan, band) as source:
+            yield from engine.reconstruct(scan.settings, source.read_band, self.threads, rows, flaws.append)
+        shared = warnings_about(self.scan.settings.volume(number), None, total_flaws([]), len(rows))
+        own = warnings_about(scan.settings, None, total_flaws(flaws), len(rows))
+        warn([f"Volume {number}: {warning}" for warning in own if warning not in shared])
 
     def sweep(
         self, row: int, listed: tuple[str, tuple[float, ...]] | None, around: float | None, width: float, step: float
     ) -> None:
         from slicefarm.export.sweep import Pictures, listed_sweep, plan_sweep  # With the client, a tenth of a second.
 
+        if self.scan.settings.is_series:
+            raise invalid("A sweep is of one volume. Give --pick-projections in place of --window.")
         with self._npy(for_sweep=True) as npy:
             sweep = listed_sweep(row, *listed) if listed else None
             settings, search = self._with_center(sweep=sweep)
@@ -77,7 +93,7 @@ class Reconstruction:
             pictures = Pictures(folder, printable(str(self.file.resolve())), sweep)
             settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
             band = settings.with_margins(settings.slices_of(row, row + 1))
-            with self._by_bands(band, count * settings.slice_bytes) as source:
+            with self._by_bands(self.scan, band, count * settings.slice_bytes) as source:
                 found = search.by_value if search else ()
                 slices = engine.reconstruct_sweep(settings, source.read_band, self.threads, sweep, flaws.append, found)
                 _write(slices, count, settings, npy)
@@ -116,14 +132,19 @@ class Reconstruction:
             return settings, None
         if sweep and sweep.moves_center:
             settings = sweep.applied_to(settings)
-        with contextlib.nullcontext(opened) if opened else self._by_bands(range(settings.rows)) as source:
-            search = engine.find_centers(settings, source.read_band, sweep)
+        first = self.scan.volume(0)
+        with contextlib.nullcontext(opened) if opened else self._by_bands(first, range(settings.rows)) as source:
+            search = engine.find_centers(first.settings if settings.is_series else settings, source.read_band, sweep)
+        if settings.is_series:
+            return msgspec.structs.replace(settings, center=search.center), search
         return with_found_center(settings, search.center), search
 
-    def _by_bands(self, rows: range, spare_bytes: int = 0) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
-        if not self.scan.packed:
-            return contextlib.nullcontext(self.scan)
-        return unpacked_once(self.scan, rows, self.out.parent, self.scan.readers, spare_bytes)
+    def _by_bands(
+        self, scan: FileScan, rows: range, spare_bytes: int = 0
+    ) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
+        if not scan.packed:
+            return contextlib.nullcontext(scan)
+        return unpacked_once(scan, rows, self.out.parent, scan.readers, spare_bytes)
 
     def _write_recipe(
         self,
@@ -137,7 +158,7 @@ class Reconstruction:
         """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
         size, count = settings.bin, len(part.numbers if isinstance(part, Sweep) else part)
         asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start * size, part.stop * size))
-        found = warnings_about(settings, search, flaws, 1 if asked.sweep else count)
+        found = warnings_about(settings.first_volume, search, flaws, 1 if asked.sweep else count)
         recipe = Recipe(
             id=uuid.uuid4().hex,
             settings=msgspec.structs.replace(settings, rows=count * size),
@@ -157,12 +178,18 @@ class Reconstruction:
     def _tell(self, made: Recipe) -> None:
         tell(made, made.settings.notes)
         side = made.settings.slice_columns
-        typer.echo(f"Wrote {made.settings.slices} slices of {side} x {side} to {self.out}.")
+        volumes = f"{made.settings.windowing.count} volumes of " * made.settings.is_series
+        typer.echo(f"Wrote {volumes}{made.settings.slices} slices of {side} x {side} to {self.out}.")
 
 
 def _write(slices: Iterable[np.ndarray], count: int, settings: ScanSettings, out: Path) -> None:
     with progress_bars() as bars:
-        write_volume(bars.track(slices, count, description="Slices"), count, settings.slice_columns, out)
+        shape = _shape(settings, count)
+        write_volume(bars.track(slices, math.prod(shape[:-2]), description="Slices"), shape, out)
+
+
+def _shape(settings: ScanSettings, slices: int) -> tuple[int, ...]:
+    return *[settings.windowing.count] * settings.is_series, slices, settings.slice_columns, settings.slice_columns
 
 
 def _require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
@@ -215,8 +242,8 @@ def _hand_over(slices: Path, out: Path) -> None:
 def _describes(recipe: Recipe, out: Path) -> bool:
     """A recipe may have outlived its slices."""
     with contextlib.suppress(FileNotFoundError, ValueError):
-        slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.slice_columns
-        return bool(slices.shape == (recipe.settings.slices, side, side) and slices.dtype == "<f4")
+        slices = np.lib.format.open_memmap(out, "r")
+        return bool(slices.shape == _shape(recipe.settings, recipe.settings.slices) and slices.dtype == "<f4")
     return False
 
 

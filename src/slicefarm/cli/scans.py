@@ -26,7 +26,7 @@ if TYPE_CHECKING:
 
 _SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
 _SWEEP, _REUSE = "Choosing by eye", "From an earlier scan on the cluster"
-_GROWING = "While FILE is being written"
+_GROWING, _SERIES = "While FILE is being written", "A series of volumes"
 _LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, OTHER.h5::/dataset, or frames as 0:4,184:188"
 
 _File = Annotated[
@@ -83,6 +83,10 @@ def file_flags(
         bool, option(_ANGLES, "Go on even if the frames contradict them, or some seem unwritten.", "--trust-angles")
     ] = False,
     stopped_early: Annotated[bool, option(_ANGLES, "The missing frames are the last.", "--stopped-early")] = False,
+    window: Annotated[int | None, option(_SERIES, "Make a volume of each so many projections.", min=2)] = None,
+    stride: Annotated[int | None, option(_SERIES, "From one window to the next. Default: the window.", min=1)] = None,
+    first_projection: Annotated[int | None, option(_SERIES, "Where the first window begins.", min=0)] = None,
+    volumes: Annotated[int | None, option(_SERIES, "Make no more than so many.", min=1)] = None,
 ) -> dict[str, Any]:
     """They have the names of the fields of `Choices`."""
     raise_open_file_limit()  # A virtual dataset may have a file for each frame.

@@ -4,7 +4,8 @@ from slicefarm.client.blocking import blocking
 from slicefarm.export.frames import export_frames_async
 from slicefarm.export.metadata import Metadata
 from slicefarm.export.slices import export_slices_async
+from slicefarm.export.stack import Stack
 
-__all__ = ["Metadata", "export_frames", "export_frames_async", "export_slices", "export_slices_async"]
+__all__ = ["Metadata", "Stack", "export_frames", "export_frames_async", "export_slices", "export_slices_async"]
 
 export_slices, export_frames = blocking(export_slices_async), blocking(export_frames_async)

@@ -33,6 +33,7 @@ from slicefarm.sources.output import sync_result, whole_file
 _UNFINISHED = "unfinished"
 _SYNCS = 16
 _PROGRESS = "progress.jsonl"
+_METADATA = (".zattrs", "zarr.json", METADATA_FOLDER)
 _LITTER = {".DS_Store", ".directory", "Thumbs.db", "desktop.ini", "lost+found"}
 """What systems leave in a folder that people take for empty."""
 
@@ -149,7 +150,7 @@ class Draft:
     def _hand_over(self) -> None:
         """A folder that the user made is filled, not replaced: it may be a mount point, or have rights of its own."""
         if filling := self._kind.is_folder and is_dir(self._out):
-            metadata_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", METADATA_FOLDER))
+            metadata_last = sorted(self._whole.iterdir(), key=lambda path: path.name in _METADATA)
             moves = [(path, self._out / path.name) for path in metadata_last]
         else:
             moves = [(self._whole, self._out)]

@@ -7,7 +7,7 @@ import asyncio
 import functools
 import math
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -16,9 +16,11 @@ import numpy as np
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.packed import STREAMS
+from slicefarm.export.metadata import Layer
 from slicefarm.export.region import Region
+from slicefarm.export.stack import StackReader
 from slicefarm.model.api import ScanStatus
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Recipe
 
 T = TypeVar("T")
@@ -36,8 +38,10 @@ class Feed:
         recipe: Recipe,
         slab_rows: int,
         region: Region | None = None,
+        stack: Sequence[Layer] = (),
     ) -> None:
-        self._reader = client.slice_reader(scan, recipe.settings.slice_bytes)
+        size_bytes = recipe.settings.slice_bytes
+        self._reader = StackReader(client, stack, size_bytes) if stack else client.slice_reader(scan, size_bytes)
         self._scan, self._is_whole = scan, not region
         self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
         self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
@@ -87,6 +91,17 @@ async def sized_recipe(client: AsyncClient, scan: str) -> Recipe:
     return await client.recipe(scan)
 
 
+async def volumes_of(client: AsyncClient, scan: str, wanted: slice) -> tuple[int, int]:
+    """Of a series. Without an end, it waits until the series' length is known."""
+    while (status := await client.status(scan)).state != "complete" and wanted.stop is None and not status.projections:
+        require_slices_to_come(scan, status)
+        await client.wait(scan, 1)
+    first, stop = wanted.start or 0, (status.volumes or 0) if wanted.stop is None else wanted.stop
+    if wanted.step is not None or not 0 <= first < stop <= (status.volumes or 0):
+        raise invalid(f"The volumes are {first}:{stop}, but must hold some of 0:{status.volumes}, and nothing else.")
+    return first, stop
+
+
 async def fresh_status(client: AsyncClient, scan: str) -> ScanStatus:
     """That of a stalled scan may trail its last acknowledgements. Asking for a missing frame brings it up to date."""
     if (status := await client.status(scan)).state != "stalled" or not status.missing_frames:
@@ -105,6 +120,8 @@ def _whole_pages(shape: tuple[int, ...]) -> Image:
 def require_slices_to_come(scan: str, status: ScanStatus) -> None:
     if not (what := {"stalled": "has stalled", "cancelled": "was cancelled", "failed": "has failed"}.get(status.state)):
         return
+    if status.volumes is not None and status.volume is None:
+        raise Problem(409, status.state, f"Series {scan} {what}. Name the volumes that are final with --volumes.")
     missing = status.frames - status.saved_frames
     flag = " --incomplete" if missing else ""
     detail = (

@@ -39,6 +39,8 @@ async def export_frames_async(
         on_progress(0, status.frames)
         await asyncio.sleep(POLL_S)
     recipe = await client.recipe(scan)
+    if recipe.settings.is_series:
+        raise invalid(f"{scan} is a series, whose frames cannot be exported as one scan. Read them with the client.")
     origin = recipe.origin
     if origin and origin.asked.sweep:
         raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")

@@ -14,12 +14,24 @@ from slicefarm.model.recipe import Recipe, incomplete_first
 GreyRange = tuple[float, float]
 """The attenuations that 8-bit or 16-bit output shows as its lowest and its highest level."""
 
+Ngff = Literal["0.4", "0.5"]
+
 OnProgress = Callable[[int, int], object]
 """Is told how many slices or frames are written, and of how many."""
 
 
 def unwatched(done: int, total: int) -> None:
     """For an export whose progress nobody follows."""
+
+
+class Layer(msgspec.Struct, frozen=True):
+    """One scan of a stack."""
+
+    scan: str
+    scan_id: str
+    slices: int
+    offset: tuple[float, float, float]
+    """Of its first voxel in the joined volume, (z, y, x)."""
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,6 +44,11 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     bits: int | None = None
     grey_range: GreyRange | None = None
     region: Region | None = None
+    volumes: tuple[int, int] | None = None
+    """Of a series: the first, and the one after the last."""
+    stack: tuple[Layer, ...] = ()
+    """`scan` is then the top one."""
+    ngff: Ngff = "0.4"
 
     @property
     def title(self) -> str:
@@ -45,6 +62,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             return f"of this scan's {self.content}"
         if self.missing_frames != other.missing_frames:
             return f"from when this scan lacked {self.missing_frames} frames"
+        if (self.volumes, self.stack, self.ngff) != (other.volumes, other.stack, other.ngff):
+            return "of other volumes, of another stack, or in another version of OME-Zarr"
         if self.region != other.region:
             return "of this scan with another crop, binning or unit"
         grey = " and the grey range {:g} to {:g}".format(*self.grey_range) if self.grey_range else ""

@@ -41,16 +41,19 @@ class Region(msgspec.Struct, frozen=True, kw_only=True):
         return np.asarray(sums * (self.scale / n**3), np.float32)
 
 
-def region_of(recipe: Recipe, crop: Sequence[slice] = (), bin: int = 1, unit: Unit = "1/pixel") -> Region | None:
-    """None for the volume as it is. Voxels at the far ends that do not fill a bin are left out."""
+def region_of(
+    recipe: Recipe, crop: Sequence[slice] = (), bin: int = 1, unit: Unit = "1/pixel", depth: int = 0
+) -> Region | None:
+    """None for the volume as it is. Voxels at the far ends that fill no bin are left out. A stack has a `depth`."""
     whole, size_um = Region.whole(recipe), recipe.settings.pixel_size_um
+    shape = depth or whole.shape[0], *whole.shape[1:]
     if len(crop) not in (0, 3) or not all(isinstance(part, slice) and part.step is None for part in crop):
         raise invalid("A crop is one range for each of z, y and x, such as 10:50,:,100:400.")
     ends = [
         (part.start or 0, size if part.stop is None else part.stop)
-        for part, size in zip(crop or [slice(None)] * 3, whole.shape, strict=True)
+        for part, size in zip(crop or [slice(None)] * 3, shape, strict=True)
     ]
-    for axis, (first, stop), size in zip("zyx", ends, whole.shape, strict=True):
+    for axis, (first, stop), size in zip("zyx", ends, shape, strict=True):
         if not 0 <= first < stop <= size:
             raise invalid(f"The crop's {axis} is {first}:{stop}, but must hold some of 0:{size}, and nothing else.")
         if not 1 <= bin <= stop - first:

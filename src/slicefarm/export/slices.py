@@ -3,35 +3,41 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Sequence
+import itertools
+from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
-from slicefarm.client.tasks import all_of
+from slicefarm.client.tasks import all_of, together
 from slicefarm.export import grey
 from slicefarm.export.draft import Draft, Slab, drafting, sync_tree, unchanged, writing_to
-from slicefarm.export.feed import Feed, sized_recipe
+from slicefarm.export.feed import Feed, sized_recipe, volumes_of
 from slicefarm.export.formats import format_of
+from slicefarm.export.formats.ome_zarr import OmeZarr
 from slicefarm.export.formats.volume import Band, Volume
-from slicefarm.export.metadata import GreyRange, Metadata, OnProgress, Request, metadata_of, unwatched
+from slicefarm.export.metadata import GreyRange, Metadata, Ngff, OnProgress, Request, metadata_of, unwatched
 from slicefarm.export.pieces import Receipt, is_intact, write_piece
 from slicefarm.export.region import Unit, region_of
+from slicefarm.export.stack import Stack, depth_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import Recipe
+from slicefarm.model.scan import volume_name
 
 T = TypeVar("T")
 
 _THREADS = 8
+_SMALL_VOLUMES_BYTES = 1 << 29
+"""As many volumes of a series are written at once as fit in this."""
 
 
 async def export_slices_async(
     client: AsyncClient,
-    scan: str,
+    scan: str | Stack,
     out: Path | str,
     bits: int = 32,
     grey_range: GreyRange | None = None,
@@ -40,39 +46,52 @@ async def export_slices_async(
     crop: Sequence[slice] = (),
     bin: int = 1,
     unit: Unit = "1/pixel",
+    volumes: slice | None = None,
+    ngff: Ngff | None = None,
 ) -> Metadata:
     """Writes every slice to `out`: an `.h5` or `.npy` file, a `.zarr` folder, or any other folder for a TIFF stack.
 
     It follows a scan that is still running. `out` appears once it is whole, and after any interruption the same call
     carries on. 8 or 16 bits get a range that holds every value, unless `grey_range` names one. `crop` is as in
-    `numpy.s_[10:50, :, 100:400]`, and `bin` then averages cubes of that side.
+    `numpy.s_[10:50, :, 100:400]`, and `bin` then averages cubes of that side. Of a series it writes all
+    `volumes`, or a range of them.
     """
     if bits not in (8, 16, 32):
         raise invalid(f"An export has 8, 16 or 32 bits, not {bits!r}.")
     if grey_range is not None and bits == 32:
         raise invalid("A grey range is for 8-bit or 16-bit output. Ask for those bits too, or leave it out.")
     kind, asked_range = format_of(Path(out)), None if grey_range is None else grey.checked(grey_range)
-    recipe = await sized_recipe(client, scan)
+    if ngff not in (None, *get_args(Ngff)) or (ngff and kind is not OmeZarr):
+        raise invalid("The version of OME-Zarr is 0.4 or 0.5, and is for an OUT that ends in .zarr.")
+    names = [scan] if isinstance(scan, str) else scan.scans
+    recipes = {name: await sized_recipe(client, name) for name in names}
+    layers = () if isinstance(scan, str) else await scan.layers(client, recipes)
+    recipe = recipes[name := layers[0].scan if layers else names[0]]
+    if volumes and not recipe.settings.is_series:
+        raise invalid(f"{name} is not a series, so it has no volumes to choose from.")
     request = Request(
-        scan=scan,
+        scan=name,
         scan_id=recipe.id,
         content="slices",
-        missing_frames=recipe.settings.lost_frames,
+        missing_frames=sum(each.settings.lost_frames for each in recipes.values()),
         bits=bits,
         grey_range=asked_range,
-        region=region_of(recipe, crop, bin, unit),
+        region=region_of(recipe, crop, bin, unit, depth_of(layers)),
+        volumes=await volumes_of(client, name, volumes or slice(None)) if recipe.settings.is_series else None,
+        stack=layers,
+        ngff=ngff or "0.4",
     )
-    feed = Feed(client, scan, recipe, kind(request, recipe, None).slab_rows, request.region)
-    with drafting(Path(out), request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads, contextlib.closing(feed):
+    with drafting(Path(out), request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads:
         if isinstance(draft, Metadata):
             return await asyncio.to_thread(unchanged, Path(out), draft, kind)
-        return await _Export(client, request, recipe, kind, draft, feed, threads, on_progress).run()
+        return await _Export(client, request, recipe, kind, draft, threads, on_progress).run()
 
 
 def convert(slices: Image, recipe: Recipe, name: str, out: Path) -> None:
     """Writes the slices that were made from the file `name` to the new `out`, as an export would, and syncs it."""
-    lost = recipe.settings.lost_frames
-    request = Request(scan=name, scan_id=recipe.id, content="slices", missing_frames=lost, bits=32)
+    lost, volumes = recipe.settings.lost_frames, (0, len(slices)) if recipe.settings.is_series else None
+    slices = slices.reshape(-1, *slices.shape[-2:])
+    request = Request(scan=name, scan_id=recipe.id, content="slices", missing_frames=lost, bits=32, volumes=volumes)
     volume = format_of(out)(request, recipe, None)
 
     def write(rows: range) -> Slab:
@@ -93,15 +112,13 @@ class _Export:
     recipe: Recipe
     kind: type[Volume]
     draft: Draft
-    feed: Feed
     threads: ThreadPoolExecutor
     on_progress: OnProgress
 
     async def run(self) -> Metadata:
-        self.on_progress(0, self._volume().shape[0])
-        outcomes: list[Any] = await all_of([self.feed.follow(), self._write_in_one_grey_range()])
-        slabs: list[Slab] = outcomes[1]
-        warnings = []
+        self.on_progress(0, self._volume().slices)
+        slabs, others = await self._write_in_one_grey_range(), [layer.scan for layer in self.request.stack[1:]]
+        warnings = [f"{scan}: {text}" for scan in others for text in (await self.client.recipe(scan)).warnings]
         if clipped := sum(slab.clipped for slab in slabs):
             warnings.append(f"{clipped:,} voxels lie outside the grey range, and were clipped to its ends.")
         final_recipe = await self.client.recipe(self.request.scan)  # The centre and the flaws come late.
@@ -123,28 +140,52 @@ class _Export:
         return slabs
 
     async def _guess_grey_range(self) -> GreyRange:
-        sampled = (range(row, row + 1) for row in grey.sampled_rows(self._volume().shape[0]))
-        lows, highs = zip(*await all_of(self.feed.take(rows, _extremes) for rows in sampled), strict=True)
+        volume = self._volume()
+        sampled = [range(row, row + 1) for row in grey.sampled_rows(volume.shape[0])]
+        ends = [
+            await self._fed(time, sampled, lambda feed, rows: feed.take(rows, _extremes))
+            for time in {0, len(volume.volumes) - 1}
+        ]
+        lows, highs = zip(*itertools.chain(*ends), strict=True)
         return grey.with_headroom(min(lows), max(highs), self.request.bits or 16)
 
     async def _write_volume(self) -> list[Slab]:
         volume, claimed = self._volume(), {slab.first_row: slab for slab in self.draft.claimed}
-        done = 0
+        done, times = 0, iter(range(len(volume.volumes)))
         if not exists(self.draft.root):
-            self.draft.require_room(volume.shape[0] * volume.slice_bytes)
+            self.draft.require_room(volume.slices * volume.slice_bytes)
         await self._in_thread(volume.prepare, self.draft.root)
 
-        async def save(rows: range) -> Slab:
+        async def save(feed: Feed, rows: range) -> Slab:
             nonlocal done
-            await self.feed.until_published(rows)
+            own = range(first := rows.start % volume.shape[0], first + len(rows))
+            await feed.until_published(own)
             slab = claimed.get(rows.start)
             if not slab or not await self._in_thread(self._is_intact, slab):
-                slab = await self.feed.take(rows, functools.partial(self._write_slab, volume, rows))
+                slab = await feed.take(own, functools.partial(self._write_slab, volume, rows))
             done += len(rows)
-            self.on_progress(done, volume.shape[0])
+            self.on_progress(done, volume.slices)
             return slab
 
-        return await all_of(map(save, volume.slabs()))
+        async def one_by_one() -> list[Slab]:
+            return [slab for time in times for slab in await self._fed(time, volume.slabs_at(time), save)]
+
+        at_once = _SMALL_VOLUMES_BYTES // (volume.shape[0] * volume.region.bin * volume.settings.slice_bytes)
+        return list(itertools.chain(*await all_of(one_by_one() for _ in range(min(max(at_once, 1), _THREADS)))))
+
+    async def _fed(
+        self, time: int, slabs: list[range], work: Callable[[Feed, range], Coroutine[Any, Any, T]]
+    ) -> list[T]:
+        """Works on slabs of one volume, while its feed follows it."""
+        request, volume = self.request, self._volume()
+        scan = volume_name(request.scan, volume.volumes[time]) if request.volumes else request.scan
+        feed = Feed(self.client, scan, self.recipe, volume.slab_rows, request.region, request.stack)
+        with contextlib.closing(feed):
+            async with together() as group:
+                following = group.create_task(feed.follow())
+                outcomes = await group.create_task(all_of(work(feed, rows) for rows in slabs))
+                following.cancel()
+        return outcomes
 
     def _is_intact(self, slab: Slab) -> bool:
         return all(is_intact(self.draft.root, receipt) for receipt in slab.receipts)

@@ -68,9 +68,8 @@ def sync_result(path: Path) -> None:
             raise
 
 
-def write_volume(slices: Iterable[NDArray[np.float32]], count: int, columns: int, path: Path) -> None:
-    """Writes every slice to one `.npy` file, (row, y, x), holding one of them at a time."""
-    shape = (count, columns, columns)
+def write_volume(slices: Iterable[NDArray[np.float32]], shape: tuple[int, ...], path: Path) -> None:
+    """Writes every slice to one `.npy` file of this shape, holding one of them at a time."""
     with whole_file(path) as stream:
         np.lib.format.write_array_header_1_0(stream, {"descr": "<f4", "fortran_order": False, "shape": shape})
         for image in slices:

@@ -38,7 +38,10 @@ class Hdf5(OneFile):
             file["implements"] = "exchange:process"
             attributes = file[_DATA].attrs
             attributes.update(
-                axes="z:y:x", units=self.region.unit, first_row=metadata.first_row, incomplete=metadata.incomplete
+                axes="t:z:y:x" if self.request.volumes else "z:y:x",
+                units=self.region.unit,
+                first_row=metadata.first_row,
+                incomplete=metadata.incomplete,
             )
             if size_um := self.voxel_um:
                 attributes["element_size_um"] = [size_um] * 3
@@ -76,15 +79,15 @@ class Hdf5(OneFile):
         creation.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
         with tempfile.NamedTemporaryFile() as sparse:
             with h5py.File(sparse.name, "w", meta_block_size=_HEADER_BYTES, locking=False) as file:
-                dataset = file.create_dataset(_DATA, self.shape, self.dtype, dcpl=creation, fill_time="never")
+                dataset = file.create_dataset(_DATA, self.whole_shape, self.dtype, dcpl=creation, fill_time="never")
                 assert dataset.id.get_offset() == _HEADER_BYTES
-            assert Path(sparse.name).stat().st_size == self.offset(self.shape[0])  # Nothing follows.
+            assert Path(sparse.name).stat().st_size == self.offset(self.slices)  # Nothing follows.
             return sparse.read(_HEADER_BYTES)
 
 
 def _has_slices(file: h5py.File, metadata: Metadata) -> bool:
     """HDF5 itself refuses a file that is cut short."""
-    return _shape(file, _DATA) == Hdf5(metadata.request, metadata.recipe, metadata.grey_range).shape
+    return _shape(file, _DATA) == Hdf5(metadata.request, metadata.recipe, metadata.grey_range).whole_shape
 
 
 def _has_frames(file: h5py.File, metadata: Metadata) -> bool:

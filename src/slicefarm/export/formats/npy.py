@@ -27,12 +27,12 @@ class Npy(OneFile):
     def read_metadata(root: Path) -> Metadata:
         metadata = msgspec.json.decode(Npy.beside(root).read_bytes(), type=Metadata)
         volume = Npy(metadata.request, metadata.recipe, metadata.grey_range)
-        if root.stat().st_size != volume.offset(volume.shape[0]):
+        if root.stat().st_size != volume.offset(volume.slices):
             raise LookupError("It is cut short, or another file.")
         return metadata
 
     @functools.cached_property
     def header(self) -> bytes:
-        described = {"descr": self.dtype.str, "fortran_order": False, "shape": self.shape}
+        described = {"descr": self.dtype.str, "fortran_order": False, "shape": self.whole_shape}
         np.lib.format.write_array_header_1_0(file := io.BytesIO(), described)
         return file.getvalue()

@@ -1,4 +1,4 @@
-"""Multiscale OME-Zarr 0.4, on Zarr format 2.
+"""Multiscale OME-Zarr: 0.4 on Zarr format 2, or 0.5 on format 3. Their chunks have the same bytes.
 
 Each level halves the one before, and a slab makes its own chunks of every level. So slabs can come in any order, and
 nothing is read back. The price: z stops halving at the level where a slab has become one slice.
@@ -7,9 +7,9 @@ nothing is read back. The price: z stops halving at the level where a slab has b
 import functools
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -20,7 +20,10 @@ from slicefarm.export import grey
 from slicefarm.export.formats.volume import Band, Bands, Volume
 from slicefarm.export.metadata import Metadata
 from slicefarm.export.pieces import Piece
+from slicefarm.model.paths import exists
 from slicefarm.model.recipe import pretty_json
+
+T = TypeVar("T")
 
 _Y, _X = 1, 2
 _TILE = 512
@@ -37,15 +40,14 @@ class _Attributes(msgspec.Struct):
     slicefarm: Metadata
 
 
-class _Grid(msgspec.Struct):
-    shape: list[int]
-    chunks: list[Annotated[int, msgspec.Meta(ge=1)]]
+class _Group(msgspec.Struct):
+    attributes: _Attributes
 
 
 class OmeZarr(Volume):
     has_independent_pieces = True
-    pixel_files = r"\d+/\d+/\d+/\d+"
-    own_files = rf"\.zattrs|\.zgroup|\d+/\.zarray|{pixel_files}"
+    pixel_files = r"\d+(/c)?(/\d+){3,4}"
+    own_files = rf"\.zattrs|\.zgroup|\d+/\.zarray|(\d+/)?zarr\.json|{pixel_files}"
 
     @functools.cached_property
     def slab_rows(self) -> int:
@@ -60,11 +62,12 @@ class OmeZarr(Volume):
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         upper_halves: dict[int, Band] = {}
+        time, row = divmod(slab.start, self.shape[0])
         for y, band in enumerate(bands):  # A band is a row of chunks. Two, halved, make a band of the next level.
             for level in range(self._levels):
                 for x, left in enumerate(range(0, self._side(level, _X), _TILE)):
                     packed = _packed(band[:, :, left : left + _TILE], self._chunk_shape(level))
-                    yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", packed)
+                    yield Piece(self._key(level, self._in_time(time, [row // self.slab_rows, y, x])), packed)
                 if level + 1 == self._levels:
                     break
                 if y % 2:
@@ -77,23 +80,45 @@ class OmeZarr(Volume):
                 y //= 2
 
     def describe(self, root: Path, metadata: Metadata) -> None:
-        for level in range(self._levels):
-            (root / f"{level}/.zarray").write_bytes(pretty_json(self._array(level)))
-        attributes = {
-            "multiscales": [self._multiscale(metadata)],
-            "omero": self._display(metadata),
-            "slicefarm": metadata,
-        }
-        (root / ".zgroup").write_bytes(pretty_json({"zarr_format": 2}))
-        (root / ".zattrs").write_bytes(pretty_json(attributes))
+        version, levels = {"version": self.request.ngff}, range(self._levels)
+        multiscale, display = self._multiscale(metadata), self._display(metadata)
+        if self.request.ngff == "0.4":
+            documents = {f"{level}/.zarray": self._array_2(level) for level in levels}
+            documents[".zgroup"] = {"zarr_format": 2}
+            documents[".zattrs"] = {
+                "multiscales": [version | multiscale],
+                "omero": version | display,
+                "slicefarm": metadata,
+            }
+        else:
+            documents = {f"{level}/zarr.json": self._array_3(level) for level in levels}
+            attributes = {"ome": version | {"multiscales": [multiscale], "omero": display}, "slicefarm": metadata}
+            documents["zarr.json"] = {"zarr_format": 3, "node_type": "group", "attributes": attributes}
+        for name, document in documents.items():
+            (root / name).write_bytes(pretty_json(document))
 
     @staticmethod
     def read_metadata(root: Path) -> Metadata:
-        metadata = msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
-        msgspec.json.decode((root / ".zgroup").read_bytes())
-        for level in range(OmeZarr(metadata.request, metadata.recipe, metadata.grey_range)._levels):
-            _require_chunks(root / str(level))
+        if is_format_3 := exists(root / "zarr.json"):
+            metadata = msgspec.json.decode((root / "zarr.json").read_bytes(), type=_Group).attributes.slicefarm
+        else:
+            metadata = msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
+            msgspec.json.decode((root / ".zgroup").read_bytes())
+        volume = OmeZarr(metadata.request, metadata.recipe, metadata.grey_range)
+        for level in range(volume._levels):
+            array = msgspec.json.decode((root / str(level) / ("zarr.json" if is_format_3 else ".zarray")).read_bytes())
+            chunks = array["chunk_grid"]["configuration"]["chunk_shape"] if is_format_3 else array["chunks"]
+            counts = (math.ceil(size / max(chunk, 1)) for size, chunk in zip(array["shape"], chunks, strict=False))
+            for place in itertools.product(*map(range, counts)):
+                _require_chunk(root / volume._key(level, place))
         return metadata
+
+    def _key(self, level: int, place: Iterable[int]) -> str:
+        return "/".join(map(str, [level, *["c"] * (self.request.ngff != "0.4"), *place]))
+
+    def _in_time(self, of_time: T, of_space: list[T]) -> list[T]:
+        """One value for each axis."""
+        return [of_time, *of_space] if self.request.volumes else of_space
 
     @property
     def _levels(self) -> int:
@@ -112,11 +137,35 @@ class OmeZarr(Volume):
     def _chunk_shape(self, level: int) -> list[int]:
         return [self.slab_rows // self._factors(level)[0], self._tile(level, _Y), self._tile(level, _X)]
 
-    def _array(self, level: int) -> dict[str, object]:
+    def _shape(self, level: int) -> list[int]:
+        sizes = [math.ceil(size / factor) for size, factor in zip(self.shape, self._factors(level), strict=True)]
+        return self._in_time(len(self.volumes), sizes)
+
+    def _array_3(self, level: int) -> dict[str, object]:
+        packing = {"cname": "lz4", "clevel": _COMPRESSOR["clevel"], "shuffle": "shuffle", "blocksize": 0}
+        return {
+            "zarr_format": 3,
+            "node_type": "array",
+            "shape": self._shape(level),
+            "data_type": self.dtype.name,
+            "chunk_grid": {
+                "name": "regular",
+                "configuration": {"chunk_shape": self._in_time(1, self._chunk_shape(level))},
+            },
+            "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
+            "fill_value": 0,
+            "codecs": [
+                {"name": "bytes", "configuration": {"endian": "little"}},
+                {"name": "blosc", "configuration": packing | {"typesize": self.dtype.itemsize}},
+            ],
+            "dimension_names": self._in_time("t", list("zyx")),
+        }
+
+    def _array_2(self, level: int) -> dict[str, object]:
         return {
             "zarr_format": 2,
-            "shape": [math.ceil(size / factor) for size, factor in zip(self.shape, self._factors(level), strict=True)],
-            "chunks": self._chunk_shape(level),
+            "shape": self._shape(level),
+            "chunks": self._in_time(1, self._chunk_shape(level)),
             "dtype": self.dtype.str,
             "compressor": _COMPRESSOR,
             "fill_value": 0,
@@ -134,13 +183,17 @@ class OmeZarr(Volume):
             factors = self.settings.bin * self.region.bin * np.array(self._factors(level))
             corner = [metadata.first_row, *(self.settings.bin * start for start in self.region.start[1:])]
             scale, shift = size * factors, size * ((factors - 1) / 2 + corner)
-            steps = [{"type": "scale", "scale": scale.tolist()}, {"type": "translation", "translation": shift.tolist()}]
+            steps = [
+                {"type": "scale", "scale": self._in_time(1.0, scale.tolist())},
+                {"type": "translation", "translation": self._in_time(float(self.volumes.start), shift.tolist())},
+            ]
             return {"path": str(level), "coordinateTransformations": steps}
 
         return {
-            "version": "0.4",
             "name": self.request.title,
-            "axes": [{"name": name, "type": "space", **unit} for name in "zyx"],
+            "axes": self._in_time(
+                {"name": "t", "type": "time"}, [{"name": name, "type": "space", **unit} for name in "zyx"]
+            ),
             "datasets": [dataset(level) for level in range(self._levels)],
             "type": "mean",
             "metadata": {
@@ -155,18 +208,15 @@ class OmeZarr(Volume):
         high = high if high > low else low + 1
         window = {"min": low, "max": high, "start": low, "end": high}
         channel = {"label": self.request.title, "color": "FFFFFF", "active": True, "window": window}
-        return {"version": "0.4", "name": self.request.title, "channels": [channel], "rdefs": {"model": "greyscale"}}
+        return {"name": self.request.title, "channels": [channel], "rdefs": {"model": "greyscale"}}
 
 
-def _require_chunks(array: Path) -> None:
+def _require_chunk(path: Path) -> None:
     """Readers take a missing chunk for zeros. An export writes them all, even those that are."""
-    grid = msgspec.json.decode((array / ".zarray").read_bytes(), type=_Grid)
-    counts = (math.ceil(size / chunk) for size, chunk in zip(grid.shape, grid.chunks, strict=False))
-    for place in itertools.product(*map(range, counts)):
-        with (path := array.joinpath(*map(str, place))).open("rb", buffering=0) as chunk:
-            size = int.from_bytes(chunk.read(_BLOSC_SIZE.stop)[_BLOSC_SIZE], "little")
-        if not size or size != path.stat().st_size:
-            raise LookupError(f"{path} is cut short.")
+    with path.open("rb", buffering=0) as chunk:
+        size = int.from_bytes(chunk.read(_BLOSC_SIZE.stop)[_BLOSC_SIZE], "little")
+    if not size or size != path.stat().st_size:
+        raise LookupError(f"{path} is cut short.")
 
 
 def _packed(tile: Band, shape: list[int]) -> Iterator[bytes]:

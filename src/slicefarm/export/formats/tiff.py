@@ -24,7 +24,7 @@ _STRAIGHT_LINE = 0  # ImageJ's number for the calibration c0 + c1 * level.
 
 
 class TiffStack(Volume):
-    pixel_files = rf"({INCOMPLETE}_)?(recon_\d+|sweep_\d+_[a-z_]+_-?[\d.]+(e[-+]\d+)?)\.tiff"
+    pixel_files = rf"(volume_\d+/)?({INCOMPLETE}_)?(recon_\d+|sweep_\d+_[a-z_]+_-?[\d.]+(e[-+]\d+)?)\.tiff"
     own_files = f"{pixel_files}|{re.escape(_METADATA)}"
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
@@ -41,9 +41,9 @@ class TiffStack(Volume):
     def read_metadata(root: Path) -> Metadata:
         metadata = msgspec.json.decode((root / _METADATA).read_bytes(), type=Metadata)
         stack = TiffStack(metadata.request, metadata.recipe, metadata.grey_range)
-        names = [_file_name(stack, index) for index in range(stack.shape[0])]
+        names = [_file_name(stack, index) for index in range(stack.slices)]
         if not all(exists(root / name) for name in names):  # Up to 0.7.0, binned slices were named by their numbers.
-            names = [_file_name(stack, index, by_row=False) for index in range(stack.shape[0])]
+            names = [_file_name(stack, index, by_row=False) for index in range(stack.slices)]
         sizes = {(root / name).stat().st_size for name in names}
         if len(sizes) > 1 or min(sizes) <= stack.slice_bytes:  # The header's size may depend on tifffile's version.
             raise LookupError("A slice is cut short.")
@@ -82,7 +82,9 @@ class TiffStack(Volume):
 
 def _file_name(stack: Volume, index: int, by_row: bool = True) -> str:
     """By detector row, so that a re-run of some rows has the names that those rows have in the whole scan."""
-    mark = f"{INCOMPLETE}_" if stack.request.missing_frames else ""
+    time, index = divmod(index, stack.shape[0])
+    mark = f"volume_{stack.volumes[time]:05d}/" if stack.request.volumes else ""
+    mark += f"{INCOMPLETE}_" if stack.request.missing_frames else ""
     index = stack.region.slices_of(range(index, index + 1)).start
     if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
         return f"{mark}sweep_{index:05d}_{sweep.name}_{sweep.numbers[index]:{'g' if sweep.setting else '.2f'}}.tiff"

@@ -1,6 +1,7 @@
 """What every format offers.
 
 A *slab* is a run of consecutive slices that is written, and resumed, as one. It is converted a *band* at a time.
+The slices of a series are counted straight through its volumes, and no slab has slices of two.
 """
 
 import abc
@@ -39,7 +40,9 @@ class Volume(abc.ABC):
     def __init__(self, request: Request, recipe: Recipe, grey: GreyRange | None) -> None:
         self.request, self.recipe, self.settings, self.grey = request, recipe, recipe.settings, grey
         self.region = request.region or Region.whole(recipe)
-        self.shape = self.region.shape
+        self.shape, self.volumes = self.region.shape, range(*request.volumes or (1,))
+        self.whole_shape = (len(self.volumes), *self.shape) if request.volumes else self.shape
+        self.slices = len(self.volumes) * self.shape[0]
         self.dtype = np.dtype("<f4" if not grey else "u1" if request.bits == 8 else "<u2")
         self.slice_bytes = self.shape[1] * self.shape[2] * self.dtype.itemsize
         self.float_slice_bytes = self.shape[1] * self.shape[2] * 4
@@ -58,8 +61,11 @@ class Volume(abc.ABC):
         return (slab[:, first : first + self.band_lines] for first in range(0, slab.shape[1], self.band_lines))
 
     def slabs(self) -> list[range]:
-        rows = range(self.shape[0])
-        return [rows[first : first + self.slab_rows] for first in rows[:: self.slab_rows]]
+        return [slab for time in range(len(self.volumes)) for slab in self.slabs_at(time)]
+
+    def slabs_at(self, time: int) -> list[range]:
+        rows = range(time * self.shape[0], (time + 1) * self.shape[0])
+        return [rows[first : first + self.slab_rows] for first in range(0, len(rows), self.slab_rows)]
 
     @staticmethod
     def beside(root: Path) -> Path | None:
@@ -107,7 +113,7 @@ class OneFile(Volume):
     def prepare(self, root: Path) -> None:
         root.touch()
         with root.open("r+b") as file:
-            file.truncate(self.offset(self.shape[0]))
+            file.truncate(self.offset(self.slices))
             file.write(self.header)
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:

@@ -148,7 +148,8 @@ class Angles:
         return replace(angles, values=of_projections(angles.values, is_projection)) if covers_all else angles, False
 
     def _refuse_fills(self, angles: AngleList, reading: Reading) -> None:
-        if self._choices.trust_angles or not (places := unlikely_fills(reading.degrees, reading.places, angles.fills)):
+        is_moot = self._choices.trust_angles or self._choices.window  # A series must have even steps.
+        if is_moot or not (places := unlikely_fills(reading.degrees, reading.places, angles.fills)):
             return
         raise invalid(
             f"{angles.name} gives the angle {reading.degrees[reading.places == places[0]][0]:g} to projections "

@@ -30,7 +30,7 @@ from slicefarm.model.scan import (
     ScanSettings,
     stored_turn,
 )
-from slicefarm.model.selection import runs
+from slicefarm.model.selection import runs, turns
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
@@ -40,6 +40,7 @@ from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
 from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
 from slicefarm.sources.files.readings import choose
+from slicefarm.sources.files.series import as_series
 from slicefarm.sources.files.views import on_other_darks, viewed
 from slicefarm.sources.source import Pixels
 
@@ -59,12 +60,25 @@ class FileScan:
         self.files = {frame.stack.path for some in frames.values() for frame in some if frame.stack.path}
         """Every file that the scan is read from."""
         self.settings, self._frames = settings, frames
+        self.blanks = set[int]()
+        """The projections of a series that hold only zeros."""
         self.packed = any(frame.stack.packed for frame in frames["projections"])
         self.readers = READERS if self.packed else 1
         """How many threads it pays to read with."""
 
     def frame(self, kind: FrameKind, index: int) -> Frame:
         return self._frames[kind][index]
+
+    def volume(self, number: int) -> "FileScan":
+        """The ordinary scan of one window of a series. Any other scan is its own volume 0."""
+        if not self.settings.is_series:
+            return self
+        window, settings = self.settings.windowing.projections_of(number), self.settings.volume(number)
+        projections = self._frames["projections"][window.start : window.stop]
+        blanks = [settings.position("projections", place - window.start) for place in self.blanks.intersection(window)]
+        volume = FileScan(skipping_blanks(settings, blanks), {**self._frames, "projections": projections})
+        volume.files = self.files
+        return volume
 
     def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
         some, dtype = [self._frames[kind][index] for index in frames], self.settings.dtype
@@ -108,7 +122,7 @@ def assemble(
     borrowed = {**borrowed, **{kind: [stored[index] for index in indexes] for kind, indexes in picked.items()}}
     is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
     stored = list(itertools.compress(stored, is_projection))
-    present = _present(contents.name, stored)
+    present = _present(contents.name, stored, choices)
     if spare := _unplanned(contents, len(stored), spare, len(is_projection) - len(stored), choices, angles):
         stored, is_projection = stored[:-spare], is_projection[: np.flatnonzero(is_projection)[-spare]]
     filled = _without_blanks(stored)
@@ -147,7 +161,7 @@ def assemble(
     settings = ScanSettings(
         rows=first.frame_shape[0],
         columns=first.frame_shape[1],
-        angles_deg=tuple(np.linspace(0, 90, len(written)).tolist()),  # Until a reading is chosen.
+        angles_deg=tuple(np.linspace(0, 90, min(len(written), MAX_ANGLES)).tolist()),  # Until a reading is chosen.
         center=_center(contents, own.center if choices.center is None else choices.center),
         flats=len(frames["flats"]),
         flat_value=flat_value,
@@ -171,14 +185,20 @@ def assemble(
             others = Angles(contents, angles, np.array(present), is_projection, choices, references).readings()
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
+    series: dict[str, Any] = {}
+    if choices.window:
+        series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), choices, notes)
+    elif len(as_taken) > MAX_ANGLES:
+        as_taken = as_taken[_one_volume(reading.degrees[as_taken], recipe, notes)]
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
-    if len(as_taken) == len(present):
+    is_blank = np.zeros(len(as_taken), bool)
+    if len(reading.places) == len(present):
         frames["projections"] = viewed(list(filter(None, stored)), flips, unsigned)
-        blanks += (settings.position("projections", 0) + np.flatnonzero(blank[as_taken])).tolist()
+        is_blank = blank[as_taken]
     frames["projections"] = [frames["projections"][index] for index in as_taken]
     settings = replace(
         settings,
-        angles_deg=tuple(reading.degrees[as_taken].tolist()),
+        **(series or {"angles_deg": tuple(reading.degrees[as_taken].tolist())}),
         lost_frames=own.lost_frames + len(lost),
         keep_blanks=own.keep_blanks,
         metadata=joined(_source(contents), contents.metadata(), own.metadata, choices.metadata),
@@ -186,6 +206,10 @@ def assemble(
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
+    if series:
+        settings = skipping_blanks(replace(settings, **contents.optics() | merged(inherited, recipe)), blanks)
+        return _in_places(settings, frames, places.tolist(), places[is_blank].tolist())
+    blanks += (settings.position("projections", 0) + np.flatnonzero(is_blank)).tolist()
     if not recipe.keys() & {"turn", "pick_projections"}:
         inherited |= stored_turn(settings.angles_deg, own.turn, bool(choices.angles or choices.angle_range))
     if "skip_projections" not in recipe:
@@ -196,12 +220,38 @@ def assemble(
     return FileScan(skipping_blanks(settings, blanks), frames)
 
 
-def _present(name: str, stored: Frames) -> list[int]:
+def _in_places(
+    settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]], places: list[int], blanks: list[int]
+) -> FileScan:
+    zeros = Frame(_Level(0, (settings.rows, settings.columns), dtype=np.dtype(settings.dtype)), 0)
+    placed = dict(zip(places, frames["projections"], strict=True))
+    scan = FileScan(settings, {**frames, "projections": [placed.get(k, zeros) for k in range(settings.angles)]})
+    scan.blanks = {*blanks, *set(range(settings.angles)).difference(places)}
+    return scan
+
+
+def _one_volume(degrees: Degrees, recipe: dict[str, Any], notes: list[str]) -> list[int]:
+    """A file that is too long is cut to the projections that the `recipe` picks. That choice is spent."""
+    picked, skipped = recipe.pop("pick_projections", ()), set(recipe.pop("skip_projections", ()))
+    if (turn := recipe.pop("turn", None)) is not None:
+        require_within("turn", turn, 0, len(every := turns(degrees.tolist())) - 1)
+        picked = every[turn]
+    kept = sorted(set(picked) - skipped)
+    require_within("The number of picked projections", len(kept), 1, MAX_ANGLES)
+    require_within("The last picked projection", kept[-1], 0, len(degrees) - 1)
+    notes.append(f"Of the file's {len(degrees)} projections, the scan has only these, from 0: {runs(kept)}.")
+    return kept
+
+
+def _present(name: str, stored: Frames, choices: Choices) -> list[int]:
     """The projections that were written, if they are within a scan's limits."""
     if not (present := [index for index, frame in enumerate(stored) if frame]):
         raise invalid(f"{name} has no projections" + (": none was ever written." if stored else "."))
-    if len(present) > MAX_ANGLES:
-        raise invalid(f"{name} has {len(present)} projections, but a scan can have at most {MAX_ANGLES}.")
+    if len(present) > MAX_ANGLES and not (choices.window or choices.pick_projections or choices.turn is not None):
+        raise invalid(
+            f"{name} has {len(present)} projections, but a scan can have at most {MAX_ANGLES}. For a series of "
+            "volumes, give --window. For one of them, give --turn or --pick-projections."
+        )
     if max((first := next(filter(None, stored)).stack).frame_shape) > MAX_SIDE:
         raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
     return present
@@ -293,9 +343,9 @@ def _flips(contents: Contents, choices: Choices) -> Flips:
 
 def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]]) -> list[int]:
     """Wrong angles can make any motion look like a time series, so the plain reading yields only to a faultless one."""
-    some = slice(None, None, settings.angles // _JUDGED + 1)
+    some = slice(None, None, len(candidates[0]) // _JUDGED + 1)
     lists = [tuple(degrees[some].tolist()) for degrees in candidates]
-    settings = replace(settings, angles_deg=settings.angles_deg[some], center=None)
+    settings = replace(settings, angles_deg=tuple(np.linspace(0, 90, len(candidates[0]))[some].tolist()), center=None)
     scan = FileScan(settings, {**frames, "projections": frames["projections"][some]})
     best = supported_angles(settings, scan.read_band, lists, scan.packed)
     if len(best) == 1 and best != [0]:

@@ -27,6 +27,10 @@ class Choices(Changes, frozen=True, kw_only=True):
     planned: int | None = None
     angle_units: AngleUnits | None = None
     angles_of: Literal["frames", "projections"] | None = None
+    window: int | None = None
+    stride: int | None = None
+    first_projection: int | None = None
+    volumes: int | None = None
     stopped_early: bool = False
     trust_angles: bool = False
     sinograms: bool = False

@@ -19,6 +19,7 @@ from slicefarm.sources.source import Pixels
 READERS = min(8, len(os.sched_getaffinity(0)))
 """How many threads unpack frames."""
 
+MAX_STORED_FRAMES = 200_000
 AS_STORED = "To use the frames as they are stored all the same, give --as-stored."
 
 _LISTED = 12

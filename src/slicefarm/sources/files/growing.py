@@ -84,7 +84,7 @@ class GrowingScan:
 
     def __init__(self, path: Path, choices: Choices, planned: Mapping[FrameKind, int]) -> None:
         self.path, self.choices, self.planned = path, choices, planned
-        self._selection = Selection(choices.select)
+        self._selection = Selection(choices.select, choices.window)
         self._tiffs = SettledTiffs(self._selection)
         self._awaited: dict[str, Awaited] = {}
         self._was_followable = False
@@ -166,7 +166,7 @@ class GrowingScan:
         stored, choices = look.frames("projections"), self.choices
         if len(stored) < 2 or not (first := stored[0]) or not stored[1] or stored[1].is_blank():
             return None
-        if choices.sinograms or choices.darks_of_flats or look.contents.may_lack_projections():
+        if choices.window or choices.sinograms or choices.darks_of_flats or look.contents.may_lack_projections():
             return None
 
         def awaited(kind: FrameKind, number: int) -> Frames:

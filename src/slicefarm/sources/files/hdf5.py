@@ -5,6 +5,7 @@ import functools
 import os
 import re
 import threading
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
@@ -41,6 +42,7 @@ class Hdf5Files(contextlib.ExitStack):
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
         # Two, since threads straddle the end of a slab.
         self._slabs = functools.lru_cache(2)(lambda read, frames, rows: read(frames, rows))
+        self.chunks_by_first_axis = functools.lru_cache(1)(_chunks_by_first_axis)
         self._reading_slab = threading.RLock()  # Sinograms may be read from slabs in their turn.
 
     def from_slab(
@@ -69,6 +71,12 @@ class Hdf5Files(contextlib.ExitStack):
                     file = _open(path, swmr=True, locking=self._locking)
                 self.opened[path] = self.enter_context(file)
         return self.opened[path]
+
+
+def _chunks_by_first_axis(dataset: h5py.Dataset) -> dict[int, list[h5py.h5d.StoreInfo]]:
+    found = defaultdict[int, list[h5py.h5d.StoreInfo]](list)
+    dataset.id.chunk_iter(lambda chunk: found[chunk.chunk_offset[0]].append(chunk))
+    return found
 
 
 def _open(path: Path, swmr: bool, locking: bool | None) -> h5py.File:

@@ -14,14 +14,13 @@ import numpy as np
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files import hdf5
-from slicefarm.sources.files.contents import Frame, Frames, reading
+from slicefarm.sources.files.contents import MAX_STORED_FRAMES, Frame, Frames, reading
 from slicefarm.sources.files.hdf5_axes import Axes, axes_of
 from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
 from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
 from slicefarm.sources.source import Pixels
 
-MAX_STORED_FRAMES = 200_000
 _SPREAD_FRAMES = 16
 
 
@@ -95,7 +94,10 @@ class DatasetStack:
                 chunks[slab] += 1
                 sizes[slab] += chunk.size * is_alone
 
-        dataset.id.chunk_iter(count)
+        if (time := dict(self.axes.fixed).get(0)) is None:
+            dataset.id.chunk_iter(count)
+        else:
+            list(map(count, self._files.chunks_by_first_axis(dataset)[time - time % dataset.chunks[0]]))
         return [
             Frame(self, index, sizes[index // depth]) if chunks[index // depth] == per_frame else None
             for index in range(self.count)
@@ -137,6 +139,16 @@ def frames_of(
     missing_end(dataset)
     if not dataset.size:
         return [None] * len(wanted or ())
+    if (
+        not axes
+        and dataset.ndim == 4
+        and files.selection.are_time_steps({"axis0": len(dataset), "axis1": dataset.shape[1]})
+    ):
+        if math.prod(dataset.shape[:2]) > MAX_STORED_FRAMES:
+            raise invalid(f"{dataset.name} has over {MAX_STORED_FRAMES} frames. Choose a time with --select axis0=N.")
+        steps = (frames_of(dataset, files, None, Axes(1, (2, 3), ((0, time),))) for time in range(len(dataset)))
+        every = [frame for step in steps for frame in step]
+        return every if wanted is None else [every[index] if index < len(every) else None for index in wanted]
     stack = DatasetStack(dataset, files, axes)
     wanted = range(stack.count) if wanted is None else wanted
     if not dataset.is_virtual:

@@ -8,9 +8,9 @@ from collections.abc import Callable, Collection, Sequence
 from pathlib import PurePath
 
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.scan import MAX_ANGLES, FrameKind
+from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import labels, names, splits
-from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
+from slicefarm.sources.files.contents import MAX_STORED_FRAMES, Contents, Frame, FrameIds, Frames, NameField, listed
 from slicefarm.sources.files.further_axes import several_runs
 from slicefarm.sources.files.neighbours import SHARED, STRAYS, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files, places_of
@@ -56,8 +56,8 @@ class NamedFrames(Contents):
         if len(set(projections)) < len(projections):
             raise invalid("The patterns of --projections overlap. Give patterns that match each image only once.")
         self._neighbours = Neighbours(projections, unchosen, self._is_stack)
-        if len(projections) > MAX_ANGLES:
-            raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
+        if len(projections) > MAX_STORED_FRAMES:
+            raise invalid(f"{name} has {len(projections)} frames, and at most {MAX_STORED_FRAMES} can be looked at.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
             raise invalid(f"{name} seems to hold sinograms. Give --sinograms, or else --projections 'PATTERN'.")
         self._numbers = next(iter(_counters(projections)), None) if len(self._parts) == 1 else None

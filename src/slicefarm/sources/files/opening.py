@@ -40,7 +40,8 @@ _ABSENT = {"flats": "the sample", "darks": "the beam"}
 
 @contextlib.contextmanager
 def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
-    with hdf5.Hdf5Files(Selection(choices.select), "dead" if choices.stopped_early else "done") as files:
+    selection = Selection(choices.select, choices.window)
+    with hdf5.Hdf5Files(selection, "dead" if choices.stopped_early else "done") as files:
         with reading(path, *hdf5.FAILURES):
             opening = Opening(path, files)
             scan = opening.scan(opening.contents(choices), choices)
@@ -64,6 +65,8 @@ class Opening:
         _at_most_one(darks_of_flats=choices.darks_of_flats, flat_value=choices.flat_value)
         _at_most_one(angles=choices.angles, angle_range=choices.angle_range)
         _at_most_one(angle_units=choices.angle_units, angle_range=choices.angle_range)
+        if not choices.window and (choices.stride or choices.first_projection or choices.volumes):
+            raise invalid("--stride, --first-projection and --volumes are for a series. Give its --window too.")
         taken = [*_elsewhere(choices).values(), *filter(None, [choices.darks_of_flats])]
         return self._contents(self._path, choices, taken)
 
@@ -92,13 +95,21 @@ class Opening:
             contents.refuse_a_first_part(choices.angle_range is not None)
         flips = _own_flips(contents, choices)
         borrowed = {kind: self.borrowed(kind, contents, choices) or [] for kind in _elsewhere(choices)}
-        angles = self.angles(choices)
+        angles = self.angles(choices) if choices.angle_range else self._for_each_step(contents, len(stored), choices)
         of_flats = self._references("darks", choices.darks_of_flats, flips, []) if choices.darks_of_flats else []
         scan = assemble(contents, stored, choices, angles, borrowed, list(filter(None, of_flats)))
         self._selection.require_used()
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
         require_one_scan(scan, contents, len(stored), choices)
         return scan
+
+    def _for_each_step(self, contents: Contents, frames: int, choices: Choices) -> AngleList | None:
+        """The given angles. A list for one time step, given or the file's own, is repeated for all."""
+        given, length = self.angles(choices), self._selection.step_length
+        if not 0 < length < frames or not (angles := given or contents.angles()) or len(angles.values) != length:
+            return given
+        contents.notes.append(f"Each of the {frames // length} time steps has the same {length} angles.")
+        return dataclasses.replace(angles, values=np.tile(angles.values, frames // length), fills=frozenset())
 
     def _contents(self, path: Path, choices: Choices, taken: Sequence[str] = ()) -> Contents:
         """`taken` are the locators of the flats and darks."""

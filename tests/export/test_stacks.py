@@ -1,0 +1,89 @@
+"""Scans at several heights join into the volume of one tall scan, or are refused."""
+
+import uuid
+
+import numpy as np
+import pytest
+import zarr
+from ome_zarr_models.v05.image import Image as OmeImage
+
+from slicefarm import Problem
+from slicefarm.client.tasks import all_of
+from slicefarm.export import Stack, export_slices
+from slicefarm.model.scan import ScanSettings
+from slicefarm.sources.phantom import Spheroid, line_integrals, seed_pod
+from tests.export.readers import read_export
+from tests.system.commands import refusal, succeeds
+
+TALL, SIDE, ANGLES = 100, 64, np.arange(60) * 3.0
+INSIDE = np.hypot(*np.mgrid[-1 : 1 : SIDE * 1j, -1 : 1 : SIDE * 1j]) < 0.9
+
+
+@pytest.fixture
+def scanned(client):
+    """Scans the rows from `first` of a tall sample, with pixels of 10 µm."""
+    random = np.random.default_rng(0)
+
+    def scan(first, rows=40, sample=None, photons=0, **metadata):
+        heights = ((first + np.arange(rows)) * 2 / TALL - 1).astype("f4")
+        shape = {"rows": rows, "columns": SIDE, "angles_deg": ANGLES, "dtype": "float32", "flats": 0, "flat_value": 1}
+        settings = ScanSettings(**shape, center=31.5, pixel_size_um=10, metadata=metadata)
+        client.open(name := f"tests/{uuid.uuid4().hex}", settings)
+        across = np.linspace(-1, 1, SIDE, dtype="f4")
+        frames = np.exp([-line_integrals(sample or seed_pod(), angle, heights, across) for angle in ANGLES])
+        frames = (random.poisson(frames * photons) / photons if photons else frames).astype("f4")
+        client.run(lambda own: all_of(own.put_frame(name, "projections", *each) for each in enumerate(frames)))
+        return name
+
+    return scan
+
+
+def error(volume, tall):
+    return np.sqrt(np.mean((volume - tall)[:, INSIDE] ** 2) / np.mean(tall[:, INSIDE] ** 2))
+
+
+@pytest.mark.parametrize(("key", "sign", "firsts"), [("stage_y_mm", 1, (30, 0, 60)), ("stage_z_mm", -1, (0, 29.5, 60))])
+def test_three_scans_at_roughly_known_heights_are_within_a_hundredth_of_a_tall_one(
+    client, cluster_file, scanned, tmp_path, key, sign, firsts
+):
+    scans = [
+        scanned(first, **{key: 5 + sign * (first + off) / 100}) for first, off in zip(firsts, (0, 3, -2), strict=True)
+    ]
+    for _ in range(2):
+        succeeds("export", "--stack", *scans, out := tmp_path / "all.h5", "--cluster", cluster_file)
+    volume, record = read_export(out)
+    assert error(volume, client.volume(scanned(0, TALL))) < 0.01
+    np.testing.assert_allclose([layer["offset"][0] for layer in record["request"]["stack"]], sorted(firsts), atol=0.2)
+
+    export_slices(client, Stack(scans), part := tmp_path / "part.zarr", crop=np.s_[20:90, :, 8:], ngff="0.5")
+    OmeImage.from_zarr(group := zarr.open_group(part, mode="r"))
+    assert np.array_equal(group["0"][:], volume[20:90, :, 8:])
+    export_slices(client, Stack(scans), part, crop=np.s_[20:90, :, 8:], ngff="0.5")
+    assert "give --stack" in refusal("export", *scans, tmp_path / "no.h5", "--cluster", cluster_file)
+
+
+def test_noise_and_a_stage_that_moves_sideways_do_not_hide_the_overlap(client, scanned, tmp_path):
+    scans = scanned(0, photons=3000), scanned(25, sample=seed_pod(-2 * 2 / (SIDE - 1)), photons=3000)
+    layers = export_slices(client, Stack(scans, offsets=(0, 29)), tmp_path / "all.npy").request.stack
+    np.testing.assert_allclose(layers[1].offset, (25, 0, 2), atol=0.5)
+
+
+def test_scans_that_do_not_show_how_they_fit_are_joined_only_on_the_users_word(client, scanned, tmp_path):
+    rod = [Spheroid(0.1, 0, 0, 0.5, 1000, 1)]
+    top, far, upper, lower = scanned(0), scanned(60), scanned(0, sample=rod), scanned(30, sample=rod)
+    for stack, words in [
+        (Stack([top, far], offsets=(0, 30)), "match nowhere"),
+        (Stack([top, lower], offsets=(0, 30)), "match nowhere"),
+        (Stack([top, far], heights_mm=(0, 0.6)), "do not overlap"),
+        (Stack([upper, lower], heights_mm=(0, 0.3)), "whichever way"),
+        (Stack([top, far]), "Give --heights-mm"),
+    ]:
+        with pytest.raises(Problem, match=words):
+            export_slices(client, stack, tmp_path / "all.npy")
+    assert not list(tmp_path.iterdir())
+    export_slices(client, Stack([top, far], offsets=(0, 40), as_given=True), tmp_path / "all.npy")
+    assert np.array_equal(np.load(tmp_path / "all.npy"), np.r_[client.volume(top), client.volume(far)])
+    assert (
+        export_slices(client, Stack([upper, lower], offsets=(0, 30)), tmp_path / "rod.npy").request.region.shape[0]
+        == 70
+    )

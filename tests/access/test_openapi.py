@@ -21,6 +21,7 @@ from slicefarm.store.receiving.ingest import Ingest
 from slicefarm.store.serving.readers import ReaderService
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
+from tests.system.test_series import random_series
 from tests.waiting import eventually
 
 NEED_A_BAD_DISK = {"newer_format", "unloadable", "ledger_rolled_back", "ledger_damaged", "manifest_missing"}
@@ -108,6 +109,7 @@ def test_every_operation_and_refusal_of_a_session_is_as_described(farm, start_fa
     witness = Witness(own.get("/v1/openapi.json").json())
     own.http.hooks["response"].append(witness)
     _use_scans(own)
+    _use_a_series(own)
     _operate(own)
     own.kill("ledger-0")
     own.http.get(f"{own.endpoints[0]}/v1/tokens")
@@ -118,6 +120,25 @@ def test_every_operation_and_refusal_of_a_session_is_as_described(farm, start_fa
 
     assert witness.succeeded == {each["operationId"] for each in operations(witness.document).values()}
     assert witness.codes == {code for codes in ERRORS.values() for code in codes.split()} - NEED_A_BAD_DISK
+
+
+def _use_a_series(farm):
+    farm.open(series := random_series(12))
+    farm.send(series, series.slots)
+    farm.ask("POST", f"{scan_path(series.name)}/finish", json={"projections": 12})
+    farm.put(series, "projections", 12, series.frames["flats"][0].tobytes())
+    farm.wait(series)
+    for path in (
+        "",
+        "/recipe",
+        "/slices/0",
+        "/packed/slices/0",
+        "/previews/0",
+        "/overview",
+        "/publications",
+        "/layers",
+    ):
+        farm.get(f"{scan_path(series.name)}/volumes/latest{path}")
 
 
 def _use_scans(farm):

@@ -9,6 +9,7 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.history import History
 from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.coordinator.series import SeriesShell
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import ENDED_PREFIX, blob_name
@@ -21,6 +22,7 @@ class SettledTerm:
     def __init__(self, farm, stores=None):
         self.farm, self.history = farm, History(farm.catalog, MemoryLedger())
         self.stores, self.manifests = stores, ManifestWriter(self, stores)
+        self.series = SeriesShell(self)
 
     async def entry(self, name):
         return self.farm.catalog.entry(name)

@@ -32,6 +32,6 @@ async def follow(client: "AsyncClient", scan: str, bars: Progress) -> ScanStatus
     show = counter(bars, "Slices final")
     while True:
         status = await client.wait(scan, _REFRESH_S)
-        show(status.final_slices, status.rows)
+        show(status.final_slices, status.rows * (status.volumes or 1))
         if status.state == "complete":
             return status

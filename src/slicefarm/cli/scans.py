@@ -265,6 +265,9 @@ def simulate(
     rows: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 128,
     columns: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 256,
     angles: Annotated[int, typer.Option(help="Projections over 180 degrees.", rich_help_panel=_SHAPE)] = 400,
+    projections: Annotated[int | None, option(_SHAPE, "Make a series: keep turning for so many in all.")] = None,
+    window: Annotated[int | None, option(_SHAPE, "Projections in each of its volumes. Usually --angles.")] = None,
+    stride: Annotated[int | None, option(_SHAPE, "From one volume to the next. Usually the window.")] = None,
     flats: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 20,
     darks: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 10,
     seed: Annotated[int, typer.Option(min=0, help="Decides the gains and the noise.", rich_help_panel=_SHAPE)] = 0,
@@ -290,12 +293,16 @@ def simulate(
     from slicefarm.detector.report import summarise
     from slicefarm.detector.schedule import Share, last_due_s
     from slicefarm.detector.simulation import Simulation, run_senders
-    from slicefarm.sources.synthetic import as_half_acquisition, synthetic_settings
+    from slicefarm.sources.synthetic import as_half_acquisition, as_series, synthetic_settings
 
     settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s).changed(
         {**recipe, "metadata": metadata}
     )
     settings = as_half_acquisition(settings) if half_acquisition else settings
+    if projections is not None:
+        settings = as_series(settings, projections, window, stride)
+    elif window is not None or stride is not None:
+        raise invalid("--window and --stride are for a series. Give its length with --projections.")
     if any(stage_um) and not (out and settings.pixel_size_um and all(abs(um) < 1e9 for um in stage_um)):
         raise invalid("--stage-um needs two distances in micrometres, --pixel-size-um and --out.")
     if out is not None and cluster is None and scan is None:
@@ -345,5 +352,5 @@ async def _report_tail(client: "AsyncClient", scan: str, ended_at: float) -> Non
     from slicefarm.cli.progress import follow, progress_bars
 
     with progress_bars() as bars:
-        rows, tail_s = (await follow(client, scan, bars)).rows, time.time() - ended_at
+        rows, tail_s = (await follow(client, scan, bars)).final_slices, time.time() - ended_at
     typer.echo(f"All {rows} slices of {scan} were final {tail_s:.2f} s after the last frame.")

@@ -6,6 +6,7 @@ import functools
 import math
 import operator
 import os
+import re
 import secrets
 import statistics
 import time
@@ -37,6 +38,7 @@ from slicefarm.model.api import (
     PREVIEW_WAIT_S,
     Accepted,
     ClusterStatus,
+    Finish,
     Overview,
     OverviewRow,
     PartLinks,
@@ -50,7 +52,7 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.events import Event, Events
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
+from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot, volume_name
 from slicefarm.model.versions import Versions
 from slicefarm.net.connections import Bytes
 from slicefarm.net.pool import Answer, Pool
@@ -62,6 +64,7 @@ T = TypeVar("T")
 
 PATIENCE_S = 60.0
 _OVERVIEW_STREAMS = 8
+_VOLUME = re.compile(r"([^/]+/[^/]+)(/volumes/(?:[0-9]+|latest))")
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
 
@@ -163,6 +166,10 @@ class AsyncClient:
         body, headers = bytes(chunk), {"Content-Encoding": "bslz4"}
         await self._ingest.put(opened.ingest_urls, path, body, headers, opened.settings.frame_bytes)
 
+    async def finish(self, scan: str, projections: int) -> ScanStatus:
+        """Gives a series its length. Some frames may still be on their way. Raises 409 if a later one is saved."""
+        return await self._ask(ScanStatus, "POST", f"{scan_path(scan)}/finish", data=_json(Finish(projections)))
+
     async def frame(self, scan: str, kind: FrameKind, index: int, settings: ScanSettings) -> NDArray[Any]:
         """A saved frame, (row, column). `settings` are those of the scan's recipe. Raises 409 `not_saved`."""
         body = (await self._endpoints.ask("GET", f"{scan_path(scan)}/{slot(kind, index)}")).body
@@ -227,6 +234,9 @@ class AsyncClient:
         if isinstance(rows, tuple) and len(rows) == 2:
             raise invalid(f"rows={rows} could mean range{rows}, or only the two rows {list(rows)}. Give one of those.")
         deadline, status = time.monotonic() + wait_s, await self.status(scan)
+        if status.volumes not in (None, 1):
+            raise invalid(f"{scan!r} is a series. Use `volumes`, or name one, as in {volume_name(scan, 0)!r}.")
+        scan = status.name if status.volume is not None else scan  # The latest one may change meanwhile.
         chosen = range(status.rows) if rows is None else list(map(operator.index, rows))
         if len(set(chosen).intersection(range(status.rows))) < len(chosen):
             raise invalid(f"The rows of {scan!r} are 0 to {status.rows - 1}. Give only those, and each at most once.")
@@ -242,6 +252,42 @@ class AsyncClient:
         with contextlib.closing(self.slice_reader(scan, 4 * side**2)) as reader:
             await reader.fill(volume, chosen, check, fresh=out is None and status.state != "complete")
         return volume
+
+    async def volumes(
+        self,
+        scan: str,
+        numbers: Iterable[int] | None = None,
+        rows: Iterable[int] | None = None,
+        wait_s: float = math.inf,
+        out: NDArray[np.float32] | None = None,
+    ) -> NDArray[np.float32]:
+        """Like `volume`, for these volumes of a series, as (volume, row, y, x). For all, it waits for its end."""
+        deadline, status = (
+            time.monotonic() + wait_s,
+            await (self.wait(scan, wait_s) if numbers is None else self.status(scan)),
+        )
+        if status.volumes is None:
+            raise invalid(f"{scan!r} is no series. Use `volume`.")
+
+        def check(status: ScanStatus) -> None:
+            require_hope(scan, status)
+            if status.state != "complete" and time.monotonic() >= deadline:
+                raise Problem(409, "not_final", f"After {wait_s:g} s, the series {scan!r} is {status.state}.")
+
+        if numbers is None:
+            check(status)
+        chosen = range(status.volumes) if numbers is None else list(map(operator.index, numbers))
+        rows = range(status.rows) if rows is None else rows if isinstance(rows, tuple) else list(rows)
+        side = await self.slice_columns(scan, status, check) if chosen else status.slice_columns or 0
+        series = _room_for_volume((len(chosen), len(rows), side, side), out)
+
+        async def fill(left: Iterator[tuple[int, int]]) -> None:
+            for place, number in left:
+                await self.volume(volume_name(scan, number), rows, max(0, deadline - time.monotonic()), series[place])
+
+        left = enumerate(chosen)
+        await all_of(fill(left) for _ in range(_OVERVIEW_STREAMS))
+        return series
 
     async def slice_columns(self, scan: str, status: ScanStatus, check: Callable[[ScanStatus], None]) -> int:
         """Waits for it if the scan is a full turn whose centre is not found yet. `check` may raise to give up."""
@@ -419,6 +465,8 @@ class AsyncClient:
 
 def scan_path(scan: str) -> str:
     """Checks a scan's name and gives its place in the interface."""
+    if volume := _VOLUME.fullmatch(scan):
+        return scan_path(volume[1]) + volume[2]
     group, slash, name = scan.partition("/")
     if not slash:
         raise invalid(f"A scan is named GROUP/NAME, such as g01/tooth, not {scan!r}.")
@@ -430,7 +478,7 @@ def _tokens_path(group: str) -> str:
     return f"/v1/tokens/{quote(group)}"
 
 
-def _room_for_volume(shape: tuple[int, int, int], out: NDArray[np.float32] | None) -> NDArray[np.float32]:
+def _room_for_volume(shape: tuple[int, ...], out: NDArray[np.float32] | None) -> NDArray[np.float32]:
     if out is None:
         if (size := 4 * math.prod(shape)) > (memory := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
             advice = "Ask for fewer `rows`, give a memory-mapped file as `out`, or export the scan."

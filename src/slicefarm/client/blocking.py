@@ -92,6 +92,8 @@ class Client:
     slice = blocking(AsyncClient.slice)
     slice_file = blocking(AsyncClient.slice_file)
     volume = blocking(AsyncClient.volume)
+    volumes = blocking(AsyncClient.volumes)
+    finish = blocking(AsyncClient.finish)
     preview = blocking(AsyncClient.preview)
     overview = blocking(AsyncClient.overview)
     publications = blocking(AsyncClient.publications)

@@ -18,6 +18,7 @@ from slicefarm.blobs.parts import BASE_HEADER, KIND
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
 from slicefarm.client.tasks import all_of
+from slicefarm.model.api import FIRST_SLICE_HEADER
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_slot, digest_of
 from slicefarm.net.pool import Answer
@@ -83,7 +84,8 @@ class Fetcher:
     def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
         blobs = BlobBatch.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
         names = {blob_slot(name).replace(KIND, "slices"): name for name in blobs}
-        came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{number}"))}
+        first = int(text) if (text := answer.headers.get(FIRST_SLICE_HEADER, "")).isdecimal() else 0
+        came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{first + number}"))}
         if not came:
             raise DamagedError("It has nothing that was asked for")
         for number, name in came.items():

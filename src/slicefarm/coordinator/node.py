@@ -143,6 +143,7 @@ class _Coordinator:
             await run_together(
                 term.keep_writing(),
                 term.keep_time(),
+                term.series.run(),
                 term.keep_looking_for_frames(),
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
@@ -174,7 +175,11 @@ class _Coordinator:
                 if problem.status != 503:
                     await term.settle()
                 raise
-            if RESTS_ON not in response or not term.vouches_for(*response[RESTS_ON]):
+            if (
+                RESTS_ON not in response
+                or request.match_info.get("volume") == "latest"
+                or not term.vouches_for(*response[RESTS_ON])
+            ):
                 await term.settle()
             return response
 

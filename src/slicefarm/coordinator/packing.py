@@ -24,7 +24,7 @@ class Packer:
         return replace(orders, scans=[self._pack_news(news, open_scans[news.scan_id]) for news in orders.scans])
 
     def _pack_news(self, news: ScanNews, scan: Scan) -> ScanNews:
-        if not (packed := self._scans.get(scan)):
+        if not (packed := self._scans.get(scan)) or packed.feed_id != scan.feed_id:
             packed = self._scans[scan] = _PackedScan(scan)
         frames = packed.last_frames(scan, len(news.frames))
         return replace(news, settings=news.settings and packed.settings, frames=frames)
@@ -32,7 +32,7 @@ class Packer:
 
 class _PackedScan:
     def __init__(self, scan: Scan) -> None:
-        self.settings = msgspec.Raw(_encode(scan.declared))
+        self.settings, self.feed_id = msgspec.Raw(_encode(scan.declared)), scan.feed_id
         self._feed, self._starts, self._cursor = bytearray(), array("Q", [0]), 0
 
     def last_frames(self, scan: Scan, count: int) -> msgspec.Raw:

@@ -19,12 +19,14 @@ from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.writes import Write, take_batch
 from slicefarm.coordinator.history import History, read_keys, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.packing import Packer
 from slicefarm.coordinator.salvage import Salvage
+from slicefarm.coordinator.series import GONE, SeriesShell
 from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.api import ScanStatus
@@ -32,6 +34,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.events import EVENTS_PREFIX
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import STALLED_PREFIX
+from slicefarm.model.segments import is_inner
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -67,7 +70,7 @@ class Term:
         self._reader, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores, ledger)
         self.stores, self.manifests = stores, ManifestWriter(self, stores)
         self.archive_timer, self._complaints = ArchiveTimer(farm.fleet, stores), Complaints(log)
-        self._over = False
+        self.series, self._over = SeriesShell(self), False
         farm.took_over(time.time())
         self._clock_read_at = time.monotonic()
         self._write_due = asyncio.Event()
@@ -99,6 +102,7 @@ class Term:
         if self.farm.catalog.writes:
             self._write_due.set()
             self._change_due.set()
+        self.series.act()
         for note in self.farm.notes:
             log.log(note.level, note.text, extra={"event": note.event, **note.fields})
         self.farm.notes.clear()
@@ -220,7 +224,7 @@ class Term:
         try:
             return await self.scan(source) if source else scan, await self.scan(lender) if lender else None
         except Problem as problem:
-            if problem.code not in ("deleted", "unknown_scan", MANIFEST_MISSING, UNLOADABLE):
+            if problem.code not in GONE:
                 raise
             return None, None
 
@@ -228,6 +232,8 @@ class Term:
         """It waits for the first manifest and the tail of a scan that has just ended."""
         while (owed := self.manifests.owes_first(scan := await self.scan(name))) or scan in self.farm.tails.ending:
             await (self.manifests.require_first(scan) if owed else self.settle())
+        if listing_frames:
+            await self.series.learn_gaps(scan)
         return self.farm.statuses.of(scan, listing_frames)
 
     async def with_sources(self, *statuses: ScanStatus) -> list[ScanStatus]:
@@ -244,7 +250,7 @@ class Term:
 
     async def look_for_frames(self, scan: Scan, since_s: float = 0) -> None:
         """Finds saved frames whose store never told us, unless a look began in the last `since_s` by the real clock."""
-        if not scan.unsaved or scan.compacted:
+        if not scan.may_have_unseen_frames:
             return
         stored, oldest = RecordSet(scan.id), time.monotonic() - since_s
         while self._looked_at.get(scan, self._loaded_at) <= oldest:
@@ -253,10 +259,12 @@ class Term:
                 continue
             began, self._looking[scan] = time.monotonic(), asyncio.Event()
             try:
-                keys, prefix, start = stored.where_to_look(scan.unsaved.masks)
+                keys, prefix, start = stored.where_to_look(scan.unsaved.masks, scan.unsaved.first_projection)
                 gaps, newest = await asyncio.gather(
                     read_keys(self.ledger, keys), self.ledger.read_prefix(prefix, start)
                 )
+                if isinstance(scan, Series):
+                    await self.series.look_for_projections(scan)
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
@@ -344,9 +352,15 @@ class Term:
             with self._complaints.noting("Cannot look at the stalled scans"):
                 if self.farm.catalog.indexes.count("stalled"):
                     async for _, header in self.history.indexed(STALLED_PREFIX):
+                        if is_inner(header.id):  # Its series looks at it.
+                            continue
                         stored = RecordSet(header.id)
                         saved = stored.records_in(await self.ledger.read_prefix(stored.blocks))
-                        if not (header.summary and header.reserved_bytes) or len(saved) > header.summary.saved_frames:
+                        if (
+                            header.is_series
+                            or not (header.summary and header.reserved_bytes)
+                            or len(saved) > header.summary.saved_frames
+                        ):
                             self.farm.frames.to_load.add(header.id)
                         await asyncio.sleep(pause_s)
                 pause_s = _LOOK_FOR_FEW_S

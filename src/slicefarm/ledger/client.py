@@ -151,6 +151,9 @@ class Ledger:
                 return found
             start = max(page) + "\0"
 
+    async def first_key(self, prefix: str, start: str) -> str | None:
+        return min((await self._apply(Txn(page=Page(prefix, start, 1)))).values, default=None)
+
     async def require_served(self) -> None:
         """Raises unless the ledger serves this node now. Until then, a leader's word may rest on a wrong disk."""
         await self.transact()

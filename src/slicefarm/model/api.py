@@ -9,6 +9,9 @@ from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.report import Finding
 from slicefarm.model.scan import FrameKind
 
+VOLUME_HEADER, FIRST_SLICE_HEADER = "Slicefarm-Volume", "Slicefarm-First-Slice"
+"""With a volume's pixels: its number, and that under which its row 0 is stored."""
+
 PREVIEW_WAIT_S = 1.5
 """How long a request for a preview may be held while a worker makes one."""
 
@@ -26,6 +29,12 @@ class Accepted(msgspec.Struct, frozen=True, omit_defaults=True):
     """Admission's forecast, in a dry run for a scan that does not exist yet."""
     preferred: int | None = None
     """So many of the first URLs are enough for its rate. The others stand in when those fail."""
+
+
+class Finish(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The body of `POST S/finish`."""
+
+    projections: int
 
 
 class Absent(msgspec.Struct, frozen=True):

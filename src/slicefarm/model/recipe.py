@@ -136,7 +136,7 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
         if not self.setting:
             return settings.changed({"center": self.centers[len(self.centers) // 2]})
         # No value's checks or margins depend on the angles, and going through 30,000 for each would take seconds.
-        one_view = settings.changed({"angles_deg": (0.0,), "turn": None, "skip_projections": ()})
+        one_view = settings.first_volume.changed({"angles_deg": (0.0,), "turn": None, "skip_projections": ()})
         each = {value: one_view.changed({self.setting: value}) for value in self.values}
         for one in each.values():
             check_optics(one, one.columns)

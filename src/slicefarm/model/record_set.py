@@ -21,6 +21,7 @@ from slicefarm.model.clocks import Moment
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.records import Record, ScanKeys
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
+from slicefarm.model.segments import is_inner
 
 BLOCK_FRAMES = 64
 _BLOCK_KEY = re.compile(r"data/([0-9a-f]+)/records/blocks/(?:projections|flats|darks)/([0-9a-f]{8})")
@@ -30,7 +31,7 @@ _decode_record = msgspec.msgpack.Decoder(Record).decode
 
 class RecordSet:
     def __init__(self, scan_id: str) -> None:
-        keys = ScanKeys(scan_id)
+        keys, self._is_one_volume = ScanKeys(scan_id), not is_inner(scan_id)
         self.prefix, self._manifest = keys.everything + "records/", keys.manifest
         self.blocks, self._runs = self.prefix + "blocks/", self.prefix + "runs/"
         self.lone_frames = [f"{self.prefix}{kind}/" for kind in FRAME_KINDS]
@@ -64,19 +65,20 @@ class RecordSet:
         own = (self._by_slot(key, entries) for key, entries in blocks.items() if key.startswith(self.blocks))
         return {slot: _decode_record(value) for block in own for slot, value in block.items()}
 
-    def where_to_look(self, lacking: Mapping[FrameKind, bytes]) -> tuple[list[str], str, str]:
+    def where_to_look(self, lacking: Mapping[FrameKind, bytes], first: int = 0) -> tuple[list[str], str, str]:
         """For the frames whose bytes here are 1: some keys, and a prefix to read from a start on.
 
         So the blocks that are whole are not read again, and nor are those that no frame has reached yet.
+        The projections' bytes begin with the `first`, which begins a block.
         """
-        newest = max(0, lacking["projections"].rfind(0)) // BLOCK_FRAMES
+        newest = max(0, lacking.get("projections", b"").rfind(0)) // BLOCK_FRAMES
         keys = [
-            self._block(kind, first // BLOCK_FRAMES)
+            self._block(kind, (start + first * (kind == "projections")) // BLOCK_FRAMES)
             for kind, mask in lacking.items()
-            for first in range(0, newest * BLOCK_FRAMES if kind == "projections" else len(mask), BLOCK_FRAMES)
-            if mask.find(1, first, first + BLOCK_FRAMES) >= 0
+            for start in range(0, newest * BLOCK_FRAMES if kind == "projections" else len(mask), BLOCK_FRAMES)
+            if mask.find(1, start, start + BLOCK_FRAMES) >= 0
         ]
-        return keys, self.blocks + "projections/", self._block("projections", newest)
+        return keys, self.blocks + "projections/", self._block("projections", first // BLOCK_FRAMES + newest)
 
     def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
         """The records among ledger values, by slot, whether or not they were compacted. `only` saves decoding.
@@ -96,7 +98,7 @@ class RecordSet:
             encoded |= msgspec.msgpack.decode(zlib.decompress(values[self._manifest]), type=dict[str, msgspec.Raw])
         tally = FlawTally()
         return {
-            slot: _decode_record(value).counted_in(tally)
+            slot: _decode_record(value).counted_in(tally) if self._is_one_volume else _decode_record(value)
             for slot, value in encoded.items()
             if only is None or slot in only
         }

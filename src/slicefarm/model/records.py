@@ -11,12 +11,15 @@ silences                      for how many seconds each store that is given up o
 unknown/ID/                   the stores that may hold a folder of this scan, which the ledger lacks
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
+errands/ID/                   the name of a series whose segments are still to be deleted or archived
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
 data/ID/settings              its `ScanSettings`
 data/ID/origin                for a re-run, the `Origin` of its frames
 data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
 data/ID/checks                the latest `RowCheck` of each row that is checked
 data/ID/open                  exists for as long as frames may be saved
+data/ID/course                for a series, its `Course`; for one of its segments, the numbers that it covers
+data/ID/whole/SEGMENT         exists once a series has all the projections of that segment
 data/ID/records/              its `RecordSet`, which says that a frame is saved or that a slice is published
 data/ID/manifest              all records in one value, which replaces them once the scan has ended
 spares/ID/                    a copy of its manifest's values, if a backup of its blobs may lack that
@@ -27,7 +30,8 @@ The indexes follow from the headers, and change in the same transactions:
 
 ids/ID                        the scan's name
 list/PAGE/GROUP/NUMBER        the name of a scan that is not deleted
-stored/PAGE/GROUP/NUMBER      the name of one that is not archived either
+segments/PAGE/GROUP/NUMBER    the same for a segment of a series, which users do not see
+stored/PAGE/GROUP/NUMBER      the name of one of either kind that is not archived
 once/PAGE/GROUP/NUMBER        the name of one that the archive is not known to hold twice
 active/GROUP/NAME/            the header of an active scan
 stalled/GROUP/NAME/           the header of a stalled one
@@ -58,7 +62,7 @@ DRAINING_KEY, SEALED_KEY = "draining", "sealed"
 ARCHIVE_KEY = "archive"
 SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
-LOST_PREFIX = "lost/"
+LOST_PREFIX, ERRANDS_PREFIX = "lost/", "errands/"
 HEADERS_PREFIX = "scans/"
 NAMES_PREFIX = "ids/"
 ACTIVE_PREFIX, STALLED_PREFIX, ENDED_PREFIX = "active/", "stalled/", "ended/"
@@ -69,7 +73,7 @@ MANIFEST_SLOT = "manifest/0"
 NUMBERS_A_PAGE = 900
 """The ledger gives that many keys in one answer."""
 
-ListName = Literal["list", "stored", "once"]
+ListName = Literal["list", "segments", "stored", "once"]
 Phase = Literal["active", "stalled", "complete", "cancelled", "failed", "deleted"]
 
 
@@ -93,6 +97,7 @@ class Header(msgspec.Struct, frozen=True):
     """This is never too long."""
     tail_from: Moment | None = None
     """Until `tail_s` is settled: its start, or {} if the frames' blocks say that. A scan gets it by its last slice."""
+    is_series: bool = False
     rerun_of: str | None = None
     flats_from: str | None = None
     reason: str | None = None
@@ -180,6 +185,7 @@ class ScanKeys:
         self.origin = self.everything + "origin"
         self.search = self.everything + "search"
         self.checks = self.everything + "checks"
+        self.course = self.everything + "course"
         self.open = self.everything + "open"
         self.manifest = self.everything + "manifest"
         self.spare = f"spares/{scan_id}/"

@@ -185,6 +185,11 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         every = Windowing(window, self.stride or window, self.volumes or MAX_PROJECTIONS, self.first_projection or 0)
         return every.within(self.angles)
 
+    def angle_deg(self, projection: int) -> float:
+        if self.is_series:
+            return (self.angle_start_deg or 0) + projection * (self.angle_step_deg or 0)
+        return self.angles_deg[projection]
+
     def volume(self, number: int) -> "ScanSettings":
         """The ordinary scan of that volume's projections, which has the same slices. It is its own volume 0.
 
@@ -285,6 +290,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         )
 
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
+        if self.is_series:
+            return replace(self, **merged({}, recipe))
         earlier = {"blank_projections": UNSET} if "skip_projections" in recipe else {}
         changes, angles = merged(earlier, recipe), recipe.get("angles_deg", self.angles_deg)
         if "turn" not in changes:

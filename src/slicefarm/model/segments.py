@@ -7,7 +7,9 @@ Slots keep their numbers in the whole series. Row r of volume k is slice k x row
 """
 
 import enum
+from typing import NamedTuple
 
+from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.model.scan import ScanSettings
 
 SEGMENT_RECORDS = 8192
@@ -21,8 +23,32 @@ class Kind(enum.IntEnum):
     FRAMES = 0
     SLICES = 1
     VOLUME = 2
-    SCOUT = 3
-    """A volume before the centre is known. It is only searched and previewed."""
+
+
+class Door(NamedTuple):
+    """The value of a scan's `open` key, which every commit expects."""
+
+    end: int | None = None
+    """No projection is saved from this one on."""
+    is_final: bool = True
+    """Otherwise the leader is still looking whether one has been."""
+
+    def encode(self) -> bytes:
+        return OPEN if self.end is None else b"%s %d %d" % (OPEN, self.end, self.is_final)
+
+    @classmethod
+    def decode(cls, value: bytes | None) -> "Door | None":
+        """None unless the scan takes frames."""
+        word, *numbers = (value or b"").split(b" ")
+        return None if word != OPEN else cls(int(numbers[0]), numbers[1] == b"1") if numbers else cls()
+
+    def admits(self, slot: str) -> bool:
+        return self.end is None or not slot.startswith("projections/") or int(slot.partition("/")[2]) < self.end
+
+
+def whole_key(segment_id: str) -> str:
+    """It exists once all the segment's projections are saved, after which their blocks may leave the ledger."""
+    return f"{ScanKeys(outer_id(segment_id)).everything}whole/{segment_id[_SERIES_DIGITS:]}"
 
 
 def inner_id(series_id: str, kind: Kind, number: int) -> str:
@@ -35,11 +61,11 @@ def outer_id(scan_id: str) -> str:
 
 
 def is_inner(scan_id: str) -> bool:
-    return len(scan_id) == _SERIES_DIGITS + 9
+    return len(scan_id) == _SERIES_DIGITS + 9 and scan_id[_SERIES_DIGITS] in "012"
 
 
 def kind_and_number(inner: str) -> tuple[Kind, int]:
-    return Kind(int(inner[_SERIES_DIGITS], 16) % len(Kind)), int(inner[_SERIES_DIGITS + 1 :], 16)
+    return Kind(int(inner[_SERIES_DIGITS], 16)), int(inner[_SERIES_DIGITS + 1 :], 16)
 
 
 def segment_name(series: str, segment_id: str) -> str:
@@ -53,9 +79,10 @@ def outer_name(name: str) -> str:
     return name.replace("/.", "/", 1).rpartition(".")[0] if "/." in name else name
 
 
-def frame_home(series_id: str, kind: str, index: int) -> str:
+def frame_home(series_id: str, slot: str) -> str:
     """The id under which a series' frame is kept."""
-    return inner_id(series_id, Kind.FRAMES, index // SEGMENT_RECORDS) if kind == "projections" else series_id
+    kind, _, index = slot.partition("/")
+    return inner_id(series_id, Kind.FRAMES, int(index) // SEGMENT_RECORDS) if kind == "projections" else series_id
 
 
 def volumes_a_segment(settings: ScanSettings) -> int:

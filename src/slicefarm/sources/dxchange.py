@@ -54,7 +54,7 @@ def write_dxchange(source: Source, path: Path) -> None:
 
 def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind, h5py.Dataset]:
     """Writes all but the pixels. Each dataset is contiguous, and has its place in the file already."""
-    file[THETA] = settings.angles_deg
+    file[THETA] = list(map(settings.angle_deg, range(settings.angles)))
     file[THETA].attrs["units"] = "degrees"
     recorded = {name: getattr(settings, name) for name in Recorded.__struct_fields__}
     recorded["blank_projections"] = settings.blank_projections or ()

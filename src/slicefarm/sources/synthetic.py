@@ -50,6 +50,14 @@ def as_half_acquisition(settings: ScanSettings) -> ScanSettings:
     return replace(settings, angles_deg=angles_deg, center=settings.columns / 8 + 0.25)
 
 
+def as_series(settings: ScanSettings, projections: int, window: int | None, stride: int | None) -> ScanSettings:
+    """The stage goes on turning for so many projections. The window defaults to the scan's own angles."""
+    step_deg = settings.angles_deg[-1] / (settings.angles - 1) if settings.angles > 1 else 180
+    window = settings.angles if window is None else window
+    turning = {"angle_start_deg": 0.0, "angle_step_deg": step_deg, "max_projections": projections}
+    return replace(settings, angles_deg=(), window=window, stride=window if stride is None else stride, **turning)
+
+
 class SyntheticScan:
     def __init__(self, settings: ScanSettings, seed: int = 0, stage_px: complex = 0) -> None:
         """`stage_px` moves the sample, as x + iy in its slices."""
@@ -89,7 +97,7 @@ class SyntheticScan:
             return np.zeros_like(self._beam[rows])
         if kind == "flats":
             return self._beam[rows].copy()
-        angle_deg = self.settings.angles_deg[index]
+        angle_deg = self.settings.angle_deg(index)
         photons = transmission(line_integrals(self._parts, angle_deg, self._heights[rows], self._offsets))
         photons *= self._beam[rows]
         return photons

@@ -38,7 +38,7 @@ class _Watch:
 
     def __init__(self, job: Job[Pixels]) -> None:
         settings = replace(job.scan.settings, center=job.scan.declared.center)  # However far the search has got.
-        rows = [] if job.scan.sweep else [row for row in checked_rows(settings.slices) if row in job.task.rows]
+        rows = [] if not job.scan.is_checked else [row for row in checked_rows(settings.slices) if row in job.task.rows]
         self.sinograms = {row: Sinogram(settings) for row in rows}
         self.last: dict[int, asyncio.Future[RowCheck | None]] = {}
         self.projections = self.told = 0

@@ -336,10 +336,10 @@ class Conveyor(Generic[Pixels]):
 
     def _updated_scan(self, news: ScanNews) -> KnownScan | None:
         scan = self.scans.get(news.scan_id)
-        if not scan:
+        if not scan or (news.placing and news.settings != scan.declared):  # A series has got its centre.
             if not news.settings:
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
-            scan = KnownScan(news.scan_id, news.settings, news.origin)
+            scan = KnownScan(news.scan_id, news.settings, news.origin, news.placing)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
         if scan.take_frames(news.frames):  # The other frames' weights have changed, so its sums begin again.
             self.jobs = {task: job for task, job in self.jobs.items() if job.scan is not scan}

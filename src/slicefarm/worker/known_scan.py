@@ -5,19 +5,26 @@ import math
 
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.messages.work import Task
-from slicefarm.model.messages.workers import StandIns, Windows
+from slicefarm.model.messages.workers import Placing, StandIns, Windows
 from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import late_flats, with_found_center
+from slicefarm.model.segments import frame_home
 from slicefarm.worker.paces import Pace
 
 
 class KnownScan:
-    def __init__(self, scan_id: str, settings: ScanSettings, origin: Origin | None = None) -> None:
+    def __init__(
+        self, scan_id: str, settings: ScanSettings, origin: Origin | None = None, placing: Placing | None = None
+    ) -> None:
         self.id, self.settings, self.origin = scan_id, settings, origin
         self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
         """By position. With `owner_id`, they say where the stores keep each frame."""
+        self.placing = placing
+        if placing:
+            numbers = range(placing.first_projection, placing.first_projection + settings.angles)
+            self.slots[-settings.angles :] = (slot("projections", number) for number in numbers)
         self.frames: dict[int, Record] = {}
         self.declared, self._blanks, self._has_new_blanks = settings, set[int](), False
         self.cursor = ("", 0)
@@ -76,8 +83,25 @@ class KnownScan:
 
     def owner_id(self, position: int) -> str:
         """Of the scan whose frame this is."""
-        is_lent = self.origin and self.origin.lender_id and position < self.settings.position("projections", 0)
-        return self.id if not self.origin else self.origin.lender_id if is_lent else self.origin.scan_id
+        index = position - self.settings.darks - self.settings.flats
+        if self.origin and self.origin.lender_id and index < 0:
+            return self.origin.lender_id
+        if placing := self.placing:
+            return frame_home(placing.frames_of, self.slots[position])
+        return self.origin.scan_id if self.origin else self.id
+
+    @property
+    def home_id(self) -> str:
+        """Its slices are stored under this id."""
+        return self.placing.home_id if self.placing else self.id
+
+    def slice_slot(self, row: int) -> str:
+        return self.placing.slice_slot(row) if self.placing else slot("slices", row)
+
+    @property
+    def is_checked(self) -> bool:
+        """A series has the report of its volume 0."""
+        return not self.sweep and not (self.placing and self.placing.first_slice)
 
     @property
     def detector(self) -> ScanSettings:

@@ -31,7 +31,6 @@ from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Result, Searched, Task
 from slicefarm.model.messages.workers import Part, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.records import Record
-from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
@@ -226,7 +225,7 @@ class _Worker:
                     return None
                 job, final = batch.job, closed.final
                 last = self._courier.last_part(job, row, closed) or self._layering.last_layer(job, row, final)
-                return last or (pack_slice(slot("slices", row), *final), ())
+                return last or (pack_slice(job.scan.slice_slot(row), *final), ())
 
         packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
         self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
@@ -274,7 +273,7 @@ class _Worker:
             if records := await self._pairs.join(batch.job.scan.id, batch.slices, batch.holders, priority):
                 return records
             await self._pack(batch)  # Its parts are forgotten by now, so it is packed whole.
-        return await self._returner.store_slices(batch.job.scan.id, batch.slices, priority)
+        return await self._returner.store_slices(batch.job.scan.home_id, batch.slices, priority)
 
     async def _report_results(self, results: list[msgspec.Raw]) -> None:
         has_backlog = bool(self._results)

@@ -10,6 +10,7 @@ from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.work import Preview, Result, Searched
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.report import RowCheck
+from slicefarm.model.segments import outer_id
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
@@ -35,7 +36,7 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
     farm, put_off, places = term.farm, list[int](), range(0)
     for batch in (list(batch) for _, batch in itertools.groupby(results, Result.batch)):
         places = range(places.stop, places.stop + len(batch))
-        if scan := farm.catalog.in_memory(batch[0].scan_id):
+        if scan := farm.catalog.computed(batch[0].scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
             if farm.publishing.must_put_off(scan, *batch):
@@ -48,7 +49,7 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
 
 
 async def hear_search(term: Term, searched: Searched) -> None:
-    if scan := term.farm.catalog.open.get(searched.scan_id):
+    if scan := term.farm.catalog.open.get(outer_id(searched.scan_id)):
         with term.farm.containing(scan):
             term.farm.lifecycle.search_ended(scan, searched.outcome)
         await term.settle()

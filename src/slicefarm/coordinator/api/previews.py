@@ -12,9 +12,11 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.coordinator.api.reading import picture_of, redirect
-from slicefarm.coordinator.api.requests import scan_of
+from slicefarm.coordinator.api.requests import volume_of
 from slicefarm.coordinator.core.previews import FRESH_S, KEPT_S
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_OVERVIEW_SIZE, OVERVIEW_SIZE, PREVIEW_WAIT_S, Overview, OverviewRow
 from slicefarm.model.errors import Problem
@@ -33,7 +35,7 @@ _OverviewSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_OVERVIEW_SIZE)]
 async def get_preview(term: Term, request: web.Request) -> web.Response:
     scan, row, size = await picture_of(term, request)
     await _have_made(term, scan, [row], size, FRESH_S)
-    scan = await scan_of(term, request)
+    scan = await volume_of(term, request)
     if not (found := _best(term, scan, row, size)):
         raise Problem(409, "no_preview", f"Slice {row} has no preview: {_why_none(term, scan)}.")
     place, record, projections, assumed, columns = found
@@ -46,7 +48,7 @@ async def get_preview(term: Term, request: web.Request) -> web.Response:
 
 async def get_overview(term: Term, request: web.Request) -> web.Response:
     scan, side = (
-        await scan_of(term, request),
+        await volume_of(term, request),
         parse(request.query.get("size", str(OVERVIEW_SIZE)), _OverviewSize, "size"),
     )
     step, size = math.ceil(scan.settings.slices / side), side if side < scan.settings.slice_columns else None
@@ -54,7 +56,7 @@ async def get_overview(term: Term, request: web.Request) -> web.Response:
     # A reader who asks again gets the rows that were late, and is not made to wait for the others anew.
     age_s = KEPT_S if scan.unsaved else min(KEPT_S, term.farm.fleet.now_s - scan.silent_since_s + FRESH_S)
     await _have_made(term, scan, rows, size, age_s)
-    scan, pictures, all_assumed = await scan_of(term, request), [], list[str]()
+    scan, pictures, all_assumed = await volume_of(term, request), [], list[str]()
     trouble: Problem | None = None
     for row in rows:
         try:
@@ -75,6 +77,8 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
     """Waits a moment for previews of those rows that have neither a slice nor a preview under this age."""
     farm, side, deadline = term.farm, size or scan.settings.slice_columns, time.monotonic() + PREVIEW_WAIT_S
     since_s = farm.fleet.now_s - age_s
+    if isinstance(scan, Volume) and isinstance(scan.series, Series):
+        farm.volumes.preview_requested(scan.series, scan)
 
     def is_ready(row: int) -> object:
         return scan.published(row) or scan.header.phase != "active" or _fitting(term, scan, row, side, since_s)

@@ -16,7 +16,8 @@ from slicefarm.coordinator.api.members import get_members, join, leave
 from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
-from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
+from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, volume_of, wait_s
+from slicefarm.coordinator.api.series import finish_series, get_volume
 from slicefarm.coordinator.api.upgrades import finalize, get_versions
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
@@ -140,9 +141,10 @@ async def _in_full(term: Term, stored: ScanStatus) -> ScanStatus:
     lacks_frames = stored.state != "complete" and stored.saved_frames < stored.frames and not stored.rerun_of
     try:
         async with asyncio.timeout(_MANIFEST_WAIT_S if stored.lost or stored.unreachable else None):
-            return (
-                term.farm.statuses.of(await term.scan(stored.name)) if lacks_frames or is_shortened(stored) else stored
-            )
+            if not (lacks_frames or is_shortened(stored)):
+                return stored
+            await term.series.learn_gaps(scan := await term.scan(stored.name))
+            return term.farm.statuses.of(scan)
     except (Problem, TimeoutError) as error:
         if isinstance(error, Problem) and error.status < 500:
             raise
@@ -158,7 +160,7 @@ async def get_report(term: Term, request: web.Request) -> web.Response:
 
 
 async def get_publications(term: Term, request: web.Request) -> web.Response:
-    scan, after = await scan_of(term, request), count(request, "after", 0)
+    scan, after = await volume_of(term, request), count(request, "after", 0)
     return json_response(Publications(scan.publications[after : after + _PUBLICATIONS_A_PAGE]))
 
 
@@ -230,6 +232,7 @@ def _name_taken(name: str) -> Problem:
     return Problem(409, "conflict", f"Scan {name!r} exists with other settings. Choose another name.")
 
 
+VOLUME_PATH = SCAN_PATH + "/volumes/{volume}"
 ROUTES = [
     ("GET", "/v1/events", get_events),
     ("GET", "/v1/scans", list_scans),
@@ -249,6 +252,15 @@ ROUTES = [
     ("GET", SCAN_PATH + "/{kind:projections|flats|darks}/{index}", get_frame),
     ("GET", SCAN_PATH + "/publications", get_publications),
     ("GET", SCAN_PATH + "/layers", get_layers),
+    ("POST", SCAN_PATH + "/finish", finish_series),
+    ("GET", VOLUME_PATH, get_volume),
+    ("GET", VOLUME_PATH + "/recipe", get_recipe),
+    ("GET", VOLUME_PATH + "/slices/{row}", get_slice),
+    ("GET", VOLUME_PATH + "/packed/{content:slices}/{numbers}", get_packed),
+    ("GET", VOLUME_PATH + "/previews/{row}", get_preview),
+    ("GET", VOLUME_PATH + "/overview", get_overview),
+    ("GET", VOLUME_PATH + "/publications", get_publications),
+    ("GET", VOLUME_PATH + "/layers", get_layers),
     ("GET", "/v1/cluster", get_cluster),
     ("GET", "/v1/cluster/health", get_health),
     ("GET", "/v1/cluster/members", get_members),

@@ -11,10 +11,13 @@ from aiohttp import web
 from slicefarm.blobs.batches import blobs_a_read
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ALSO_AT_HEADER, Link
-from slicefarm.coordinator.api.requests import TermHandler, scan_of, wait_s
+from slicefarm.coordinator.api.requests import TermHandler, scan_of, volume_of, wait_s
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.term import Term
+from slicefarm.model.api import FIRST_SLICE_HEADER, VOLUME_HEADER
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.records import Record, blob_name
@@ -33,7 +36,7 @@ def _also_without_manifest(handler: TermHandler) -> TermHandler:
             return await handler(term, request)
         except Problem as problem:
             asked, entry = request.match_info, await term.entry(requested_scan(request))
-            if problem.code != MANIFEST_MISSING or not entry or "size" in request.query:
+            if problem.code != MANIFEST_MISSING or not entry or entry.header.is_series or "size" in request.query:
                 raise
             place = f"slices/{asked['row']}" if "row" in asked else f"{asked['kind']}/{asked['index']}"
             if not (record := (await term.salvage.records(entry.header, term.running_tier()[0])).get(place)):
@@ -53,13 +56,14 @@ async def get_slice(term: Term, request: web.Request) -> web.Response:
 
 async def get_packed(term: Term, request: web.Request) -> web.Response:
     """The first of the slices or frames, as it is stored, with those of the others that the same store holds."""
-    scan, kind = await scan_of(term, request), request.match_info["content"]
+    kind = request.match_info["content"]
+    scan = await (volume_of if kind == "slices" else scan_of)(term, request)
     numbers = list(dict.fromkeys(parse(text, int, "A number") for text in request.match_info["numbers"].split(",")))
     if kind == "slices":
         places = [slot("slices", _checked_row(scan, row)) for row in numbers]
         scan, each_bytes = await _with_slice(term, request, scan, numbers[0]), scan.settings.slice_bytes
     else:
-        places = [scan.settings.frame_slot(kind, index) for index in numbers]
+        places = [scan.declared.frame_slot(kind, index) for index in numbers]
         scan, each_bytes = await _with_frame(term, request, scan, places[0]), scan.settings.frame_bytes
     others = {place: scan.records[place] for place in places[1 : blobs_a_read(each_bytes)] if place in scan.records}
     return redirect(term, scan, places[0], scan.records[places[0]], packed_with=others)
@@ -68,7 +72,7 @@ async def get_packed(term: Term, request: web.Request) -> web.Response:
 @_also_without_manifest
 async def get_frame(term: Term, request: web.Request) -> web.Response:
     scan, index = await scan_of(term, request), parse(request.match_info["index"], int, "The index")
-    scan = await _with_frame(term, request, scan, place := scan.settings.frame_slot(request.match_info["kind"], index))
+    scan = await _with_frame(term, request, scan, place := scan.declared.frame_slot(request.match_info["kind"], index))
     return redirect(term, scan, place, scan.records[place])
 
 
@@ -77,27 +81,31 @@ async def _with_slice(term: Term, request: web.Request, scan: Scan, row: int) ->
     if wait_s(request) and not scan.published(row):
         term.farm.publishing.reader_waits(scan, row, wait_s(request))
         await term.until((scan.id, row), lambda: scan.published(row) or scan.header.ended, wait_s(request))
-        scan = await scan_of(term, request)
+        scan = await volume_of(term, request)
     if not scan.published(row):
         raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {scan.state}.")
     return scan
 
 
 async def _with_frame(term: Term, request: web.Request, scan: Scan, place: str) -> Scan:
-    """The scan, once it knows of this frame."""
+    """The scan or its segment, once that knows of this frame."""
     if scan.origin:
         raise invalid(f"{scan.name!r} is a re-run. Its frames are those of {scan.origin.scan!r}.")
-    if place in scan.unsaved:
-        await term.look_for_frames(scan)
-        scan = await scan_of(term, request)
-    if place in scan.unsaved:
+    kind, _, index = place.partition("/")
+    keeper: Scan | None = scan
+    if isinstance(scan, Series) and kind == "projections":
+        keeper = await term.series.look_for_projection(scan, int(index))
+    if keeper and place not in keeper.records:
+        await term.look_for_frames(keeper)
+    term.farm.catalog.header(scan.name)  # It may have been deleted meanwhile.
+    if not keeper or place not in keeper.records:
         raise Problem(409, "not_saved", f"{place} of {scan.name!r} is not saved.")
-    return scan
+    return keeper
 
 
 async def picture_of(term: Term, request: web.Request) -> tuple[Scan, int, int | None]:
     """The scan, the row and the size to reduce to."""
-    scan = await scan_of(term, request)
+    scan = await volume_of(term, request)
     row = _checked_row(scan, parse(request.match_info["row"], int, "The row"))
     size = parse(request.query.get("size", str(scan.settings.slice_columns)), _Side, "size")
     return scan, row, size if size < scan.settings.slice_columns else None
@@ -120,7 +128,12 @@ def redirect(
     packed_with: dict[str, Record] | None = None,
 ) -> web.Response:
     config, fleet, others = term.farm.config, term.farm.fleet, packed_with or {}
-    term.farm.losses.check_readable(scan.name, place)
+    scan_id, scan_name = scan.header.id, scan.name
+    if isinstance(scan, Volume):
+        (scan_id, place), scan_name = scan.stored_as(place), scan.home_name
+        others = {scan.stored_as(other)[1]: record for other, record in others.items()}
+        headers = {**headers, VOLUME_HEADER: str(scan.number), FIRST_SLICE_HEADER: str(scan.placing.first_slice)}
+    term.farm.losses.check_readable(scan_name, place)
     holders = [store for store in record.holders if fleet.is_up(store)] if record.holders else term.running_tier()[:2]
     if not holders:
         raise unavailable("No store that holds this was heard from just now.")
@@ -128,10 +141,10 @@ def redirect(
     holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", -held[store], random.random()))
     beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]
     name, archived = blob_name(place, record.digest), not record.holders
-    link = Link(scan.header.id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)
+    link = Link(scan_id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)
     first, *rest = (config.url(fleet.stores[store].node, "tier") for store in holders)
     url = first + link.path(Credentials(config.secret).links)
     response = web.Response(status=307, headers={"Location": url, ALSO_AT_HEADER: " ".join(rest), **headers})
     if record.seq:
-        response[RESTS_ON] = scan.header.id, [int(each.removeprefix("slices/")) for each in (place, *others)]
+        response[RESTS_ON] = scan_id, [int(each.removeprefix("slices/")) for each in (place, *others)]
     return response

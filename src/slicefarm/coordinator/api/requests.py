@@ -7,7 +7,9 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.server import parse, requested_scan
 
 MAX_WAIT_S = 300.0
@@ -19,8 +21,31 @@ _Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
 async def scan_of(term: Term, request: web.Request) -> Scan:
-    """Ask again after every wait: the scan may have been deleted meanwhile."""
-    return await term.scan(requested_scan(request))
+    """The scan, or the volume of it that the path names. Ask again after every wait, since it may be deleted."""
+    scan = await term.scan(requested_scan(request))
+    if (asked := request.match_info.get("volume")) is None:
+        return scan
+    if not isinstance(scan, Series):
+        raise invalid(f"{scan.name!r} is no series. Leave volumes/{asked[:20]} out of the path.")
+    volumes = scan.course.volumes
+    if asked == "latest":
+        await term.until(scan.latest_topic, lambda: volumes.stop or scan.header.ended, wait_s(request))
+        term.farm.catalog.header(scan.name)
+        if not volumes.stop:
+            raise Problem(409, "not_final", f"No volume is final: the series is {scan.state}.")
+    number = volumes.stop - 1 if asked == "latest" else parse(asked, int, "The volume")
+    if not 0 <= number < volumes.limit:
+        raise invalid(f"The series has {volumes.limit} volumes at most, counted from 0, so {number} is out of range.")
+    return await term.series.volume(scan, number)
+
+
+async def volume_of(term: Term, request: web.Request) -> Scan:
+    """As `scan_of`, for a request about slices. A series with only one volume stands for that."""
+    if not isinstance(scan := await scan_of(term, request), Series):
+        return scan
+    if scan.course.volumes.limit != 1:
+        raise invalid(f"{scan.name!r} is a series. Name a volume, as in {scan.name}/volumes/0 or /volumes/latest.")
+    return await term.series.volume(scan, 0)
 
 
 def wait_s(request: web.Request) -> float:

@@ -8,7 +8,7 @@ landed. So the ledger has the latest word on every scan that is not here.
 """
 
 import math
-from collections import OrderedDict, deque
+from collections import ChainMap, OrderedDict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -25,6 +25,9 @@ from slicefarm.coordinator.core.scan_values import (
     description,
     link_rerun,
 )
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import Changes
@@ -39,6 +42,7 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
+    ERRANDS_PREFIX,
     FORMAT,
     INCIDENTS_KEY,
     LOST_PREFIX,
@@ -57,6 +61,7 @@ from slicefarm.model.records import (
 )
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import slot
+from slicefarm.model.segments import Door, Kind, is_inner, whole_key
 from slicefarm.model.summaries import shortened
 
 _MOST_FREE_NAMES = 1000
@@ -91,6 +96,16 @@ class Catalog(CatalogView):
         """Active scans, by id."""
         self.restoring: dict[str, Scan] = {}
         """Stand-ins for ended scans whose lost slices are being recomputed, by id."""
+        self.segments: dict[str, Scan] = {}
+        self.volumes: dict[str, Scan] = {}
+        """The active segments and the open volumes of all series, by id."""
+        self.leasable = ChainMap(self.volumes, self.restoring, self.open)
+        self.running = ChainMap(self.open, self.segments)
+        """All that stores are adding blobs to."""
+        self.errands: dict[str, str] = {
+            key.split("/")[1]: value.decode() for key, value in values.items() if key.startswith(ERRANDS_PREFIX)
+        }
+        """By id, the names of the series whose segments are still to be deleted or archived."""
         self.lost = {
             key.removeprefix(LOST_PREFIX).removesuffix("/"): msgspec.msgpack.decode(value, type=Absent)
             for key, value in values.items()
@@ -134,8 +149,8 @@ class Catalog(CatalogView):
             scan, built.header = built, header
             self._entry_of[scan] = entry
             self._file(scan)
-            stalled, told = header.phase == "stalled", header.summary
-            if stalled and (not scan.unsaved or (told and len(scan.records) > told.saved_frames)):
+            stalled, told = header.phase == "stalled" and not is_inner(header.id), header.summary
+            if stalled and (not scan.unsaved or (told and scan.saved_frames > told.saved_frames)):
                 self.change_phase(scan, "active")
             elif (
                 (stalled and not header.reserved_bytes)
@@ -155,14 +170,44 @@ class Catalog(CatalogView):
         for source in scan.sources:
             if source.header.manifest:  # A takeover finds all that it needs in the ledger.
                 self.recall(source)
-        frames = {} if scan.origin else {ScanKeys(scan.id).open: OPEN}
+        frames = {} if scan.origin or is_inner(scan.id) else {ScanKeys(scan.id).open: OPEN}
         self._save_header(scan, put=description(scan) | frames | FORMAT_MARK)
 
     def record_search(self, scan: Scan, search: CenterSearch) -> None:
         scan.search = search
         self.writes.append(Write({ScanKeys(scan.id).search: msgspec.msgpack.encode(search)}, keeps=[scan]))
 
+    def record_course(self, series: Series) -> None:
+        if series.header.phase != "deleted" and not (series.compacted or series.header.manifest):
+            course = msgspec.msgpack.encode(series.course)
+            self.writes.append(Write({ScanKeys(series.id).course: course}, keeps=[series]))
+
+    def set_door(self, series: Series, door: Door) -> None:
+        self.writes.append(Write({ScanKeys(series.id).open: door.encode()}))
+
+    def close_segment(self, segment: Segment) -> None:
+        """It is whole."""
+        if segment.kind is Kind.FRAMES:
+            self.writes.append(Write({whole_key(segment.id): b"whole"}))
+        self.change_phase(segment, "complete")
+
+    def bury(self, name: str, deleted: Header) -> None:
+        """For a name that is not taken."""
+        self.free_names.pop(name, None)
+        self.writes.append(Write(*self.indexes.change(name, None, deleted), [self.enter(name, deleted)]))
+
+    def end_errand(self, series: Header) -> None:
+        """The blocks of a deleted one go too, even those of segments that no leader has heard of."""
+        del self.errands[series.id]
+        values = [ScanKeys(series.id).everything.removesuffix("/")] * (series.phase == "deleted")
+        self.writes.append(Write({}, [f"{ERRANDS_PREFIX}{series.id}/", *values]))
+
+    def _errand(self, name: str, series: Header) -> dict[str, bytes]:
+        self.errands[series.id] = name
+        return {f"{ERRANDS_PREFIX}{series.id}/": name.encode()}
+
     def record_check(self, scan: Scan, check: RowCheck) -> None:
+        scan = scan.series if isinstance(scan, Volume) else scan
         if not scan.header.ended and scan.checks.take(check, scan.settings):
             checks = msgspec.msgpack.encode(scan.checks.stored)
             self.writes.append(Write({ScanKeys(scan.id).checks: checks}, keeps=[scan]))
@@ -172,7 +217,11 @@ class Catalog(CatalogView):
         self._save_header(scan, put={})
 
     def publish(self, scan: Scan, row: int, record: Record) -> None:
-        place, record = slot("slices", row), replace(record, seq=len(scan.publications) + 1)
+        if isinstance(scan, Volume):
+            assert scan.home
+            scan.take_slice(row, record)
+            return self.publish(scan.home, scan.placing.first_slice + row, scan.records[slot("slices", row)])
+        place, record = slot("slices", row), replace(record, seq=scan.final_slices + 1)
         scan.remember(place, record)
         run = self.writes[-1].run if self.writes else None
         if not scan.unpublished:
@@ -195,7 +244,8 @@ class Catalog(CatalogView):
             return self.delete(scan)
         order = self.next_order() if phase == "active" else scan.header.order
         scan.header, scan.has_resumed = replace(scan.header, phase=phase, order=order), phase == "active"
-        return self._save_header(scan, {}, [ScanKeys(scan.id).open] if scan.header.ended else [], run)
+        extent = {ScanKeys(scan.id).course: msgspec.msgpack.encode(scan.course)} if is_inner(scan.id) else {}
+        return self._save_header(scan, extent, [ScanKeys(scan.id).open] if scan.header.ended else [], run)
 
     def delete(self, entry: Entry | Scan, at: LedgerMoment | None = None) -> None:
         """The scan need not be in memory, nor its manifest in reach."""
@@ -203,6 +253,8 @@ class Catalog(CatalogView):
         before, scan_id = entry.header, entry.header.id
         entry.header = replace(before, phase="deleted", manifest=None, summary=None, deleted_at=at)
         put, gone = self.indexes.change(entry.name, before, entry.header)
+        put |= self._errand(entry.name, before) if before.is_series else {}
+        self.segments.pop(scan_id, None)
         self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything, ScanKeys(scan_id).spare], [entry]))
         self.open.pop(scan_id, None)
         self._idle.pop(scan_id, None)
@@ -283,22 +335,21 @@ class Catalog(CatalogView):
         entry = self._entry_of[scan] = self.enter(scan.name, scan.header)
         entry.header = scan.header
         indexed, gone = self.indexes.change(scan.name, before, scan.header)
+        if scan.header.is_series and scan.header.archive and not (before and before.archive):
+            indexed |= self._errand(scan.name, scan.header)
         self.writes.append(Write({**indexed, **put}, [*gone, *delete_prefixes], [scan], run))
         self._file(scan)
 
     def _file(self, scan: Scan) -> None:
-        self.open.pop(scan.id, None)
+        active = self.segments if is_inner(scan.id) else self.open
+        active.pop(scan.id, None)
         self._idle.pop(scan.id, None)
         self._loaded[scan.id] = scan
-        (self.open if scan.header.phase == "active" else self._idle)[scan.id] = scan
-        records = sum(map(_records, self._idle.values()))
+        (active if scan.header.phase == "active" else self._idle)[scan.id] = scan
+        records = sum(each.most_records for each in self._idle.values())
         while records > _IDLE_RECORDS_IN_MEMORY or len(self._idle) > _IDLE_SCANS_IN_MEMORY:
-            records -= _records(self._idle.popitem(last=False)[1])
+            records -= self._idle.popitem(last=False)[1].most_records
 
     def next_order(self) -> int:
         self._last_order += 1
         return self._last_order
-
-
-def _records(scan: Scan) -> int:
-    return scan.settings.frames + scan.settings.slices

@@ -7,11 +7,14 @@ from weakref import WeakValueDictionary
 
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.model.errors import deleted_scan, unknown_scan
 from slicefarm.model.records import (
     Header,
 )
+from slicefarm.model.segments import is_inner, kind_and_number, outer_id
 
 
 @dataclass(eq=False)
@@ -30,7 +33,12 @@ class CatalogView:
     sealed: Set[str]
     archive_identity: str | None
     open: Mapping[str, Scan]
+    segments: Mapping[str, Scan]
+    volumes: Mapping[str, Scan]
+    errands: Mapping[str, str]
     restoring: Mapping[str, Scan]
+    leasable: Mapping[str, Scan]
+    running: Mapping[str, Scan]
     writes: Sequence[Write]
     free_names: Mapping[str, None]
     _entries: WeakValueDictionary[str, Entry]
@@ -41,9 +49,19 @@ class CatalogView:
         """None says only that it is not in memory."""
         return self._entries.get(name)
 
-    @property
-    def leasable(self) -> Mapping[str, Scan]:
-        return {**self.open, **self.restoring} if self.restoring else self.open
+    def series_of(self, scan_id: str) -> Series | None:
+        """That with this id or with this within it, if it is in memory."""
+        return series if isinstance(series := self.in_memory(outer_id(scan_id)), Series) else None
+
+    def computed(self, scan_id: str) -> Scan | None:
+        """The scan or volume that a worker means by this id, if it is in memory."""
+        if is_inner(scan_id):
+            series = self.series_of(scan_id)
+            return series.volumes.get(kind_and_number(scan_id)[1]) if series else None
+        return self.in_memory(scan_id)
+
+    def segments_in_memory(self, series: Series) -> list[Segment]:
+        return [each for each in self._loaded.values() if isinstance(each, Segment) and outer_id(each.id) == series.id]
 
     def header(self, name: str) -> Header:
         """For a scan that was looked up, if it exists."""

@@ -31,6 +31,8 @@ from slicefarm.coordinator.core.previewing import Previewing
 from slicefarm.coordinator.core.publishing import Publishing
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.coordinator.core.scan_values import link_rerun
+from slicefarm.coordinator.core.series.segments import Segments
+from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.statuses import Statuses
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
@@ -95,7 +97,11 @@ class Farm:
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, engine)
         self.staffing = Staffing(catalog, fleet, engine)
+        self.segments = Segments(catalog, fleet, audits)
+        self.volumes = Volumes(catalog, fleet, leasing, self.segments, self.changed, lambda: self.staffing.admitting)
         self.lifecycle = Lifecycle(
+            self.segments,
+            self.volumes,
             config,
             catalog,
             fleet,
@@ -124,7 +130,7 @@ class Farm:
             engine,
             clock,
         )
-        self.frames = Frames(catalog, fleet, leasing, audits, self.clocks, clock)
+        self.frames = Frames(self.segments, self.volumes, catalog, fleet, leasing, audits, self.clocks, clock)
         self.publishing = Publishing(
             catalog,
             fleet,
@@ -185,6 +191,8 @@ class Farm:
         """The first event of a term."""
         self.unix_s = unix_s
         self.tails.took_over()
+        for scan in {each for active in self.catalog.active() for each in (active, *active.sources)}:
+            self.segments.scan_loaded(scan)
 
     def roll_called(self, roll_call: RollCall) -> None:
         self.roll_call = roll_call
@@ -214,6 +222,7 @@ class Farm:
             self.audits.add(scan.id, repair=True)
         scan.silent_since_s = self.fleet.now_s
         self.tails.scan_loaded(scan)
+        self.segments.scan_loaded(scan)
         self.frames.scan_loaded(scan)
         if not scan.source:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
@@ -239,10 +248,10 @@ class Farm:
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
         for scan_id in report.to_tidy:
-            if scan_id not in self.catalog.open:
+            if scan_id not in self.catalog.running:
                 self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.
         for scan_id, are_slices, blobs, size_bytes in report.packed:
-            if scan := self.catalog.open.get(scan_id):
+            if scan := self.catalog.open.get(outer_id(scan_id)):
                 most_bytes = scan.settings.packed_slice_bytes if are_slices else scan.settings.frame_bytes
                 (scan.slice_packing if are_slices else scan.frame_packing).add(blobs, size_bytes / blobs / most_bytes)
         if self._term in report.sent_at:  # Otherwise it may have waited long for a leader.

@@ -8,10 +8,15 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.segments import Segments
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.records import Record
+from slicefarm.model.segments import kind_and_number, outer_id
 
 _GATHER_REPAIRS_S = 0.5
 """A store that is cut off from the leader alone goes on taking frames."""
@@ -21,6 +26,8 @@ _KEPT_REPORTS = 1000
 
 @dataclass
 class Frames:
+    _segments: Segments
+    _volumes: Volumes
     _catalog: Catalog
     _fleet: Fleet
     _leasing: Leasing
@@ -48,7 +55,12 @@ class Frames:
         scan.last_frame.heard_at = self._clocks.own_at(self._unix_s())
         if scan.header.phase == "stalled":
             self._catalog.change_phase(scan, "active")
-        if not scan.unsaved:
+        if series := self._catalog.series_of(scan.id):
+            series.silent_since_s, series.last_frame.heard_at = scan.silent_since_s, scan.last_frame.heard_at
+            if isinstance(scan, Segment):
+                self._segments.changed(series, scan)
+            self._volumes.frames_came(series, scan.unsaved.first_projection)
+        elif not scan.unsaved:
             self._leasing.wake_holders(scan)
             self._leasing.grant_search(scan)
 
@@ -61,16 +73,25 @@ class Frames:
 
     def scan_loaded(self, scan: Scan) -> None:
         """It may have got more frames while it was read."""
-        for saved in [saved for saved in self._before_loading if saved.scan_id == scan.id]:
+        for saved in [saved for saved in self._before_loading if scan.id in (saved.scan_id, outer_id(saved.scan_id))]:
             self._before_loading.remove(saved)
             self.reported(saved)
 
     def reported(self, saved: SavedFrames) -> None:
-        if not (scan := self._catalog.in_memory(saved.scan_id)):
-            self.to_load.add(saved.scan_id)
+        if not (scan := self._in_memory(saved.scan_id)):
             self._before_loading.append(saved)
         elif saved.at:
             scan.last_frame.not_before(saved.at)
             self.seen(scan, saved.records)
         elif any(slot in scan.unsaved for slot in saved.records):  # Only the ledger says when they were saved.
             self.to_load.add(scan.id)
+
+    def _in_memory(self, scan_id: str) -> Scan | None:
+        """If it is not, it is asked for. A segment needs its series too."""
+        if not (scan := self._catalog.in_memory(outer_id(scan_id))):
+            self.to_load.add(outer_id(scan_id))
+        if not isinstance(scan, Series) or scan.id == scan_id:
+            return scan
+        if scan.has_segment(scan_id):
+            return self._segments.in_memory(scan, *kind_and_number(scan_id))
+        return self._segments.begin_if_new(scan, scan_id)

@@ -74,7 +74,7 @@ class Indexes:
 
     @property
     def archived(self) -> int:
-        return self.listed("list") - self.listed("stored")
+        return self.listed("list") + self.listed("segments") - self.listed("stored")
 
     def pages(self, name: ListName, group: str | None) -> list[tuple[int, int]]:
         """Each page of a list with how many scans it has, the newest first."""
@@ -104,12 +104,15 @@ def _keys(name: str, header: Header) -> dict[str, bytes]:
 def _lists(header: Header) -> list[ListName]:
     if header.phase == "deleted":
         return []
-    return ["list", "stored"] if header.on_stores else ["list"] if header.archived_twice else ["list", "once"]
+    own: ListName = "segments" if is_inner(header.id) else "list"
+    return [own, "stored"] if header.on_stores else [own] if header.archived_twice else [own, "once"]
 
 
 def _count(totals: Totals, header: Header, sign: int) -> None:
-    _add(totals.phases, header.phase, sign)
-    if header.phase != "deleted":
+    """A series counts for its segments."""
+    if is_own := not is_inner(header.id):
+        _add(totals.phases, header.phase, sign)
+    if is_own and header.phase != "deleted":
         totals.size_bytes += sign * round(header.size_bytes)
         totals.reserved_bytes += sign * header.reserved_bytes
     for listed in _lists(header):

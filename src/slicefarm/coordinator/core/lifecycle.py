@@ -1,5 +1,6 @@
 """How an accepted scan gets its centre, stalls and ends."""
 
+import math
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -13,6 +14,10 @@ from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segments import Segments
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -29,6 +34,8 @@ _BUSY_STORES_FACTOR = 4
 
 @dataclass
 class Lifecycle:
+    _segments: Segments
+    _volumes: Volumes
     _config: ClusterConfig
     _catalog: Catalog
     _fleet: Fleet
@@ -46,16 +53,54 @@ class Lifecycle:
     def look_after(self, scan: Scan) -> None:
         now_s, silence_s = self._fleet.now_s, max(self._config.stall_after_s, 3 / scan.settings.fps)
         silence_s *= _BUSY_STORES_FACTOR if self._fleet.meters.stores_are_busy else 1
-        if scan.unsaved and now_s - scan.silent_since_s > silence_s:
+        if isinstance(scan, Series) and self._look_after_series(scan, silence_s):
+            pass
+        elif scan.unsaved and now_s - scan.silent_since_s > silence_s:
             self._catalog.change_phase(scan, "stalled")
             self.release(scan)
         elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
             self._fail(scan, scan.failures.verdict)
         elif scan.blocked and (loss := self._losses.loss_to(scan)):
             self._fail(scan, loss)
-        scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
-        scan.previews.time_passed(now_s)
+        scan.time_passed(now_s)
         self._adopt_new_engine(scan)
+
+    def _look_after_series(self, series: Series, silence_s: float) -> bool:
+        """Returns whether it has ended, or has volumes to finish. It cannot stall then."""
+        source, course = series.source, series.course
+        if course.end is None and not (series.origin or course.projections.done < course.projections.limit):
+            self._segments.end_at(series, course.projections.limit)
+        elif course.end is None and source and (source.course.end is not None or source.is_wound_up):
+            self._segments.end_at(series, source.course.end or source.course.projections.stop)
+        self._volumes.look_after(series)
+        self._segments.rest(series, silence_s)
+        if self._volumes.has_work(series) or self._complete_if_whole(series):
+            return True
+        if source and source.is_wound_up and series.id not in self._catalog.unsettled_reruns:
+            lack = f"{series.volumes_left:,} of its volumes need frames that {source.name!r} never got."
+            series.failures.verdict = series.failures.verdict or lack
+        elif source:
+            self._tails.awaits_its_source(series)
+        return False
+
+    def _complete_if_whole(self, series: Series) -> bool:
+        is_whole = not (series.unsaved or series.volumes_left) and bool(series.origin or series.course.end is not None)
+        if is_whole and not series.header.ended and not any(each.partial for each in series.tallies):
+            self._tails.about_to_complete(series)
+            self._catalog.change_phase(series, "complete")
+            self.release(series)
+        return series.header.ended
+
+    def slices_published(self, scan: Scan) -> None:
+        if isinstance(scan, Volume) and isinstance(series := scan.series, Series) and scan.home:
+            self._segments.changed(series, scan.home)
+            if scan.header.ended:
+                self._volumes.close(series, scan)
+                self._changed.update([scan.id, series.latest_topic])
+                self._volumes.open_more(series)
+                self._complete_if_whole(series)
+        elif scan.header.ended:
+            self.release(scan)
 
     def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
         """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
@@ -72,6 +117,8 @@ class Lifecycle:
     def search_settled(self, scan: Scan) -> None:
         """Whatever `search_ended` recorded is in the ledger."""
         scan.use_found_center()
+        if isinstance(scan, Series):
+            self._volumes.series_changed(scan)
         self._leasing.wake_holders(scan)
 
     def scan_cancelled(self, scan: Scan) -> None:
@@ -103,6 +150,10 @@ class Lifecycle:
     def release(self, scan: Scan) -> None:
         """The scan is no longer active."""
         self._leasing.revoke(scan)
+        if isinstance(scan, Series):
+            self._volumes.series_changed(scan)
+            self._changed.add(scan.latest_topic)
+            self._segments.rest(scan, 0 if scan.header.phase == "stalled" else math.inf)
         self._fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
         for source in scan.sources:
             self._audits.add(source.id)  # Its values may leave the ledger again.
@@ -119,7 +170,7 @@ class Lifecycle:
         if scan.header.ended or not self._staffing.lacks_workers(scan):
             return
         sweep = scan.origin.asked.sweep if scan.origin else None
-        if not scan.publications or keeps_bytes(scan.header.engine, scan.settings, sweep):
+        if not scan.final_slices or keeps_bytes(scan.header.engine, scan.settings, sweep):
             self._catalog.change_header(scan, engine=self._engine)
         else:
             other = f"Its first slices were made by the engine {scan.header.engine}, and {self._engine} makes others."

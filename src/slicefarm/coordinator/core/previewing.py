@@ -32,7 +32,7 @@ class Previewing:
         leases, coming = self._fleet.leases_by_scan()[scan.id] if rows else [], []
         helpers = (
             list(self._fleet.workers_in_use())
-            if rows and scan.can_be_sketched and scan.id in self._catalog.open
+            if rows and scan.can_be_sketched and scan.id in self._catalog.leasable
             else []
         )
         for row in rows:
@@ -50,6 +50,6 @@ class Previewing:
         scan.previews.stand_ins = stand_ins
 
     def preview_stored(self, preview: Preview) -> None:
-        if scan := self._catalog.open.get(preview.scan_id):
+        if scan := self._catalog.leasable.get(preview.scan_id):
             scan.previews.stored(preview, self._fleet.now_s)
             self._changed.add((scan.id, preview.row))

@@ -17,6 +17,7 @@ from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.model.messages.work import Result
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
+from slicefarm.model.segments import outer_id
 
 _READER_RETURNS_S = 1.0
 
@@ -80,9 +81,8 @@ class Publishing:
             self._fleet.meters.records.count(slices=published)
             scan.failures.deaths.slice_published()
             if not all(map(self._keeps_copies, holders)):
-                self._audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of these.
-            if scan.header.ended:
-                self._lifecycle.release(scan)
+                self._audits.add(scan.home_id, repair=True)  # The audit after its loss did not know of these.
+            self._lifecycle.slices_published(scan)
 
     def _turn_down(self, scan: Scan, result: Result) -> None:
         if self._restoring.took(scan, result):
@@ -91,12 +91,12 @@ class Publishing:
             self._counters["duplicate_results"] += 1
             if first.digest != result.record.digest:
                 self._slices_differed(scan, result)
-        elif not scan.header.ended:
+        elif not scan.header.ended and (scan.inputs or not scan.placing):  # A volume may not be open just now.
             self._counters["mismatched_results"] += 1
             self.set_aside(result.boot, f"the wrong {result}")
 
     def row_checked(self, scan_id: str, check: RowCheck) -> None:
-        if scan := self._catalog.open.get(scan_id):
+        if scan := self._catalog.open.get(outer_id(scan_id)):
             self._catalog.record_check(scan, check)
 
     def reader_waits(self, scan: Scan, row: int, wait_s: float) -> None:

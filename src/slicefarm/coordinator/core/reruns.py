@@ -6,6 +6,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
@@ -38,6 +39,10 @@ def plan_rerun(
     changes = undone_in_reruns(source.header) | given(asked)
     changes["metadata"] = joined(settings.metadata, asked.metadata)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
+    if isinstance(source, Series):
+        changes, missing = changes | _other_windows(source, asked), {}
+    elif asked.windows:
+        raise invalid(f"{source.name!r} is no series, so it has no windows. Use pick_projections or turn.")
     if asked.angles_deg is not None:
         if len(asked.angles_deg) != settings.angles:
             raise invalid(f"There are {len(asked.angles_deg):,} angles for the {settings.angles:,} projections.")
@@ -47,7 +52,13 @@ def plan_rerun(
         missing = {kind: some for kind, some in missing.items() if kind == "projections"}
     if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
         changes[sweep.name] = sweep.values[0]
-    settings = skipping_blanks(requested := settings.changed(changes), blanks)
+    settings = skipping_blanks(requested := settings.changed(changes), () if settings.is_series else blanks)
+    if (
+        isinstance(source, Series)
+        and (end := source.course.end) is not None
+        and not settings.windowing.within(end).count
+    ):
+        raise invalid(f"{source.name!r} has {end:,} projections, which is too few for one such window.")
     if missing:
         _require_lost_for_good(source, asked)
         if more := _blanks_brought_together(settings, missing, blanks):
@@ -76,6 +87,13 @@ def plan_rerun(
         before_sweep=kept if kept and _tries_centers(asked) else UNSET,
     )
     return settings, origin
+
+
+def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
+    """A sweep is of one volume, unless it says otherwise."""
+    if asked.incomplete or asked.angles_deg is not None:
+        raise invalid(f"{source.name!r} is a series, so its re-runs take neither incomplete nor angles_deg.")
+    return ({"volumes": 1} if asked.sweep else {}) | asked.windows
 
 
 def keeps_center(earlier: Scan, later: Rerun) -> bool:

@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.parts import Parts
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.model.messages.work import Progress, Task
+from slicefarm.model.messages.workers import Placing
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
@@ -22,6 +23,9 @@ _DISORDER_S = 2.0
 
 
 class Scan(ScanRecords):
+    placing: Placing | None = None
+    """If it is a volume of a series."""
+
     def __init__(
         self,
         name: str,
@@ -98,6 +102,10 @@ class Scan(ScanRecords):
         overtaking = settings.frames - len(self.unsaved) - references - settings.fps * _DISORDER_S
         flats_last = (settings.flats_last and not late) or overtaking > 0
         return self.awaits_center or (flats_last and self.unsaved.first_position < references)
+
+    def time_passed(self, now_s: float) -> None:
+        self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}
+        self.previews.time_passed(now_s)
 
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)

@@ -3,7 +3,7 @@
 import logging
 import secrets
 from collections.abc import Collection, Mapping
-from typing import Self
+from typing import Any, Self
 
 from msgspec.structs import replace
 
@@ -56,7 +56,9 @@ class ScanRecords:
         self.records: dict[str, Record] = {}
         self.compacted = False
         """These very records are in its manifest."""
-        self.unsaved = Unsaved(settings, has_frames=not origin)
+        self.unsaved = Unsaved({} if origin else {k: range(settings.count(k)) for k in FRAME_KINDS}, settings.frames)
+        self.moves = 0
+        """How often a record has got other holders."""
         self.feed: list[tuple[int, Record]] = []
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
         self.feed_id = secrets.token_hex(8)
@@ -91,6 +93,50 @@ class ScanRecords:
     @property
     def group(self) -> str:
         return group_of(self.name)
+
+    @property
+    def course(self) -> Any:
+        """What else the ledger keeps of a series or a segment."""
+        return None
+
+    @property
+    def home_id(self) -> str:
+        """Its slices are stored under this id, and known to upkeep by the `home_name`."""
+        return self.id
+
+    @property
+    def home_name(self) -> str:
+        return self.name
+
+    def stored_as(self, place: str) -> tuple[str, str]:
+        """The id and the slot under which stores keep one of its slots."""
+        return self.id, place
+
+    @property
+    def most_records(self) -> int:
+        return self._settings.frames + self._settings.slices
+
+    @property
+    def saved_frames(self) -> int:
+        return self._settings.frames - len(self.unsaved)
+
+    @property
+    def final_slices(self) -> int:
+        return len(self.publications)
+
+    @property
+    def volumes_left(self) -> int:
+        """Those that are not final."""
+        return int(bool(self.unpublished))
+
+    @property
+    def volumes_due(self) -> int:
+        """About how many of those have all their frames."""
+        return 0 if self.unsaved else self.volumes_left
+
+    @property
+    def may_have_unseen_frames(self) -> bool:
+        return bool(self.unsaved) and not self.compacted
 
     @property
     def size_bytes(self) -> float:
@@ -163,17 +209,23 @@ class ScanRecords:
         if position is None and not known:
             record = record.counted_in(self._tally)
         self.records[place], self.compacted = record, False
+        self.moves += known
         if position is not None:
             self.feed.append((position, record))
-            if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
+            if not known and record.digest == blank_digest(
+                (self.origin or self.declared).rows, self.declared.row_bytes
+            ):
                 self.blanks.add(position)
             self.unsaved.strike(position)
             if not known and not self.unsaved:
-                self.inputs = inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
+                self.inputs = self._inputs()
         elif not known:
             row = int(place.removeprefix("slices/"))
             self.unpublished.remove(row)
             self.publications.append(Publication(record.seq, row, record.digest))
+
+    def _inputs(self) -> str | None:
+        return inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
 
     def agrees_with(self, other: Self) -> bool:
         """Whether two histories of one scan have the same bytes and centre, wherever both have any."""
@@ -274,9 +326,9 @@ class ScanRecords:
             state=self.state,
             rows=settings.slices,
             columns=settings.columns,
-            final_slices=len(self.publications),
+            final_slices=self.final_slices,
             frames=settings.frames,
-            saved_frames=settings.frames - len(self.unsaved),
+            saved_frames=self.saved_frames,
             missing_frames=self.missing_frames() if listing_frames and self.header.phase != "active" else {},
             name=self.name,
             accepted_at=self.header.accepted_at,

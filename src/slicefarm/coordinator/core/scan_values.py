@@ -7,6 +7,9 @@ import msgspec
 
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.tally import Course
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
     upgraded_settings,
@@ -20,6 +23,7 @@ from slicefarm.model.records import (
 )
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.segments import is_inner
 
 T = TypeVar("T")
 
@@ -33,9 +37,14 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
         settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
         search = decoded(values.get(keys.search), CenterSearch)
         settings = upgraded_settings(header, settings, search)
-        scan = Scan(
-            name, header, settings, RecordSet(header.id).records_in(values), decoded(values.get(keys.origin), Origin)
-        )
+        known = name, header, settings, RecordSet(header.id).records_in(values)
+        origin = decoded(values.get(keys.origin), Origin)
+        if is_inner(header.id):
+            scan: Scan = Segment(*known, range(*msgspec.msgpack.decode(values[keys.course])))
+        elif header.is_series:
+            scan = Series(*known, origin, msgspec.msgpack.decode(values[keys.course], type=Course))
+        else:
+            scan = Scan(*known, origin)
         scan.compacted = header.ended and header.summary is not None
         if not header.ended or header.tail_from is not None:
             scan.last_frame.not_before(
@@ -56,7 +65,9 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
 
 def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
     """The rescue of a damaged ledger leaves values out. Without its records, all of a scan's blobs would be orphans."""
-    lacks_center = scan.publications and scan.declared.center is None and not (has_search or scan.origin)
+    lacks_center = (
+        scan.final_slices and not is_inner(scan.id) and scan.declared.center is None and not (has_search or scan.origin)
+    )
     if (scan.compacted and (not has_records or lacks_center)) or (scan.header.rerun_of and not scan.origin):
         raise LookupError("Some of them are missing.")
 
@@ -82,6 +93,7 @@ def description(scan: Scan) -> dict[str, bytes]:
         keys.origin: scan.origin,
         keys.search: scan.search,
         keys.checks: scan.checks.stored,
+        keys.course: scan.course,
     }
     return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part}
 

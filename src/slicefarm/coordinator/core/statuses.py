@@ -10,10 +10,12 @@ from slicefarm.coordinator.core.leases import blockage
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.publishing import why_put_off
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.records import Header
+from slicefarm.model.segments import outer_id
 
 
 @dataclass
@@ -26,15 +28,13 @@ class Statuses:
 
     def of(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
         status = self._losses.shown_in(scan.status(listing_frames))
-        if scan.id in self._upkeep.archive_troubles:
-            return self._with_archive_trouble(status, scan.id)
         if scan.header.phase != "active":
-            return status
+            return self._with_archive_trouble(status, scan.id)
         if self._staffing.admitting and (lack := self._staffing.lack_of_workers(scan)):
             return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
         if holders := next((on for row, on in scan.put_off.items() if row in scan.unpublished), None):
             return replace(status, warnings=[why_put_off(holders), *status.warnings])
-        if scan.blocked:
+        if scan.blocked or (isinstance(scan, Series) and any(each.blocked for each in scan.open.values())):
             return replace(status, warnings=[blockage.WARNING, *status.warnings])
         return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
 
@@ -45,5 +45,9 @@ class Statuses:
         return self._with_archive_trouble(self._losses.shown_in(header.summary), header.id)
 
     def _with_archive_trouble(self, status: ScanStatus, scan_id: str) -> ScanStatus:
-        trouble = self._upkeep.archive_troubles.get(scan_id)
+        """A series is archived once its segments are."""
+        status = replace(status, archive="asked") if scan_id in self._catalog.errands else status
+        trouble = next(
+            (text for each, text in self._upkeep.archive_troubles.items() if outer_id(each) == scan_id), None
+        )
         return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings]) if trouble else status

@@ -58,6 +58,11 @@ class Tails:
         if not scan.unsaved:
             scan.header = replace(scan.header, tail_from=now)
 
+    def awaits_its_source(self, rerun: Scan) -> None:
+        """It has done all that a running series has frames for, so its tail has not begun."""
+        rerun.last_frame.heard_at = now = self._clocks.at(self._now_s())
+        rerun.last_frame.not_before(now)
+
     def about_to_complete(self, scan: Scan) -> None:
         least_s, _ = scan.last_frame.ago_s(self._clocks, self._now_s())
         scan.header = replace(scan.header, tail_from=self._start(scan) or {}, least_tail_s=round(least_s, 2))

@@ -236,6 +236,8 @@ class Auditor:
             self._complaints.add("The archive has a scan, but cannot be brought to agree with the ledger", scan.name)
             archived = None
         source, lender = await self._term.sources_of(scan) if lost or unfound else (scan, None)
+        if (volumes := await self._term.series.to_recompute(scan, lost + unfound)) is None:
+            source = None
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
         if not self._farm.catalog.sealed <= draining:
@@ -258,7 +260,7 @@ class Auditor:
         if repairs.whole:
             found.kept = {s: listed.sound.difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
         self._note_layout(scan, began, repairs, found.kept)
-        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender, unfound)
+        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender, unfound, volumes or {})
         self._term.act()
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()

@@ -9,6 +9,7 @@ from typing import NoReturn
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.layouts import has_layout
+from slicefarm.coordinator.core.upkeep.planner import unknown_among
 from slicefarm.coordinator.core.upkeep.repair import holders_lacking
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import ENDED_PREFIX, Header, ListName
@@ -87,11 +88,11 @@ class Surveyor:
 
     async def _survey(self, was_due: bool) -> None:
         catalog, page = self._farm.catalog, dict[str, Header]()
-        doubted = {scan.name for scan in catalog.active()}
+        doubted = {scan.name for scan in catalog.running.values()}
         if was_due:
             await self._term.settle()  # The lists have every accepted scan then.
         async for name, header in self._term.history.newest_first():
-            if header.id in catalog.open:  # An active one is missing there if it cannot be loaded.
+            if header.id in catalog.running:  # An active one is missing there if it cannot be loaded.
                 doubted.add(name)
             else:
                 page[name] = header
@@ -128,7 +129,7 @@ class Surveyor:
     async def look_at_running_scans(self) -> None:
         """They change all the time, so no layout can stand for them. A store that fails is asked only once."""
         silent = set[str]()
-        for scan in self._farm.catalog.active():
+        for scan in list(self._farm.catalog.running.values()):
             if scan.records and not self._farm.audits.is_pending(scan.id):
                 with self._complaints.noting("Cannot check a running scan's copies", Exception):
                     records = scan.records.copy()
@@ -146,7 +147,9 @@ class Surveyor:
 
     async def look_at_folders(self) -> None:
         folders, _ = await self._broadcast.ask("list its scans", self._stores.list_scans)
-        self._planner.stores_listed(folders, await self._term.history.named(set[str]().union(*folders.values())))
+        headers = await self._term.history.named(ids := set[str]().union(*folders.values()))
+        ids -= await self._term.series.claim_folders(unknown_among(ids, headers))
+        self._planner.stores_listed({store: ids.intersection(some) for store, some in folders.items()}, headers)
 
     async def look_at_archive(self) -> None:
         names = await self._stores.list_archive(self._term.running_tier()[0])

@@ -10,7 +10,7 @@ from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Progress, Task
 from slicefarm.model.recipe import SOFTWARE, Origin
 from slicefarm.model.records import Record
-from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings, slot
 from slicefarm.model.speed import Speed
 from slicefarm.model.versions import KNOWN
 
@@ -113,6 +113,20 @@ class StandIns(msgspec.Struct, frozen=True):
     references: dict[FrameKind, Lent]
 
 
+class Placing(msgspec.Struct, frozen=True, array_like=True):
+    """Where the stores keep a volume of a series."""
+
+    frames_of: str
+    """The id of the series that has its frames."""
+    first_projection: int
+    home_id: str
+    """Of the segment that has its slices."""
+    first_slice: int
+
+    def slice_slot(self, row: int) -> str:
+        return slot("slices", self.first_slice + row)
+
+
 class ScanNews(msgspec.Struct, frozen=True):
     scan_id: str
     settings: ScanSettings | None
@@ -125,7 +139,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     to_preview: list[tuple[int, int]]
     """Rows of the worker's own tasks, and previews of rows that nobody holds. Each has the most pixels a side."""
     origin: Origin | None = None
-    """Sent with the settings."""
+    placing: Placing | None = None
+    """Both are sent with the settings."""
     center: float | None = None
     """None until it is found and in the ledger, if the settings have none."""
     centers_by_value: tuple[float, ...] = ()

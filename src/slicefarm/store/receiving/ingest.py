@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
-from collections import OrderedDict
-from collections.abc import Mapping, Sequence
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +23,7 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.segments import frame_home, outer_name, segment_name
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan, require_still_in_force
@@ -29,6 +31,7 @@ from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
 from slicefarm.store.receiving.gate import Gate, Turn
 from slicefarm.store.receiving.urgency import Timetable, Urgency
+from slicefarm.store.saving.commits import Saved
 from slicefarm.store.saving.saver import Saver
 from slicefarm.store.threads import Threads
 
@@ -98,16 +101,17 @@ class Ingest:
             if request.transport.is_closing():  # Its sender gave up waiting, and sends it elsewhere.
                 raise ConnectionResetError
             if header.ended:
-                _compare(name, slots, digests, await self._records(name, slots))
+                _compare(name, slots, digests, *await self._records(name, slots))
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = self._gate.patience_s(turn.group) == math.inf
-            saved = await self._saver.save(header.id, frames, in_service.close if is_patient else frames.clear)
-        if not saved.scan_is_open:
+            saved = await self._save_at_home(header, frames, in_service.close if is_patient else frames.clear)
+        records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
+        if phase not in ("active", "stalled"):
             self._scans.pop(name, None)
-        _compare(name, slots, digests, saved.records if saved.scan_is_open else await self._records(name, slots))
+        _compare(name, slots, digests, records, phase)
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return json_response(answer, 201 if saved.claim(slots) else 200)
 
@@ -126,9 +130,34 @@ class Ingest:
             return layout.packed(slots, body)
         return await self._packers.run(lambda: layout.packed(slots, body))
 
-    async def _records(self, name: str, slots: list[str]) -> Mapping[str, Record]:
-        header, values = await self._read(name, slots)
-        return RecordSet(header.id).records_in(values)
+    async def _save_at_home(self, header: Header, frames: list[Frame], written: Callable[[], object]) -> Saved:
+        """A series' projections go to their segments."""
+        by_home = defaultdict[str, list[Frame]](list)
+        for frame in frames if header.is_series else ():
+            by_home[frame_home(header.id, frame.slot)].append(frame)
+        if len(by_home) < 2:
+            home = by_home.popitem()[0] if by_home else header.id
+            return await self._saver.save(home, frames, written)
+        each = await asyncio.gather(*itertools.starmap(self._saver.save, by_home.items()))
+        parts = [saved.part([frame.slot for frame in frames]) for saved in each]
+        records = {slot: record for part in parts for slot, record in part.records.items()}
+        return Saved(records, set[str]().union(*(part.created for part in parts)), all(it.scan_is_open for it in each))
+
+    async def _records(self, name: str, slots: list[str]) -> tuple[Mapping[str, Record], str]:
+        """With the scan's phase."""
+        try:
+            header, values = await self._read(name, slots)
+        except Problem:
+            self._scans.pop(name, None)
+            raise
+        records = RecordSet(header.id).records_in(values, only={*slots})
+        for home in {frame_home(header.id, slot) for slot in slots if header.is_series} - {header.id}:
+            key = HEADERS_PREFIX + (segment := segment_name(name, home))
+            values = (await self._ledger.transact(read=[key, *RecordSet(home).keys_of_frames(slots)])).values
+            if key in values:  # Until a leader has heard of the segment, it has only blocks.
+                _, values = await self._read(segment, slots)
+            records |= RecordSet(home).records_in(values, only={*slots})
+        return records, header.phase
 
     async def _meet(self, name: str) -> _Scan:
         """A scan's first frames come in hundreds, and share one look at its settings.
@@ -172,7 +201,7 @@ class Ingest:
         records = [keys.manifest, *RecordSet(scan_id).keys_of_frames(slots)] if slots else []
         found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
         if (header := decode_header(found[key])).phase == "deleted":
-            raise deleted_scan(name)
+            raise deleted_scan(outer_name(name))
         try:
             return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found
         except Problem:
@@ -181,8 +210,10 @@ class Ingest:
         return await self._read(name, slots)  # It was deleted or archived meanwhile, or has a new manifest.
 
 
-def _compare(name: str, slots: list[str], digests: list[str], records: Mapping[str, Record]) -> None:
+def _compare(name: str, slots: list[str], digests: list[str], records: Mapping[str, Record], phase: str) -> None:
     for slot, digest in zip(slots, digests, strict=True):
+        if slot not in records and phase != "cancelled":
+            raise Problem(409, "finished", f"The series {name!r} has been finished, and ends before {slot}.")
         if slot not in records:
             raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
         if records[slot].digest != digest:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from slicefarm.blobs.protocol import Priority
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.segments import outer_id
 
 LAST = sys.maxsize
 _AHEAD_BY_S = 1.0
@@ -24,7 +25,7 @@ class Urgency:
 
     def is_listed(self, scan_id: str) -> bool:
         """Whether the leader last named it among the active scans."""
-        return scan_id in self._listed
+        return outer_id(scan_id) in self._listed
 
     def meet(self, scan_id: str, order: int) -> None:
         self._orders[scan_id] = order
@@ -33,6 +34,7 @@ class Urgency:
 
     def rank(self, scan_id: str) -> int:
         """Lower goes first."""
+        scan_id = outer_id(scan_id)
         if (rank := self._listed.get(scan_id)) is not None:
             return rank
         return len(self._listed) + self._orders[scan_id] if scan_id in self._orders else LAST

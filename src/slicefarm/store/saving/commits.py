@@ -17,6 +17,7 @@ from slicefarm.model.blocks import Entries
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
+from slicefarm.model.segments import Door, is_inner, outer_id, whole_key
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.drains import names_in
 
@@ -27,19 +28,24 @@ class Commit(msgspec.Struct, frozen=True):
     scan_id: str
     records: dict[str, Record]
 
+    def through(self, door: Door) -> dict[str, Record]:
+        return self.records if door.end is None else {s: it for s, it in self.records.items() if door.admits(s)}
+
     def names_any(self, stores: Set[str]) -> bool:
         return bool(stores) and not all(stores.isdisjoint(record.holders) for record in self.records.values())
 
 
 class Saved(msgspec.Struct, frozen=True):
     records: dict[str, Record]
-    """The slots' lasting records. None are given once the scan is not open."""
+    """The slots' lasting records. None are given once the scan is not open, or for projections after its end."""
     created: set[str]
     scan_is_open: bool = True
 
     def part(self, slots: Collection[str]) -> "Saved":
         """Takes those slots' claims with it."""
-        part = Saved({slot: self.records[slot] for slot in slots}, self.created.intersection(slots))
+        part = Saved(
+            {slot: self.records[slot] for slot in slots if slot in self.records}, self.created.intersection(slots)
+        )
         self.claim(slots)
         return part
 
@@ -54,6 +60,8 @@ class Committer:
     def __init__(self, ledger: Ledger, outbox: Outbox) -> None:
         self._ledger, self._outbox = ledger, outbox
         self._sealed: dict[str, bytes | None] = {SEALED_KEY: None}
+        self._ends: dict[str, bytes] = {}
+        """The doors of finished series, as they were last read."""
         self._batcher = Batcher(self._commit_all)
         self.commit, self.run = self._batcher.submit, self._batcher.run
 
@@ -66,14 +74,22 @@ class Committer:
 
     async def _commit_together(self, commits: list[Commit]) -> list[Saved | Problem]:
         """It takes every scan to be open, and the seals to be as they were. Only if that is wrong does it read."""
-        states: dict[str, bytes | None] = dict.fromkeys((commit.scan_id for commit in commits), OPEN)
+        door_keys = {commit.scan_id: ScanKeys(outer_id(commit.scan_id)).open for commit in commits}
+        whole_keys = {scan_id: whole_key(scan_id) for scan_id in door_keys if is_inner(scan_id)}
+        known: dict[str, bytes | None] = {key: self._ends.get(key, OPEN) for key in door_keys.values()}
+        known |= dict.fromkeys(whole_keys.values())
         while True:
             sealed = names_in(self._sealed, SEALED_KEY)
-            offered = {scan_id: dict[str, Record]() for scan_id, state in states.items() if state == OPEN}
+            states = {
+                each: None if known.get(whole_keys.get(each, "")) else known[key] for each, key in door_keys.items()
+            }
+            doors = {scan_id: door for scan_id, state in states.items() if (door := Door.decode(state))}
+            offered = {scan_id: dict[str, Record]() for scan_id in doors}
             for commit in reversed(commits):  # Of those that share a slot, the first is offered.
                 if commit.scan_id in offered and not commit.names_any(sealed):
-                    offered[commit.scan_id] |= commit.records
-            expect = self._sealed | {ScanKeys(scan_id).open: OPEN for scan_id in offered}
+                    offered[commit.scan_id] |= commit.through(doors[commit.scan_id])
+            keys = [key for scan_id in offered for key in (door_keys[scan_id], whole_keys.get(scan_id)) if key]
+            expect = self._sealed | {key: known[key] for key in keys}
             entries = dict[str, Entries]()
             for scan_id, records in offered.items():
                 entries |= RecordSet(scan_id).entries_of(records)
@@ -84,13 +100,16 @@ class Committer:
                 break
             values = (await self._ledger.transact(read=list(expect))).values
             self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}
-            states |= {scan_id: values.get(ScanKeys(scan_id).open) for scan_id in offered}
+            known |= {key: values.get(key) for key in keys}
+            self._ends = {key: value for key, value in values.items() if value.startswith(OPEN + b" ")}
         saved = {scan_id: self._announce(scan_id, records, taken) for scan_id, records in offered.items()}
 
         def outcome(commit: Commit) -> Saved | Problem:
             if commit.names_any(sealed):
                 return unavailable("A store that took the frame has been drained meanwhile. Send it again.")
-            if commit.scan_id in saved:
+            if door := doors.get(commit.scan_id):
+                if not door.is_final and len(commit.through(door)) < len(commit.records):
+                    return unavailable("The series may be about to end before this frame. Send it again.")
                 return saved[commit.scan_id].part(commit.records)
             if states[commit.scan_id]:
                 return unavailable("A coordinator has yet to upgrade this scan's records. Send the frame again.")

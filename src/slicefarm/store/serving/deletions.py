@@ -13,6 +13,7 @@ import msgspec
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX
+from slicefarm.model.segments import outer_id
 
 _KEYS_A_READ = 64
 _REMEMBERED_NAMES = 4096
@@ -33,6 +34,7 @@ class Deletions:
 
     async def require_kept(self, scan_id: str) -> None:
         """Raises a 410 if the scan is deleted, a 404 if the ledger has lost it, and a 503 if that cannot be known."""
+        scan_id = outer_id(scan_id)
         name = self._names.get(scan_id) or (await self._read(NAMES_PREFIX + scan_id)).decode()
         value = await self._read(HEADERS_PREFIX + name) if name else b""
         if not value or (header := msgspec.msgpack.decode(value, type=_Standing)).id != scan_id:

@@ -1,6 +1,6 @@
 """Every public request: what it takes, what it answers, and how it can be refused."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -12,6 +12,7 @@ from slicefarm.model.api import (
     MAX_LISTED_SCANS,
     Accepted,
     ClusterStatus,
+    Finish,
     Overview,
     PartLinks,
     Publications,
@@ -90,6 +91,7 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "kind": (FrameKind, "The kind of frame"),
     "index": (_Natural, "Counted from 0 in each kind"),
     "row": (_Natural, "Counted from 0"),
+    "volume": (Annotated[str, Meta(pattern="^([0-9]+|latest)$")], "Counted from 0. `latest` is the highest final one"),
     "content": (Literal["slices", "projections", "flats", "darks"], "Slices, or a kind of frame"),
     "numbers": (Annotated[str, Meta(pattern="^[0-9]+(,[0-9]+)*$")], "Rows or indexes, with commas between them"),
     "node": (str, "The name of a worker or store"),
@@ -111,7 +113,7 @@ ERRORS = {
     404: "not_found unknown_scan unknown_node unknown_token",
     405: "method_not_allowed",
     409: "conflict not_final no_preview not_saved cancelled frames_missing in_use not_ended no_archive "
-    "not_now not_drained",
+    "finished not_now not_drained",
     410: "deleted events_missed revoked",
     413: "request_entity_too_large",
     422: "invalid offset_axis",
@@ -153,7 +155,7 @@ OPERATIONS = [
         "With `Content-Encoding: bslz4` the body is a chunk of HDF5's bitshuffle-LZ4 filter. "
         "With commas between up to 64 indexes, it holds those frames end to end, and the answer has `digests`",
         FrameSaved,
-        f"{_GONE} conflict cancelled method_not_allowed",
+        f"{_GONE} conflict cancelled finished method_not_allowed",
         body=bytes,
         creates=True,
         at=("stores",),
@@ -218,6 +220,14 @@ OPERATIONS = [
         body=Rerun,
         creates=True,
     ),
+    Operation(
+        "finish",
+        f"POST {_S}/finish",
+        "Says how many projections a series has",
+        ScanStatus,
+        f"{_GONE} conflict cancelled",
+        Finish,
+    ),
     Operation("cancel", f"POST {_S}/cancel", "Stops the work and keeps the data", ScanStatus, _GONE),
     Operation(
         "archive", f"POST {_S}/archive", "Has an ended scan archived", ScanStatus, f"{_GONE} not_ended no_archive"
@@ -273,4 +283,16 @@ OPERATIONS = [
     Operation("whoami", "GET /v1/whoami", "The token's group", Identity),
     Operation("metrics", "GET /metrics", "For the operator: Prometheus text", str, at=("coordinators", "stores")),
     Operation("describe", "GET /v1/openapi.json", "This description", dict[str, Any]),
+]
+_OF_VOLUMES = ("status", "recipe", "slice", "packed", "preview", "overview", "publications", "layers")
+OPERATIONS += [
+    replace(
+        each,
+        name=each.name.replace("get_", "get_volume_"),
+        request=each.request.replace(_S, _S + "/volumes/{volume}"),
+        summary=f"Of one volume of a series: {each.summary[0].lower()}{each.summary[1:]}",
+        errors=f"{each.errors} not_final",
+    )
+    for each in OPERATIONS
+    if each.name.removeprefix("get_") in _OF_VOLUMES
 ]

@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.errors import Problem, unavailable
@@ -43,11 +44,11 @@ class Accepting:
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
-        self._accept(Scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings, {}))
+        self._accept(new_scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings))
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
-        scan = Scan(name, Header("", "active", 0, self._engine, accepted_at=self._unix_s()), settings, {})
+        scan = new_scan(name, Header("", "active", 0, self._engine, accepted_at=self._unix_s()), settings)
         return self._admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
     def rerun_requested(
@@ -68,7 +69,7 @@ class Accepting:
         header = Header(
             new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name, flats_from=origin.lender
         )
-        scan = Scan(name, header, settings, {}, origin)
+        scan = new_scan(name, header, settings, origin)
         scan.borrow_frames(source, lender)
         self._accept(scan)
 
@@ -92,8 +93,6 @@ class Accepting:
             self._notes.add("scan_overtaken", text, scan=moved[0].name)
 
     def _admit(self, scan: Scan, dry_run: bool = False) -> Place:
-        if scan.declared.is_series or (scan.origin and scan.origin.asked.windows):
-            raise Problem(422, "invalid", "This release cannot take a series yet. Send one scan for each volume.")
         if not self._staffing.admitting:
             raise unavailable("This coordinator has just taken over.")
         stored_bytes, unix_s = self._catalog.stored_bytes(), scan.header.accepted_at or 0

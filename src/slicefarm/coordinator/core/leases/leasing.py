@@ -2,7 +2,7 @@
 
 import itertools
 import logging
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
@@ -13,10 +13,12 @@ from slicefarm.coordinator.core.leases.lateness import Lateness
 from slicefarm.coordinator.core.leases.relief import Relief, overtaken
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
+from slicefarm.coordinator.core.leases.standing import Standing
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.work import Failure, Progress, Task
 from slicefarm.model.messages.workers import WorkerReport
@@ -36,6 +38,7 @@ class Leasing:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
         self._slack, self._relief = Slack(), Relief(fleet)
+        self._standing = Standing(fleet)
         self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
     def time_passed(self, elapsed_s: float) -> None:
@@ -140,13 +143,14 @@ class Leasing:
 
     def grant(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
+        scans += [volume for volume in self._catalog.volumes.values() if not volume.awaits_center]
         for scan in (scan for scan in scans if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
                 if scan.is_cold and not scan.leased_as_cold:  # Smaller tasks let its returning start early.
                     scan.leased_as_cold = True
                     self.revoke(scan, sparing=lambda lease: lease.projections)
-        scans = [scan for scan in scans if not scan.failures.verdict]
+        scans = [scan for scan in scans if not (scan.failures.verdict or scan.header.is_series)]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
         queue = sorted(scans + stand_ins, key=self._place)
         grants = first_come(queue, self._fleet, self._containing)
@@ -165,7 +169,9 @@ class Leasing:
         for scan in queue:
             if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):
                 self.wake_holders(scan)
+        teams = defaultdict[str, list[tuple[Worker, Task]]](list)
         for grant in list(grants):
+            teams[grant.task.scan_id].append((grant.worker, grant.task))
             for task in grant.evicted:
                 self._end(grant.worker, task)
             grant.worker.leases[grant.task] = Lease(Progress(grant.task), grant.worker.report)
@@ -177,6 +183,15 @@ class Leasing:
         for scan in scans:
             with self._containing(scan):
                 self.grant_search(scan)
+                if isinstance(scan, Volume) and scan.id in teams:
+                    self._standing.scheduled(scan, teams[scan.id])
+
+    def grant_standing(self, volume: Volume) -> None:
+        """It has just been opened."""
+        volume.arrival.observe(self._fleet.now_s, len(volume.unsaved), volume.saved_projections)
+        for worker, task in self._standing.tasks_for(volume, self._catalog.leasable):
+            worker.leases[task] = Lease(Progress(task), worker.report)
+            self.wake([worker])
 
     def _place(self, scan: Scan) -> tuple[bool, bool, float]:
         leases = self._leases(scan) if scan.gives_way_to else []
@@ -184,7 +199,11 @@ class Leasing:
         return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.leasable)
 
     def grant_search(self, scan: Scan) -> None:
-        if scan.header.phase == "active" and (worker := next_searcher(scan, self._fleet)):
+        if (
+            scan.header.phase == "active"
+            and not scan.declared.is_series
+            and (worker := next_searcher(scan, self._fleet))
+        ):
             scan.searchers[worker.report.boot] = self._fleet.now_s
             self.wake([worker])
 

@@ -78,6 +78,7 @@ def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
         awaited=[row for row in scan.awaited if row in rows],
         to_preview=to_preview,
         origin=scan.origin if cursor is None else None,
+        placing=scan.placing if cursor is None else None,
         center=scan.settings.center,
         centers_by_value=scan.search.by_value if scan.search else (),
         to_search=_searches(worker, scan),

@@ -16,6 +16,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Header
+from slicefarm.model.segments import outer_name
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100
 
@@ -142,9 +143,9 @@ class Losses:
         )
 
     def shown_in(self, status: ScanStatus) -> ScanStatus:
-        if status.name not in self:
+        lost, unreachable = (_of(status, absent) for absent in (self.lost, self.unreachable))
+        if not (lost or unreachable):
             return status
-        lost, unreachable = self.lost.get(status.name), self.unreachable.get(status.name)
         alarms = ([_loss_warning(lost)] if lost else []) + ([_reach_warning(unreachable)] if unreachable else [])
         return replace(status, lost=lost, unreachable=unreachable, warnings=alarms + status.warnings)
 
@@ -158,6 +159,16 @@ class Losses:
                 lacking = f"Its {what} are those of {name!r}, and some of that scan's frames are lost or unreachable."
                 status = replace(status, warnings=[*status.warnings, lacking])
         return status
+
+
+def _of(status: ScanStatus, absent: Mapping[str, Absent]) -> Absent | None:
+    """With a series' segments."""
+    if status.volumes is None:
+        return absent.get(status.name)
+    if not (parts := [each for name, each in absent.items() if outer_name(name) == status.name]):
+        return None
+    some, note = [slot for each in parts for slot in each.some][:_SLOTS_NAMED], max(each.note for each in parts)
+    return Absent(sum(each.frames for each in parts), sum(each.slices for each in parts), some, note)
 
 
 def _absent(slots: Collection[str], note: str) -> Absent | None:

@@ -79,7 +79,7 @@ class Planner:
         if audits.surveying:
             audits.awaits_a_store = False
             self._balancing.stores_changed()
-            for scan in self._catalog.active():
+            for scan in (*self._catalog.active(), *self._catalog.segments.values()):
                 for each in (*scan.sources, scan):
                     audits.add_by_size(each.id, each.size_bytes, repair=True)
         return audits.surveying
@@ -107,7 +107,7 @@ class Planner:
 
     def running_scan_listed(self, scan: Scan, lacking: set[str], silent: Collection[str]) -> None:
         """`lacking` are the holders that did not list a sound copy of one of its records."""
-        if (lacking - self.just_stopped(silent) or scan.name in self._losses) and scan.id in self._catalog.open:
+        if (lacking - self.just_stopped(silent) or scan.name in self._losses) and scan.id in self._catalog.running:
             self._audits.add(scan.id, repair=scan.name not in self._losses)
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:

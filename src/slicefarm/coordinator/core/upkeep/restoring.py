@@ -9,7 +9,8 @@ import copy
 import math
 import sys
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -17,10 +18,12 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.messages.work import Result
+from slicefarm.model.segments import is_inner, outer_id
 
-_SCANS_AT_ONCE = 16
+SCANS_AT_ONCE = 16
 _MOST_MISMATCHES = 2
 """With the scan's own engine, the first may be one worker's fault."""
 
@@ -43,17 +46,21 @@ class Restoring:
         unreachable: Collection[str],
         lender: Scan | None = None,
         unfound: Collection[str] = (),
+        volumes: Mapping[Volume, Volume] = {},
     ) -> bool:
         """Notes what the scan lacks, and returns whether slices will be recomputed.
 
         `source` holds its frames, but for those of `lender`. It is None if either was deleted or lacks its manifest.
         Of the unreachable slices, those that are `unfound` are not waited for.
+        A segment is recomputed by way of its `volumes`, each of which comes with a twin that has its frames.
         """
         gone = [*lost, *unfound]
         rows = {int(slot.removeprefix("slices/")) for slot in gone if slot.startswith("slices/")}
         hindrance, others = "", [other for other in (source, lender) if other and other is not scan]
-        if (stand_in := self._stand_ins.get(scan.id)) and stand_in.failures.verdict:
-            self._verdicts[scan.id] = stand_in.failures.verdict
+        others += [keeper for twin in volumes.values() for keeper in twin.keepers]
+        for stand_in in self._standing_in_for(scan.id):
+            if stand_in.failures.verdict:
+                self._verdicts[scan.id] = stand_in.failures.verdict
         if not source:
             hindrance = (
                 "The slices cannot be recomputed, since the scan with their frames was deleted or is out of reach."
@@ -66,23 +73,27 @@ class Restoring:
             hindrance = f"They were made by the engine {scan.header.engine}, and now come out with other bytes. "
             hindrance += f"Re-run {source.name!r}."
         self._losses.found(scan, lost, unreachable, hindrance)
-        if not (rows and source and scan.header.ended) or hindrance or self._losses.lacks_frames(source.name):
+        twins: Mapping[Any, Scan] = volumes if is_inner(scan.id) else {scan: scan}
+        twins = {each: twin for each, twin in twins.items() if each.header.ended}
+        if not (rows and source and twins) or hindrance or self._losses.lacks_frames(source.name):
             self.stop(scan.id)
             return False
-        if stand_in:
-            self._strike(stand_in, stand_in.unpublished - rows)  # Rows are never added: a worker returns each once.
-        elif len(self._stand_ins) < _SCANS_AT_ONCE and all(each.header.phase != "deleted" for each in (scan, *others)):
-            self._start(scan, others, rows)
+        for stand_in in (begun := self._standing_in_for(scan.id)):  # Rows are never added: a worker returns each once.
+            self._strike(stand_in, stand_in.unpublished - _rows_of(stand_in, rows))
+        is_kept = all(each.header.phase != "deleted" for each in (scan, *others))
+        for original, twin in twins.items():
+            if is_kept and len(self._stand_ins) < SCANS_AT_ONCE and all(each.id != twin.id for each in begun):
+                self._start(original, twin, [] if volumes else others, _rows_of(twin, rows))
         return True
 
     def took(self, scan: Scan, result: Result) -> bool:
         """Whether this result is a recomputed slice, and so needs nothing else."""
-        if scan.id not in self._mismatches or not (published := scan.published(result.row)):
+        if scan.home_id not in self._mismatches or not (published := scan.published(result.row)):
             return False
         stand_in = self._stand_ins.get(scan.id)
         if published.digest != result.record.digest:
-            self._mismatches[scan.id] += 1 if result.engine == scan.header.engine else _MOST_MISMATCHES
-            self.stop(scan.id)
+            self._mismatches[scan.home_id] += 1 if result.engine == scan.header.engine else _MOST_MISMATCHES
+            self.stop(scan.home_id)
         elif stand_in and result.row in stand_in.unpublished:
             self._counters["recomputed_slices"] += 1
             self._strike(stand_in, {result.row})
@@ -91,26 +102,38 @@ class Restoring:
     def scan_deleted(self, scan: Scan) -> None:
         self._losses.forget(scan.name)
         for stand_in in list(self._stand_ins.values()):
-            if stand_in.id == scan.id or scan in stand_in.sources:
-                self.stop(stand_in.id)
+            if outer_id(stand_in.id) == scan.id or scan.name in (stand_in.header.rerun_of, stand_in.header.flats_from):
+                self._end(stand_in)
 
-    def _start(self, scan: Scan, sources: list[Scan], rows: set[int]) -> None:
+    def _start(self, scan: Scan, twin: Scan, sources: list[Scan], rows: set[int]) -> None:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
-        stand_in = copy.copy(scan)
+        stand_in = copy.copy(twin)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
         if sources:
             stand_in.borrow_frames(*sources)
         self._stand_ins[scan.id], self._originals[scan.id] = stand_in, scan
-        self._mismatches.setdefault(scan.id, 0)
+        self._mismatches.setdefault(scan.home_id, 0)
 
     def _strike(self, stand_in: Scan, rows: set[int]) -> None:
         stand_in.unpublished -= rows
         if not stand_in.unpublished:
-            self.stop(stand_in.id)
+            self._end(stand_in)
 
     def stop(self, scan_id: str) -> None:
-        if stand_in := self._stand_ins.pop(scan_id, None):
-            self._leasing.revoke(stand_in)
-            del self._originals[scan_id]
+        for stand_in in self._standing_in_for(scan_id):
+            self._end(stand_in)
+
+    def _standing_in_for(self, scan_id: str) -> list[Scan]:
+        return [stand_in for stand_in in self._stand_ins.values() if stand_in.home_id == scan_id]
+
+    def _end(self, stand_in: Scan) -> None:
+        del self._stand_ins[stand_in.id], self._originals[stand_in.id]
+        self._leasing.revoke(stand_in)
+
+
+def _rows_of(scan: Scan, numbers: set[int]) -> set[int]:
+    """Those that are stored under these."""
+    first = scan.placing.first_slice if scan.placing else 0
+    return {row for row in range(scan.settings.slices) if first + row in numbers}

@@ -1,0 +1,262 @@
+"""A series on a local cluster with etcd: its rates, each volume's tail, and whether memory and the ledger stay level.
+
+python -m benchmarks.series --seconds 300 --fps 3200 --kill leader
+python -m benchmarks.series --rows 500 --columns 1000 --window 300 --stride 900 --fps 1000 --batch 1 --worker-cores 4
+"""
+
+import argparse
+import asyncio
+import contextlib
+import functools
+import json
+import os
+import random
+import signal
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks.flags import chosen, flag, parser_for, run
+from benchmarks.usage import LocalNodes
+from slicefarm import engine
+from slicefarm.client import AsyncClient
+from slicefarm.client.access import load_access
+from slicefarm.client.asynchronous import scan_path, slice_digest
+from slicefarm.client.tasks import all_of
+from slicefarm.detector.children import run_in_children
+from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.api import Accepted
+from slicefarm.model.config import Capacities
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, volume_name
+from slicefarm.net.event_loop import run_loop
+from slicefarm.net.pool import Pool
+from slicefarm.sources.synthetic import SyntheticScan, as_series, synthetic_settings
+
+_NAME = "bench/series"
+_TIMED_A_SECOND, _CHECKED_ROWS, _LANES = 20, 8, 128
+_MOST_TURNS, _TURNS_BYTES = 37, 1e7
+"""The frames repeat after some turns."""
+
+
+@dataclass(frozen=True)
+class Trial:
+    rows: int = flag(8, "of a frame")
+    columns: int = flag(16, "of a frame")
+    window: int = flag(16, "projections in a volume, over half a turn")
+    stride: int = flag(16, "projections from one volume to the next")
+    fps: float = flag(3200.0, "projections a second")
+    declared_fps: float | None = flag(None, "what the series declares, if it is to outrun that", float)
+    seconds: float = flag(20.0, "of the series")
+    batch: int = flag(64, "frames in a request. With 1, the Python client packs and sends them")
+    senders: int = flag(1, "processes")
+    workers: int = flag(4, "processes")
+    worker_cores: int = flag(1, "of each")
+    stores: int = flag(3, "processes")
+    kill: str | None = flag(None, "worker, store or leader: it is killed after a third of the series", str)
+    checked: int = flag(20, "volumes whose digests are compared with the engine's own")
+    stated: bool = flag(False, "state ample capacities, in place of measuring them")
+    data_in: Path = flag(Path("/dev/shm"), "where the cluster keeps its data", Path)
+
+    @functools.cached_property
+    def settings(self) -> ScanSettings:
+        one = synthetic_settings(
+            self.rows, self.columns, self.window, flats=4, darks=2, fps=self.declared_fps or self.fps
+        )
+        return as_series(one, int(self.fps * self.seconds), self.window, self.stride)
+
+
+class Figures(msgspec.Struct, kw_only=True):
+    frames_per_s: int
+    """Until the last was acknowledged."""
+    volumes_per_s: float
+    slices_per_s: int
+    """Both until the series was complete."""
+    acknowledgement_p99_s: float
+    tails_s: dict[str, float]
+    """From when a volume's last frame was due until a client is told that it is final. Only some are timed."""
+    slow_until_s: float | None
+    """After the kill, the last time at which a volume ended whose tail was over 2 s."""
+    takeover_s: float | None
+    cores: dict[str, float]
+    resident_mb: list[dict[str, int]]
+    """The largest process of each role, after each quarter of the series."""
+    ledger_mb: list[int]
+    counters: dict[str, int]
+    wrong_slices: list[str]
+
+
+_Frames = dict[FrameKind, NDArray[Any]]
+
+
+def _frames(folder: Path) -> _Frames:
+    return {kind: np.asarray(np.load(folder / f"{kind}.npy", mmap_mode="r")) for kind in FRAME_KINDS}
+
+
+def _make_frames(trial: Trial, folder: Path) -> None:
+    settings, turn = trial.settings, 2 * trial.window
+    most = turn * max(1, min(_MOST_TURNS, int(_TURNS_BYTES / turn / settings.frame_bytes)))
+    for kind in FRAME_KINDS:
+        band = SyntheticScan(settings).read_band(kind, range(min(most, settings.count(kind))), range(settings.rows))
+        np.save(folder / f"{kind}.npy", band)
+
+
+def _send(trial: Trial, cluster: Path, frames_in: Path, start_at: float, share: int) -> list[tuple[float, float]]:
+    """When each request was due, and when it was acknowledged."""
+    settings, frames, times = trial.settings, _frames(frames_in), list[tuple[float, float]]()
+    access, path, projections = load_access(cluster), scan_path(_NAME), frames["projections"]
+
+    async def put_batch(pool: Pool, urls: list[str], indexes: range) -> None:
+        body, turn = projections.take(indexes, 0, mode="wrap").tobytes(), indexes.start // trial.batch
+        while True:
+            try:
+                url = urls[turn % len(urls)]
+                await pool.request("PUT", url, f"{path}/projections/{','.join(map(str, indexes))}", body)
+                return
+            except Problem as problem:
+                if problem.status != 503:
+                    raise
+                turn += 1
+                await asyncio.sleep(0.02)
+
+    async def lane(client: AsyncClient, pool: Pool, urls: list[str], starts: Iterator[int]) -> None:
+        for start in starts:
+            indexes = range(start, min(start + trial.batch, settings.angles))
+            await asyncio.sleep((due_at := start_at + indexes[-1] / trial.fps) - time.time())
+            if trial.batch == 1:
+                await client.put_frame(_NAME, "projections", start, projections[start % len(projections)])
+            else:
+                await put_batch(pool, urls, indexes)
+            times.append((due_at, time.time()))
+
+    async def send() -> None:
+        async with AsyncClient.from_file(cluster) as client, contextlib.aclosing(Pool(lambda _: access.token)) as pool:
+            await client.open(_NAME, settings)
+            accepted = await pool.request("PUT", access.endpoints[0], path, msgspec.json.encode(settings))
+            urls = msgspec.json.decode(accepted, type=Accepted).ingest
+            for kind in FRAME_KINDS[:2]:
+                await all_of(client.put_frame(_NAME, kind, *each) for each in enumerate(frames[kind]))
+            starts = iter(range(share * trial.batch, settings.angles, trial.senders * trial.batch))
+            await all_of(lane(client, pool, urls, starts) for _ in range(_LANES))
+
+    run_loop(send())
+    return times
+
+
+async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) -> dict[str, Any]:
+    windowing, nodes, seen = trial.settings.windowing, LocalNodes(cluster), dict[str, Any](takeover_s=None)
+    killed_at, ends = start_at + trial.seconds / 3, list[tuple[float, float]]()
+
+    async def time_volume(number: int) -> None:
+        await asyncio.sleep((due_at := start_at + windowing.projections_of(number)[-1] / trial.fps) - time.time())
+        async with waiting:
+            await client.wait(volume_name(_NAME, number))
+        ends.append((time.time() - due_at, time.time()))
+
+    async def kill() -> None:
+        name = (await client.cluster()).leader if trial.kill == "leader" else f"{trial.kill}-0"
+        await asyncio.sleep(killed_at - time.time())
+        if trial.kill == "worker":
+            name = max((await client.cluster()).workers, key=lambda worker: worker.updates).name
+        os.killpg(
+            next(n["pid"] for n in json.loads(cluster.read_bytes())["nodes"] if n["name"] == name), signal.SIGKILL
+        )
+        if trial.kill == "leader":
+            await client.status(_NAME)
+            seen["takeover_s"] = round(time.time() - killed_at, 2)
+
+    async def weigh() -> None:
+        await asyncio.sleep(start_at - time.time())
+        before, seen["resident_mb"], seen["ledger_mb"] = nodes.cpu_s(), [], []
+        for _ in range(4):
+            await asyncio.sleep(trial.seconds / 4)
+            seen["resident_mb"].append(nodes.resident_mb())
+            seen["ledger_mb"].append(
+                round(sum(db.stat().st_size for db in cluster.parent.glob("ledger-0/**/db")) / 1e6)
+            )
+        seen["cores"] = {
+            role: round((cpu_s - before[role]) / trial.seconds, 2) for role, cpu_s in nodes.cpu_s().items()
+        }
+
+    waiting = asyncio.Semaphore(64)
+    async with AsyncClient.from_file(cluster) as client:
+        timed = random.sample(range(windowing.count), min(windowing.count, int(_TIMED_A_SECOND * trial.seconds)))
+        await asyncio.gather(weigh(), *map(time_volume, timed), *([kill()] if trial.kill else []))
+        status, took_s = await client.wait(_NAME), time.time() - start_at
+        assert status.final_volumes == windowing.count
+        seen["counters"] = {name: count for name, count in (await client.cluster()).counters.items() if count}
+        seen["wrong_slices"] = await _wrong_slices(client, trial, _frames(frames_in))
+    tails_s = np.percentile([tail_s for tail_s, _ in ends], [50, 99, 100]).round(2).tolist()
+    slow_until_s = max((at - killed_at for tail_s, at in ends if tail_s > 2), default=0)
+    return seen | {
+        "volumes_per_s": round(windowing.count / took_s, 1),
+        "slices_per_s": round(status.final_slices / took_s),
+        "tails_s": dict(zip(("median", "p99", "worst"), tails_s, strict=True)),
+        "slow_until_s": round(slow_until_s, 1) if trial.kill else None,
+    }
+
+
+async def _wrong_slices(client: AsyncClient, trial: Trial, frames: _Frames) -> list[str]:
+    settings, wrong = trial.settings, list[str]()
+
+    def read(number: int, kind: FrameKind, indexes: Any, rows: range) -> NDArray[Any]:
+        first = settings.windowing.projections_of(number).start * (kind == "projections")
+        return np.ascontiguousarray(
+            frames[kind][(first + np.array(indexes)) % len(frames[kind]), rows.start : rows.stop]
+        )
+
+    with engine.Threads(1) as threads:
+        for number in random.sample(range(count := settings.windowing.count), min(count, trial.checked)):
+            published = {each.row: each.digest for each in await client.publications(volume_name(_NAME, number))}
+            rows = range(settings.slices)[random.randint(0, max(0, settings.slices - _CHECKED_ROWS)) :][:_CHECKED_ROWS]
+            images = engine.reconstruct(settings.volume(number), functools.partial(read, number), threads, rows)
+            wrong += [
+                f"{number}/{r}" for r, image in zip(rows, images, strict=True) if slice_digest(image) != published[r]
+            ]
+    return wrong
+
+
+def _watch_alone(trial: Trial, cluster: Path, frames_in: Path, start_at: float) -> dict[str, Any]:
+    return run_loop(_watch(trial, cluster, frames_in, start_at))
+
+
+async def _until_measured(cluster: Path) -> None:
+    async with AsyncClient.from_file(cluster) as client:
+        while (await client.cluster()).measuring:
+            await asyncio.sleep(0.2)
+
+
+def measure(flags: argparse.Namespace) -> Figures:
+    trial = chosen(Trial, flags)
+    capacities = Capacities(link_mb_s=10_000, disk_mb_s=2000, core_megapixels_s=200) if trial.stated else None
+    plan = LocalPlan(
+        workers=trial.workers,
+        worker_cores=trial.worker_cores,
+        stores=trial.stores,
+        coordinators=3,
+        capacities=capacities,
+    )
+    with tempfile.TemporaryDirectory(dir=trial.data_in) as name:
+        _make_frames(trial, folder := Path(name))
+        with local_cluster(folder / "cluster", plan) as cluster:
+            run_loop(_until_measured(cluster))
+            shared = trial, cluster, folder, (start_at := time.time() + 4)
+            jobs: list[Any] = [functools.partial(_send, *shared, share) for share in range(trial.senders)]
+            seen, *sent = run_in_children([functools.partial(_watch_alone, *shared), *jobs])
+    times = np.concatenate(sent)
+    return Figures(
+        frames_per_s=round(trial.settings.angles / (times.max() - start_at)),
+        acknowledgement_p99_s=round(float(np.percentile(np.diff(times), 99)), 3),
+        **seen,
+    )
+
+
+if __name__ == "__main__":
+    run(parser_for(__doc__, Trial), measure)

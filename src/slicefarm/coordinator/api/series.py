@@ -1,0 +1,46 @@
+"""The requests that only a series has. A volume's slices and previews are read like any scan's."""
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from slicefarm.coordinator.api.requests import scan_of, wait_s
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.term import STATUS_LAG_S, Term
+from slicefarm.model.api import Finish
+from slicefarm.model.errors import invalid
+from slicefarm.net.server import json_response, read_json
+
+
+async def finish_series(term: Term, request: web.Request) -> web.Response:
+    asked, series = await read_json(request, Finish), await scan_of(term, request)
+    if not isinstance(series, Series) or series.origin:
+        kind = "a re-run" if series.origin else "no series"
+        raise invalid(f"{series.name!r} is {kind}. It needs no finishing, and ends by itself.")
+    await term.series.finish(series, asked.projections)
+    return json_response(await term.status(series.name))
+
+
+async def get_volume(term: Term, request: web.Request) -> web.Response:
+    volume = await scan_of(term, request)
+    assert isinstance(volume, Volume)
+    await term.until(volume.id, lambda: volume.header.ended, wait_s(request))
+    series = await term.scan(volume.series.name)
+    assert isinstance(series, Series)
+    owner, missing = series.source or series, {}
+    if volume.unpublished and not owner.origin:
+        await term.look_for_frames(owner, STATUS_LAG_S)
+        saved = owner.course.projections
+        await term.series.frames_of(owner, set(saved.unseen).intersection(saved.segments_of(volume.projections)))
+        missing = series.missing_from(volume)
+    status = term.farm.statuses.of(volume, listing_frames=False)
+    is_active = volume.header.phase == "active"
+    status = replace(
+        status,
+        state=("acquiring" if missing else "reconstructing") if is_active else status.state,
+        saved_frames=status.frames - sum(map(len, missing.values())),
+        missing_frames={} if is_active else missing,
+        archive=series.header.archive,
+        volume=volume.number,
+    )
+    return json_response(status)

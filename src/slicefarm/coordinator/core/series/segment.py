@@ -1,0 +1,88 @@
+"""Some consecutive projections of a series, or the slices of some consecutive volumes. See `model.segments`."""
+
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.unsaved import Unsaved
+from slicefarm.model.api import ScanStatus
+from slicefarm.model.records import Header, Record
+from slicefarm.model.report import Report
+from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.segments import Kind, kind_and_number
+
+
+class Segment(Scan):
+    """It only holds records. Its `settings` give the sizes of its blobs."""
+
+    def __init__(
+        self, name: str, header: Header, settings: ScanSettings, records: Mapping[str, Record], extent: range
+    ) -> None:
+        super().__init__(name, header, settings.first_volume, {})
+        self.declared, self.extent = settings, extent
+        """The second has the numbers of its projections, or of its volumes."""
+        self.kind, self.number = kind_and_number(header.id)
+        self._rows, has_frames = settings.slices, self.kind is Kind.FRAMES
+        self.unsaved = Unsaved({"projections": extent} if has_frames else {})
+        self.unpublished = set(() if has_frames else range(extent.start * self._rows, extent.stop * self._rows))
+        self.lacking = self.unsaved.lacking if has_frames else bytearray([1]) * len(extent)
+        """A byte for each of its extent, which is 0 once that is saved or final."""
+        self._rows_left = [] if has_frames else [self._rows] * len(extent)
+        for place, record in records.items():
+            self.remember(place, record)
+
+    def remember(self, place: str, record: Record) -> None:
+        is_known, number = place in self.records, int(place.partition("/")[2])
+        if is_known:
+            self.moves += 1
+        elif self.kind is Kind.FRAMES:
+            self.unsaved.strike(number - self.extent.start)
+        else:
+            self.unpublished.remove(number)
+            self._rows_left[volume := number // self._rows - self.extent.start] -= 1
+            self.lacking[volume] = self._rows_left[volume] > 0
+        self.records[place], self.compacted = record, False
+
+    def shorten(self, extent: range) -> None:
+        """The series has turned out to end within it."""
+        if len(extent) < len(self.extent):
+            self.extent = extent
+            self.unsaved.shorten(len(extent))
+            del self.lacking[len(extent) :]
+            self.unpublished = {number for number in self.unpublished if number < extent.stop * self._rows}
+
+    @property
+    def course(self) -> tuple[int, int]:
+        return self.extent.start, self.extent.stop
+
+    @property
+    def most_records(self) -> int:
+        return len(self.records) + len(self.unpublished)
+
+    @property
+    def final_slices(self) -> int:
+        return len(self.records) * (self.kind is Kind.SLICES)
+
+    @property
+    def saved_frames(self) -> int:
+        return len(self.records) * (self.kind is Kind.FRAMES)
+
+    @property
+    def size_bytes(self) -> float:
+        each_bytes = self.settings.frame_bytes if self.kind is Kind.FRAMES else self.settings.packed_slice_bytes
+        return 0 if self.header.in_archive else len(self.records) * each_bytes
+
+    @property
+    def unwritten_bytes(self) -> float:
+        """Its series keeps that room."""
+        return 0
+
+    def missing_frames(self, lost: Collection[str] = ()) -> dict[FrameKind, list[int]]:
+        return {}
+
+    def _told(self) -> tuple[Report, list[str]]:
+        return Report(), []
+
+    def status(self, listing_frames: bool = True) -> ScanStatus:
+        return replace(super().status(listing_frames), frames=self.saved_frames + len(self.unsaved))

@@ -1,0 +1,216 @@
+"""A series in the queue. It keeps its own flats, darks and centre, and a tally of its segments."""
+
+import itertools
+from collections import deque
+from collections.abc import Collection, Mapping
+from typing import Self
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.arrival import Arrival
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.tally import Course, Tally
+from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.unsaved import Unsaved
+from slicefarm.model.api import ScanStatus
+from slicefarm.model.recipe import Origin, Recipe
+from slicefarm.model.records import Header, Record
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
+from slicefarm.model.segments import SEGMENT_RECORDS, Kind, kind_and_number, volumes_a_segment
+
+_MOST_LISTED = 1000
+_MOST_RECENT, _RECENT_RECORDS = 256, 20_000
+
+
+class _UnsavedOfSeries(Unsaved):
+    """It has slots for the flats and darks, and only counts the projections."""
+
+    def __init__(self, settings: ScanSettings, projections: Tally) -> None:
+        super().__init__({kind: range(settings.count(kind)) for kind in FRAME_KINDS[:2]})
+        self._projections = projections
+
+    def __len__(self) -> int:
+        return super().__len__() + self._projections.limit - self._projections.done
+
+
+class Series(Scan):
+    """Its `settings` are those of volume 0, and it has no rows of its own."""
+
+    def __init__(
+        self,
+        name: str,
+        header: Header,
+        settings: ScanSettings,
+        records: Mapping[str, Record],
+        origin: Origin | None = None,
+        course: Course | None = None,
+    ) -> None:
+        super().__init__(name, replace(header, is_series=True), settings.first_volume, {}, origin)
+        self.declared = self.centered = settings
+        """The second has a centre that was searched for, once that is in the ledger."""
+        self._course = course or Course(
+            Tally(SEGMENT_RECORDS, 0 if origin else settings.angles),
+            Tally(volumes_a_segment(settings), settings.windowing.count),
+        )
+        self.unpublished = set()
+        self.unsaved = Unsaved({}) if origin else _UnsavedOfSeries(settings, self._course.projections)
+        self.arrival = Arrival(settings.fps, len(self.unsaved))
+        self.segments: dict[str, Segment] = {}
+        """Those that are active, by id."""
+        self.open: dict[int, Volume] = {}
+        """The volumes that workers may have."""
+        self.volumes: WeakValueDictionary[int, Volume] = WeakValueDictionary()
+        """All that anybody holds."""
+        self._recent = deque[Volume](maxlen=min(_MOST_RECENT, 2 + _RECENT_RECORDS // super().most_records))
+        self.look_from = 0
+        """No earlier volume is ready to be opened."""
+        self.has_ended_segments = False
+        for place, record in records.items():
+            self.remember(place, record)
+
+    @property
+    def course(self) -> Course:
+        return self._course
+
+    @property
+    def tallies(self) -> tuple[Tally, Tally]:
+        return self._course.projections, self._course.volumes
+
+    @property
+    def latest_topic(self) -> tuple[str, int]:
+        """Those who wait for any final volume are woken by this."""
+        return self.id, -1
+
+    def tally_of(self, kind: Kind) -> Tally:
+        return self._course.projections if kind is Kind.FRAMES else self._course.volumes
+
+    def has_segment(self, segment_id: str) -> bool:
+        kind, number = kind_and_number(segment_id)
+        return self.tally_of(kind).has_begun(number)
+
+    def missing_from(self, volume: Volume) -> dict[FrameKind, list[int]]:
+        """Its projections have their numbers in the series."""
+        gaps = (self.source or self).course.projections.gaps(volume.projections)
+        missing = (self.lender or self.source or self).missing_frames()
+        missing["projections"] = [*itertools.chain(*gaps)]
+        return {kind: some for kind, some in missing.items() if some}
+
+    @property
+    def is_wound_up(self) -> bool:
+        """It has ended, and so have all its segments."""
+        return self.has_ended_segments or self.compacted or self.header.phase == "complete"
+
+    @property
+    def may_have_unseen_frames(self) -> bool:
+        return not self.is_wound_up and (self.header.ended or bool(self.unsaved)) and self.header.phase != "deleted"
+
+    @property
+    def most_records(self) -> int:
+        return len(self.records) + _RECENT_RECORDS
+
+    def end_at(self, projections: int) -> None:
+        course = self._course
+        course.end, course.volumes.limit = projections, self.declared.windowing.within(projections).count
+        course.projections.limit = 0 if self.origin else projections
+
+    def volume(self, number: int, home: Segment | None) -> Volume:
+        """`home` is the segment of its slices, if that has begun."""
+        if not (volume := self.volumes.get(number)):
+            volume = self.volumes[number] = Volume(self, self.centered, number)
+            self._recent.append(volume)
+        if home and volume.home is not home:
+            volume.move_into(home)
+        volume.follow(self.centered)
+        return volume
+
+    def use_found_center(self) -> None:
+        if self.search and self.settings.center is None:
+            self.centered = replace(self.declared, center=self.search.center)
+            self._settings, self._skipping = self.centered.first_volume, None
+
+    @property
+    def settings(self) -> ScanSettings:
+        """Each volume skips its frames of zeros for itself."""
+        return self._settings
+
+    def borrow_frames(self, source: Self, lender: Self | None = None) -> None:
+        self.source, self.lender = source, lender
+
+    def _inputs(self) -> str | None:
+        return None
+
+    @property
+    def volumes_left(self) -> int:
+        return self._course.volumes.limit - self._course.volumes.done
+
+    @property
+    def volumes_due(self) -> int:
+        saved = (self.source or self).course.projections.done
+        return max(0, self.declared.windowing.within(saved).count - self._course.volumes.done)
+
+    @property
+    def ready_angles(self) -> int:
+        return 0
+
+    @property
+    def is_cold(self) -> bool:
+        return False
+
+    @property
+    def saved_projections(self) -> int:
+        return self._course.projections.done
+
+    @property
+    def frames(self) -> int:
+        end = self._course.end
+        return self.declared.position("projections", self.declared.angles if end is None else end)
+
+    @property
+    def saved_frames(self) -> int:
+        return self.frames - len((self.source or self).unsaved)
+
+    @property
+    def final_slices(self) -> int:
+        tally = self._course.volumes
+        whole = tally.done - sum(each.done for each in tally.partial.values())
+        return whole * self.settings.slices + sum(each.records for each in tally.partial.values())
+
+    @property
+    def size_bytes(self) -> float:
+        """With its segments."""
+        frames_bytes = 0 if self.origin else self.saved_frames * self.settings.frame_bytes
+        written_bytes = frames_bytes + self.final_slices * self.settings.packed_slice_bytes
+        return 0 if self.header.in_archive else written_bytes + (not self.header.ended) * self.unwritten_bytes
+
+    @property
+    def unwritten_bytes(self) -> float:
+        slices = self._course.volumes.limit * self.settings.slices - self.final_slices
+        return len(self.unsaved) * self.settings.frame_bytes + slices * self.settings.packed_slice_bytes
+
+    def missing_frames(self, lost: Collection[str] = ()) -> dict[FrameKind, list[int]]:
+        """Of the projections, only the first few. Until the series is finished, none after the last that came."""
+        tally, lacking = self._course.projections, {*self.unsaved, *lost}
+        gaps = tally.gaps(range(tally.stop if self._course.end is None else tally.limit))
+        missing = {k: [i for i in range(self.settings.count(k)) if slot(k, i) in lacking] for k in FRAME_KINDS[:2]}
+        missing["projections"] = list(itertools.islice(itertools.chain.from_iterable(gaps), _MOST_LISTED))
+        return {kind: some for kind, some in missing.items() if some}
+
+    def status(self, listing_frames: bool = True) -> ScanStatus:
+        volumes = self._course.volumes
+        return replace(
+            super().status(listing_frames),
+            frames=self.frames,
+            volumes=volumes.limit,
+            final_volumes=volumes.done,
+            latest_volume=volumes.stop - 1 if volumes.stop else None,
+            projections=self._course.end,
+        )
+
+    def recipe(self) -> Recipe:
+        return replace(super().recipe(), settings=self.centered)
+
+
+def new_scan(name: str, header: Header, settings: ScanSettings, origin: Origin | None = None) -> Scan:
+    return (Series if settings.is_series else Scan)(name, header, settings, {}, origin)

@@ -1,0 +1,126 @@
+"""One window of a series, as the ordinary scan that workers compute and readers read. It lives only in memory."""
+
+import secrets
+from collections.abc import Iterable, Mapping
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.model.messages.workers import Placing
+from slicefarm.model.records import Record
+from slicefarm.model.scan import ScanSettings, slot, volume_name
+from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
+
+
+class Volume(Scan):
+    """Its rows and projections count from 0. It has frames only once it has been opened for workers."""
+
+    placing: Placing
+
+    def __init__(self, series: Scan, settings: ScanSettings, number: int) -> None:
+        """`settings` are those of the series, with its centre if that is known."""
+        header = replace(
+            series.header, id=inner_id(series.id, Kind.VOLUME, number), is_series=False, tail_s=None, reason=None
+        )
+        super().__init__(volume_name(series.name, number), header, settings.volume(number), {})
+        self.series, self.number, self.origin = series, number, series.origin
+        self.search, self.checks = series.search, self.checks if number else series.checks
+        self.frame_packing, self.slice_packing = series.frame_packing, series.slice_packing
+        self.projections = settings.windowing.projections_of(number)
+        """Their numbers in the series."""
+        self.placing = Placing(
+            series.origin.scan_id if series.origin else series.id,
+            self.projections.start,
+            slice_home(series.id, settings, number),
+            number * settings.slices,
+        )
+        self.home: Segment | None = None
+        """The segment of its slices, if that has begun."""
+        self.keepers: dict[Scan, int] = {}
+        """While it is open: those that have its frames, and their `moves` when it last looked."""
+        self._reads_archive, self._home_moves = False, 0
+
+    @property
+    def may_have_unseen_frames(self) -> bool:
+        """Its series looks for them."""
+        return False
+
+    @property
+    def reads_archive(self) -> bool:
+        return self._reads_archive
+
+    @property
+    def awaits_center(self) -> bool:
+        return self.settings.center is None
+
+    @property
+    def home_id(self) -> str:
+        return self.placing.home_id
+
+    @property
+    def home_name(self) -> str:
+        return segment_name(self.series.name, self.home_id)
+
+    def stored_as(self, place: str) -> tuple[str, str]:
+        kind, _, row = place.partition("/")
+        return (self.home_id, self.placing.slice_slot(int(row))) if kind == "slices" else (self.id, place)
+
+    def follow(self, settings: ScanSettings) -> None:
+        """Takes on its series' phase, place in the queue and centre, and its slices' new holders."""
+        if self.home and self.home.moves != self._home_moves:
+            self._home_moves = self.home.moves
+            for each in self.publications:
+                place, stored = slot("slices", each.row), self.home.records[self.placing.slice_slot(each.row)]
+                self.remember(place, replace(self.records[place], holders=stored.holders))
+        header, phase = self.header, self.series.header.phase if self.unpublished else "complete"
+        if (header.phase, header.order, header.engine) != (phase, (its := self.series.header).order, its.engine):
+            self.header = replace(header, phase=phase, order=its.order, engine=its.engine)
+        if self.declared.center is None and settings.center is not None:
+            self.declared = self._settings = settings.volume(self.number)
+            self.search, self._skipping, self.feed_id = self.series.search, None, secrets.token_hex(8)
+
+    def move_into(self, home: Segment) -> None:
+        self.home, self._home_moves, first = home, home.moves, self.placing.first_slice
+        rows = [row for row in self.unpublished if first + row not in home.unpublished]
+        found = {row: home.records[slot("slices", first + row)] for row in rows}
+        for row in sorted(found, key=lambda row: found[row].seq):
+            self.take_slice(row, found[row])
+
+    def take_slice(self, row: int, record: Record) -> None:
+        self.remember(slot("slices", row), replace(record, seq=len(self.publications) + 1))
+        if not self.unpublished:
+            self.header = replace(self.header, phase="complete")
+
+    def take_frames(self, references: Scan, segments: Iterable[Segment]) -> bool:
+        """Those that it lacks, and any that have moved. Returns whether it has got a new one."""
+        keepers, lacked = {each: each.moves for each in (references, *segments)}, len(self.unsaved)
+        has_moved = not self.keepers or any(keepers.get(each, moves) != moves for each, moves in self.keepers.items())
+        slots, first = self.declared.frame_slots, self.declared.position("projections", 0)
+        self.keepers |= keepers
+        if not (lacked or has_moved):
+            return False
+        own = list(slots())
+        self._take(references.records, ((own[at], own[at]) for at in self._to_look_up(range(first), has_moved)))
+        for segment in (each for each in keepers if isinstance(each, Segment)):
+            start, shift = segment.extent.start, self.projections.start - first
+            there = range(max(start, self.projections.start), min(segment.extent.stop, self.projections.stop))
+            stop = start + segment.lacking.rfind(0, there.start - start, there.stop - start) + 1
+            wanted = self._to_look_up(range(there.start - shift, stop - shift), has_moved)
+            self._take(segment.records, ((own[at], f"projections/{at + shift}") for at in wanted))
+        if not (self.unsaved or self.inputs):
+            self.inputs = self._inputs()
+        return len(self.unsaved) < lacked
+
+    def _to_look_up(self, positions: range, has_moved: bool) -> Iterable[int]:
+        return positions if has_moved else filter(self.unsaved.lacking.__getitem__, positions)
+
+    def _take(self, records: Mapping[str, Record], slots: Iterable[tuple[str, str]]) -> None:
+        for here, there in slots:
+            if (record := records.get(there)) and record != self.records.get(here):
+                self.remember(here, record)
+                self._reads_archive |= not record.holders
+
+    def close(self) -> None:
+        """Without its inputs, no result is published or blamed."""
+        self.keepers, self.inputs = {}, None

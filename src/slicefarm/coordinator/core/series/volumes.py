@@ -1,0 +1,166 @@
+"""Which of a series' volumes are *open*, so that workers compute them.
+
+Those with all their frames are opened, the earliest first, and a few for each worker at a time. So are the ones that
+the newest projection falls in, which are summed as their frames come. A volume that the series has passed with a frame
+lacking is closed again, so it holds no worker's memory while it waits.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.notes import Topic
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.segments import Segments
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.segments import Kind
+
+_OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS, _MOST_GROWING = 12, 192, 200_000, 4
+_PATIENCE_S = 2.0
+"""For a frame that later ones have overtaken."""
+
+
+@dataclass
+class Volumes:
+    _catalog: Catalog
+    _fleet: Fleet
+    _leasing: Leasing
+    _segments: Segments
+    _changed: set[Topic]
+    _may_lease: Callable[[], bool]
+
+    def frames_came(self, series: Series, lowest: int) -> None:
+        """None of them is a projection before this one."""
+        for each in (series, *self._catalog.users_of(series)):
+            if isinstance(each, Series):
+                each.look_from = min(each.look_from, each.declared.windowing.volumes_with(lowest).start)
+                for volume in [volume for volume in each.open.values() if volume.unsaved]:
+                    self._feed(each, volume)
+                self.open_more(each)
+
+    def segment_loaded(self, series: Series, segment_id: str, segment: Segment | None) -> None:
+        """It was wanted. None if that is no longer so."""
+        self._segments.wanted.pop(segment_id, None)
+        if segment and series.header.phase != "deleted":
+            self._segments.changed(series, segment)
+            self.frames_came(series, 0)
+
+    def look_after(self, series: Series) -> None:
+        """On every tick."""
+        now_s, newest = self._fleet.now_s, (series.source or series).course.projections.stop - 1
+        for volume in list(series.open.values()):
+            volume.follow(series.centered)
+            self._feed(series, volume)
+            volume.time_passed(now_s)
+            series.failures.verdict = series.failures.verdict or volume.failures.verdict
+            is_passed = newest not in volume.projections and now_s - volume.silent_since_s > _PATIENCE_S
+            is_quiet = series.source and series.source.header.phase != "active"
+            is_cut_off = volume.number >= series.course.volumes.limit
+            waits = volume.unsaved or (volume.number and volume.awaits_center)
+            if (waits and (is_passed or is_quiet)) or is_cut_off or series.failures.verdict:
+                self.close(series, volume)
+        self.open_more(series)
+
+    def has_work(self, series: Series) -> bool:
+        """Whether some volume could turn final with no further frame, or that is not known yet."""
+        owner, course = series.source or series, series.course
+        if series.failures.verdict:
+            return False
+        is_loading = bool(owner.course.projections.unseen or course.volumes.unseen)
+        is_loading |= not {series, owner}.isdisjoint(self._segments.wanted.values())
+        return is_loading or any(not volume.unsaved for volume in series.open.values())
+
+    def open_more(self, series: Series) -> None:
+        if series.header.phase != "active" or series.failures.verdict or series.id in self._catalog.unsettled_reruns:
+            return
+        owner, volumes, windowing = series.source or series, series.course.volumes, series.declared.windowing
+        saved, settings = owner.course.projections, series.settings
+        for each, kind in ((owner, Kind.FRAMES), (series, Kind.SLICES)):
+            for number in each.tally_of(kind).unseen:
+                if segment := self._segments.in_memory(each, kind, number):
+                    self._segments.changed(each, segment)
+                series.look_from = 0
+        if (series.lender or owner).unsaved.first_position < settings.position("projections", 0):
+            return
+        limit = min(volumes.limit, 1 if settings.center is None else volumes.limit)
+        most = min(_MOST_OPEN, _OPEN_A_WORKER * max(1, len(self._fleet.workers)))
+        most = max(2, min(most, _MOST_OPEN_RECORDS // (settings.frames + settings.slices)))
+        room = most - sum(1 / 2 if each.blocked else 1 for each in series.open.values() if not each.unsaved)
+        number = series.look_from
+        while room > 0 and (number := volumes.next_lacking(number, unseen_lack=False)) < limit:
+            needed = windowing.projections_of(number)
+            if (gap := saved.next_lacking(needed.start)) < needed.stop:
+                number = max(number + 1, windowing.first_from(saved.next_done(gap)))
+                number = limit if gap >= saved.limit else number
+            elif number in series.open:
+                number += 1
+            elif self.open(series, number):
+                number, room = number + 1, room - 1
+            else:
+                break
+        series.look_from = min(number, limit)
+        if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
+            for number in windowing.volumes_with(saved.stop - 1)[:_MOST_GROWING]:
+                is_final = volumes.next_lacking(number, unseen_lack=False) != number
+                if number < limit and number not in series.open and not is_final:
+                    self.open(series, number)
+
+    def open(self, series: Series, number: int) -> Volume | None:
+        """Of a volume that is not final. None until the segments that it needs are in memory."""
+        tally = series.course.volumes
+        if not tally.has_begun(at := number // tally.size):
+            self._segments.begin(series, Kind.SLICES, at)
+        home = self._segments.in_memory(series, Kind.SLICES, at)
+        if not (all(self._keepers(series, series.declared.windowing.projections_of(number))) and home):
+            return None
+        self._segments.wake(series, home)
+        volume = series.open[number] = series.volume(number, home)
+        self._catalog.volumes[volume.id], volume.silent_since_s = volume, self._fleet.now_s
+        self._feed(series, volume)
+        if self._may_lease() and not volume.awaits_center:
+            self._leasing.grant_standing(volume)
+        return volume
+
+    def preview_requested(self, series: Series, volume: Volume) -> None:
+        if series.header.phase == "active" and not series.failures.verdict and volume.unpublished:
+            volume.silent_since_s = self._fleet.now_s
+            is_crowded = sum(bool(each.unsaved) for each in series.open.values()) >= 2 * _MOST_GROWING
+            if volume.number not in series.open and not is_crowded and len(series.open) <= _MOST_OPEN:
+                self.open(series, volume.number)
+
+    def close(self, series: Series, volume: Volume) -> None:
+        if series.open.pop(volume.number, None):
+            self._leasing.revoke(volume)
+            del self._catalog.volumes[volume.id]
+        series.look_from = min(series.look_from, volume.number) if volume.unpublished else series.look_from
+        volume.close()
+
+    def series_changed(self, series: Series) -> None:
+        """It has another phase, or has got its centre."""
+        for volume in list(series.volumes.values()):
+            volume.follow(series.centered)
+            if series.header.phase != "active":
+                self.close(series, volume)
+                self._changed.update([volume.id, *((volume.id, row) for row in volume.unpublished)])
+        self.open_more(series)
+
+    def _keepers(self, series: Series, projections: range) -> list[Segment | None]:
+        """The segments with any of these. None stands for one that is not in memory."""
+        owner = series.source or series
+        numbers = filter((saved := owner.course.projections).has_begun, saved.segments_of(projections))
+        return [self._segments.in_memory(owner, Kind.FRAMES, number) for number in numbers]
+
+    def _feed(self, series: Series, volume: Volume) -> None:
+        references: Scan = series.lender or series.source or series
+        was_open = bool(volume.keepers)
+        if volume.take_frames(references, filter(None, self._keepers(series, volume.projections))):
+            volume.silent_since_s = self._fleet.now_s
+            if was_open and not volume.unsaved:
+                self._leasing.wake_holders(volume)
+        if not volume.number:
+            self._leasing.grant_search(volume)

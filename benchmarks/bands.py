@@ -24,16 +24,19 @@ from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record, blob_name, digest_of
+from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
+from slicefarm.net.front import Front
+from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
-from slicefarm.net.server import serving
+from slicefarm.net.server import admit_node, checks
+from slicefarm.net.threads import Threads
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.recent import RecentFrames
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.serving.bands import BAND_THREADS, BandService
-from slicefarm.store.threads import Threads
 from slicefarm.worker.fetching import Fetcher
 from slicefarm.worker.known_scan import KnownScan
 
@@ -126,6 +129,10 @@ def _config(folder: str) -> ClusterConfig:
 def _serve(config: ClusterConfig, blobs: dict[str, memoryview], source: str, parent: Connection) -> None:
     """Sends its CPU time when it is ready, and again when it is told to stop."""
 
+    def admit(request, handler):
+        admit_node(request, keys, Handshake())
+        return handler(request)
+
     async def serve() -> None:
         node, recent = config.stores[0], RecentFrames()
         disk = Disk(Path(node.data_dir), lambda _: None, lambda _: None)
@@ -133,13 +140,13 @@ def _serve(config: ClusterConfig, blobs: dict[str, memoryview], source: str, par
             disk.write(_SCAN_ID, {name: blob})
         recent.keep(_SCAN_ID, blobs if source == "memory" else {})
         with Threads(BAND_THREADS) as pool:
-            async with serving(
-                node, keys_of(config, node), BandService(recent, disk, pool, Urgency(), Tally()).routes(), 1 << 24
-            ):
+            front = Front(BandService(recent, disk, pool, Urgency(), Tally()).routes(), checks(admit))
+            with accepting(node, lambda accepted: front.adopt(accepted, None)):
                 parent.send(time.process_time())
                 await asyncio.to_thread(parent.recv)
                 parent.send(time.process_time())
 
+    keys = keys_of(config, config.stores[0])
     uvloop.run(serve())
 
 

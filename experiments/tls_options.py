@@ -3,7 +3,6 @@
 python -m experiments.tls_options
 """
 
-import asyncio
 import contextlib
 import socket
 import time
@@ -21,10 +20,11 @@ from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import Connection, Connections
 from slicefarm.net.keys import server_keys
 from slicefarm.net.openssl import answering, calling
-from slicefarm.net.secure import secure
-from slicefarm.net.tls import showing, trusting
+from slicefarm.net.threads import Threads
+from slicefarm.net.tls import identity_files, showing, trusting
 
 _HOST, _BODY, _BODIES = "127.0.0.1", np.random.default_rng(0).bytes(5 << 20), 200
+_ONE_RECORD_A_WRITE = 1
 _SECRET, _NODE = Credentials("s" * 32), Node(name="store", port=1, data_dir="")
 _KEYS, _AUTHORITY = server_keys(_SECRET, "store", _HOST, [_HOST]), authority_pem(_SECRET).decode()
 
@@ -44,26 +44,57 @@ def pythons_ssl(plain: socket.socket, sends: bool) -> None:
         _blocking(stream, sends)
 
 
-def pyopenssl(plain: socket.socket, sends: bool) -> None:
-    stream = SSL.Connection(calling(_AUTHORITY) if sends else answering(_NODE, _KEYS), plain)
+def _pyopenssl(plain: socket.socket | None, sends: bool) -> SSL.Connection:
+    (context := SSL.Context(SSL.TLS_METHOD)).set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")
+    context.clear_mode(_ONE_RECORD_A_WRITE)
+    with identity_files(_NODE, _KEYS) as (certificate, private_key):
+        context.use_certificate_chain_file(certificate)
+        context.use_privatekey_file(private_key)
+    stream = SSL.Connection(context, plain)
     stream.set_connect_state() if sends else stream.set_accept_state()
-    _blocking(stream, sends)
+    return stream
 
 
-def _on_a_loop(way: str) -> Callable[[socket.socket, bool], None]:
+class _InMemory:
+    """The fewest calls and system calls that pyOpenSSL's public interface allows."""
+
+    def __init__(self, plain: socket.socket, sends: bool) -> None:
+        self._plain, self._tls, self._sealed = plain, _pyopenssl(None, sends), memoryview(bytearray(1 << 18))
+        self._until(self._tls.do_handshake)
+        self._say()
+
+    def send(self, data) -> int:
+        count = self._tls.send(data[: 1 << 18])
+        self._say()
+        return count
+
+    def recv_into(self, room, _) -> int:
+        try:
+            return self._tls.recv_into(room, 1 << 14)
+        except SSL.WantReadError:
+            return self._until(self._tls.recv_into, room, 1 << 14)
+
+    def recv(self, count: int) -> bytes:
+        return self._until(self._tls.recv, count)
+
+    def _say(self) -> None:
+        with contextlib.suppress(SSL.WantReadError):
+            self._plain.sendall(self._tls.bio_read(1 << 19))
+
+    def _until(self, step, *arguments):
+        while True:
+            with contextlib.suppress(SSL.WantReadError):
+                return step(*arguments)
+            self._say()
+            self._tls.bio_write(self._sealed[: self._plain.recv_into(self._sealed)])
+
+
+def _on_a_wire(tls: bool, threads: int) -> Callable[[socket.socket, bool], None]:
     async def carry(plain: socket.socket, sends: bool) -> None:
         async with contextlib.aclosing(Connections()) as among:
-            loop, connection = asyncio.get_running_loop(), Connection(among)
-            if way == "native":
-                context = calling(_AUTHORITY) if sends else answering(_NODE, _KEYS)
-                await secure(plain, context, _HOST if sends else None, connection, among.sealed_scratch)
-            elif way == "plain":
-                await loop.create_connection(lambda: connection, sock=plain)
-            elif sends:
-                context = trusting(_AUTHORITY)
-                await loop.create_connection(lambda: connection, sock=plain, ssl=context, server_hostname=_HOST)
-            else:
-                await loop.connect_accepted_socket(lambda: connection, plain, ssl=showing(_NODE, _KEYS))
+            among.threads, connection = Threads(threads), Connection(among)
+            context = calling(_AUTHORITY) if sends else answering(_NODE, _KEYS)
+            await connection.connect(plain, context if tls else None, _HOST if sends else None)
             for _ in range(_BODIES):
                 await (connection.send(b"", _BODY) if sends else connection.read_exactly(len(_BODY)))
             await (connection.read_exactly(1) if sends else connection.send(b"."))
@@ -72,19 +103,20 @@ def _on_a_loop(way: str) -> Callable[[socket.socket, bool], None]:
 
 
 WAYS = {
-    "No TLS, on the loop": _on_a_loop("plain"),
-    "Python's ssl on the loop": _on_a_loop("uvloop"),
+    "No TLS": _on_a_wire(tls=False, threads=1),
     "Python's ssl on a blocking thread": pythons_ssl,
-    "pyOpenSSL on a blocking thread": pyopenssl,
-    "pyOpenSSL with the native loop over records": _on_a_loop("native"),
+    "pyOpenSSL on a socket": lambda plain, sends: _blocking(_pyopenssl(plain, sends), sends),
+    "pyOpenSSL through memory": lambda plain, sends: _blocking(_InMemory(plain, sends), sends),
+    "The native loop, on the event loop": _on_a_wire(tls=True, threads=0),
+    "The native loop, on a thread": _on_a_wire(tls=True, threads=1),
 }
 
 
 def _cost(name: str, plain: socket.socket, sends: bool) -> float:
-    began_s = time.thread_time()
+    began_s = time.process_time()
     with plain:
         WAYS[name](plain, sends)
-    return (time.thread_time() - began_s) / (_BODIES * len(_BODY) / 1e9)
+    return (time.process_time() - began_s) / (_BODIES * len(_BODY) / 1e9)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The tests of the engine and of the slices' codec again, under the address and undefined-behaviour sanitizers."""
+"""The tests of the native code again, under the address and undefined-behaviour sanitizers."""
 
 import os
 import shutil
@@ -15,6 +15,7 @@ FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover
 SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
 MOSTLY_NUMPY = ("test_center.py", "test_check.py", "test_partial_turns.py", "test_rings.py", "test_resampling.py")
 """Slow under the sanitizers, and they reach no native code that the others do not."""
+OTHERS = ("blobs/test_slices.py", "blobs/test_layers.py", "net/test_wires.py", "store/test_recent.py")
 LOADS_CPP = "test_against_nabu.py"
 """nabu imports matplotlib, whose C++ exceptions crash a preloaded address sanitizer."""
 
@@ -24,7 +25,7 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     package = shutil.copytree(
         Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")
     )
-    for part in ("blobs", "net", "engine"):
+    for part in ("blobs", "net", "store", "engine"):
         module, sources = package / part / "_native.abi3.so", (package / part / "native").glob("*.c")
         include = f"-I{sysconfig.get_path('include')}"
         subprocess.run(["gcc", *FLAGS, SANITIZERS, include, *sources, "-o", module], check=True)
@@ -43,7 +44,7 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
     here = Path(__file__)
     ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, LOADS_CPP, *MOSTLY_NUMPY))
-    codec = (here.parents[1] / "blobs" / name for name in ("test_slices.py", "test_layers.py"))
+    codec = (here.parents[1] / name for name in OTHERS)
     # In one process, this would outlast all other tests together.
     jobs = ["-n", str(min(6, len(os.sched_getaffinity(0)))), "--dist", "worksteal"]
     print(python("-m", "pytest", "-qx", "--capture=sys", "--durations=10", *jobs, *ignored, here.parent, *codec))

@@ -22,10 +22,6 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
-        Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
-    ],
-    "Reads can be slow on a crowded machine": [
-        Plain("test_moments.py::test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself"),
     ],
     "Scans that would fit can be refused": [
         Plain(

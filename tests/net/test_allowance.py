@@ -1,16 +1,12 @@
 import asyncio
 import contextlib
-import os
-import signal
-import time
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
-from slicefarm.net.allowance import Allowance, Books
-from slicefarm.net.shared import Board
+from slicefarm.net.allowance import Allowance
 
 
 def take_all(stack, allowance, owner, size_bytes=10):
@@ -55,52 +51,6 @@ def test_a_small_container_lowers_the_limit(monkeypatch):
     monkeypatch.setattr("slicefarm.net.allowance.allowed_bytes", lambda: 800e6)
     with (allowance := Allowance()).holding("a", 40_000_000):
         assert allowance.admits("a", 1_000_000) and not allowance.admits("a", 40_000_000)
-
-
-@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-def test_a_forked_process_draws_on_the_same_allowance():
-    allowance = Allowance(3600, board=(board := Board(Books, 2)))
-    if not (pid := os.fork()):
-        try:
-            board.seat = 1
-            take_all(stack := contextlib.ExitStack(), allowance, "a")
-        finally:
-            os._exit(0)
-    os.waitpid(pid, 0)
-    with contextlib.ExitStack() as stack:
-        assert [take_all(stack, allowance, owner) for owner in "ab"] == [0, 600]
-
-
-@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-@pytest.mark.timeout(60)
-def test_a_process_that_is_paused_at_any_moment_holds_up_no_other():
-    allowance = Allowance(3600, board=(board := Board(Books, 2)))
-    if not (pid := os.fork()):
-        try:
-            board.seat = 1
-            while True:
-                allowance.admits("a", 1)
-        finally:
-            os._exit(0)
-    try:
-        for _ in range(200):
-            time.sleep(0.001)
-            os.kill(pid, signal.SIGSTOP)
-            os.waitpid(pid, os.WUNTRACED)
-            assert allowance.admits("b", 1)
-            os.kill(pid, signal.SIGCONT)
-    finally:
-        os.kill(pid, signal.SIGKILL)
-        os.waitpid(pid, 0)
-
-
-def test_a_post_that_is_half_written_reads_as_the_one_before():
-    board = Board(str, 2)
-    board.post("whole")
-    board.seat = 1
-    assert board.others() == ["whole"]
-    board._memories[0][10:12] = b"xx"
-    assert board.others() == ["whole"]
 
 
 @pytest.fixture

@@ -1,14 +1,11 @@
 """Whose connections are closed when a node has too many."""
 
-import copy
 import weakref
 
 from hypothesis import given
 from hypothesis import strategies as st
 
-from slicefarm.net import crowd as module
-from slicefarm.net.crowd import CARRIED, Caller, Crowd, fair_share
-from slicefarm.net.shared import Board
+from slicefarm.net.crowd import Caller, Crowd, fair_share
 
 
 class Socket:
@@ -47,32 +44,6 @@ def test_connections_that_were_closed_take_no_room():
     for _ in range(1000):
         join(crowd, "a", 1)[0].socket.is_open = False
     assert all(are_open(kept))
-
-
-def processes(count):
-    census = Board(dict[str, int], count)
-    views = [copy.copy(census) for _ in range(count)]
-    for seat, view in enumerate(views):
-        view.seat, view._seen = seat, {}
-    return [Crowd(100, view) for view in views]
-
-
-def test_a_nodes_processes_keep_to_one_bound_together(monkeypatch):
-    monkeypatch.setattr(module, "MOST_CLIENTS", 100)
-    crowds = processes(3)
-    modest, leaked = join(crowds[0], "modest", 40), [*join(crowds[1], "leaky", 80), *join(crowds[2], "leaky", 80)]
-    for crowd in crowds * 5:
-        crowd.thin()
-    assert all(are_open(modest)) and 50 <= sum(are_open(leaked)) <= 62
-
-
-def test_a_connection_that_one_process_decrypts_for_another_counts_once(monkeypatch):
-    monkeypatch.setattr(module, "MOST_CLIENTS", 100)
-    owner, helper = processes(2)
-    both_ends = join(owner, "readers", 80) + join(helper, CARRIED, 80)
-    for crowd in [owner, helper] * 5:
-        crowd.thin()
-    assert all(are_open(both_ends))
 
 
 @given(st.lists(st.integers(1, 100), max_size=10), st.integers(10, 500))

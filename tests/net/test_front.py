@@ -193,7 +193,8 @@ async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
     among, looks = Connections(), []
     idle, busy = Connection(among), Connection(among)
     for connection, timeout_s in (idle, IDLE_S), (busy, 20):
-        connection.connection_made(Mock(**{"get_extra_info.return_value": None, "is_closing.return_value": False}))
+        connection.transport = Mock(**{"is_closing.return_value": False})
+        among.add(connection)
         connection.allow(timeout_s)
         connection.look_at_upload = functools.partial(looks.append, connection)
     reading = asyncio.create_task(idle.read_some())
@@ -207,12 +208,3 @@ async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
     assert looks.count(idle) < looks.count(busy) / 100
     with pytest.raises(TimeoutError):
         await reading
-
-
-async def test_a_crowd_that_is_costly_to_count_is_counted_seldom(monkeypatch):
-    front = Front([], [], crowd=(crowd := Mock()))
-    monkeypatch.setattr("time.thread_time", itertools.count(step=0.01).__next__)
-    front._connections.open.add(Mock())
-    for _ in range(10):
-        front._tick()
-    assert crowd.thin.call_count == 1

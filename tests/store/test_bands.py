@@ -9,8 +9,6 @@ import aiohttp
 import msgspec
 import numpy as np
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from checker.lab.copies import StoredCopy
@@ -18,16 +16,19 @@ from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
+from slicefarm.model.config import Node
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record, blob_name
+from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import open_session
+from slicefarm.net.front import Front
+from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.recent import RecentFrames
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.serving.bands import BandService
-from slicefarm.store.threads import Threads
 from slicefarm.worker.fetching import Fetcher
 from slicefarm.worker.known_scan import KnownScan
 from tests.coordinator.stage import config, settings
@@ -40,7 +41,7 @@ ROWS = range(9, 11)
 
 
 @pytest.fixture
-async def stores(tmp_path):
+async def stores(tmp_path, unused_tcp_port_factory):
     """Two stores, each with every frame on its disk."""
     made = {}
     async with contextlib.AsyncExitStack() as stack:
@@ -49,11 +50,11 @@ async def stores(tmp_path):
             Disk(tmp_path / name, print, print).write("5c", BLOBS)
             store.disk, store.pool = Disk(tmp_path / name, print, store.bad.append), stack.enter_context(Threads(1))
             store.archive = ArchiveSource(FolderArchive(tmp_path / "archive"), store.bad.append)
-            app = web.Application()
-            app.add_routes(
-                BandService(store.recent, store.disk, store.pool, store.urgency, Tally(), store.archive).routes()
-            )
-            store.port = (await stack.enter_async_context(TestServer(app))).port
+            service = BandService(store.recent, store.disk, store.pool, store.urgency, Tally(), store.archive)
+            front = await stack.enter_async_context(contextlib.aclosing(Front(service.routes(), [])))
+            store.port = unused_tcp_port_factory()
+            node = Node(name=name, port=store.port, data_dir="")
+            stack.enter_context(accepting(node, lambda accepted, front=front: front.adopt(accepted, None)))
         yield made
 
 

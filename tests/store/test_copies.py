@@ -13,12 +13,12 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import StoreOrders
+from slicefarm.net.threads import Threads
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.receiving.intake import Intake
 from slicefarm.store.saving import copies
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.drains import Drains
-from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
 
@@ -90,15 +90,14 @@ async def test_a_write_that_nobody_cancels_gives_up_on_a_hung_disk(tmp_path, mon
 async def test_a_peer_that_was_down_by_the_last_orders_is_trusted_again_once_it_has_taken_a_copy():
     cluster = config()
     writer = CopyWriter(cluster.stores[0], None, stores := WillingPeers(None, cluster, "tier"), no_drains(), Mock())
-    intake = Mock(_stores=stores, orders=StoreOrders([]))
-    Intake.obey(intake, last := StoreOrders(["s2"], asked_s=1))
+    intake = Mock(_stores=stores)
+    Intake.obey(intake, StoreOrders(["s2"], asked_s=1))
 
     async def write(store):
         if store == "s1":
             raise unavailable("It has stopped.")
 
     assert set(await writer.on_two(write, 1)) == {"s0", "s2"}
-    Intake.obey(intake, last)
     assert not stores.is_down("s2")
     Intake.obey(intake, StoreOrders(["s2"], asked_s=2))
     assert stores.is_down("s2")

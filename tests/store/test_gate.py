@@ -103,6 +103,32 @@ async def test_later_scans_live_frames_leave_a_quarter_for_an_earlier_scans_slic
     assert got["early"][0] > 0.95
 
 
+async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk():
+    disk, connections = Bottleneck(100e6), 8
+    saved = {f"scan-{number}": [] for number in range(8)}
+    disk.urgency.hear(list(saved))
+    sent, tasks = dict.fromkeys(saved, 0), []
+    for step in range(1000):
+        disk.now_s += STEP_S
+        for scan, waits_s in saved.items():
+            while sent[scan] - len(waits_s) < connections:
+                sent[scan] += 1
+                tasks.append(asyncio.create_task(disk.send(scan, 33_000, False, waits_s)))
+        while disk.under_way and disk.under_way[0][0] <= disk.now_s:
+            _, turn, sent_s, waits_s = disk.under_way.popleft()
+            disk.gate.leave(turn)
+            waits_s.append(disk.now_s - sent_s)
+        if step % 20 == 0:
+            disk.gate.review()
+        await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    counts = [len(waits_s) for waits_s in saved.values()]
+    assert disk.free_at_s > disk.now_s, "The disk must be the limit."
+    assert counts[0] > 1.2 * sum(counts) / 8
+
+
 class Queue:
     """A gate whose window takes two turns, and those that try to enter."""
 
@@ -293,7 +319,7 @@ async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
     assert queue.tasks[staying].done()
 
 
-async def reads_served(late_s, is_saving, readers, priority=Priority.NEW_READ):
+async def reads_served(late_s, is_saving, readers, priority=Priority.NEW_READ, frame_s=0.09):
     """By each reader in 10 s, if a read takes 20 ms. A store that is saving gets ten frames a second."""
     now_s, strain, served = 0.0, Strain(), [0] * readers
     gate = Gate(Urgency(), Tally(), strain, lambda: now_s)
@@ -313,6 +339,7 @@ async def reads_served(late_s, is_saving, readers, priority=Priority.NEW_READ):
         now_s = 100 + step * STEP_S
         if is_saving and step % 20 == 0:
             await gate.enter(frame := Turn(LIVE, "scan", 1000, has_arrived=True))
+        if is_saving and step % 20 == round(frame_s / STEP_S):
             gate.leave(frame)
         gate.review()
         for _ in range(3):
@@ -330,6 +357,12 @@ async def test_readers_do_not_wait_on_a_crowded_machine_that_has_nothing_to_save
 async def test_readers_take_little_from_a_strained_store_that_is_saving_and_none_of_them_starves():
     served = await reads_served(late_s=0.03, is_saving=True, readers=20)
     assert min(served) >= 2 and 0.02 * sum(served) < 1.25
+
+
+@pytest.mark.parametrize("frame_s", [0, 0.03])
+async def test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself(frame_s):
+    served = await reads_served(late_s=0.03, is_saving=True, readers=6, frame_s=frame_s)
+    assert min(served) > 0 and sum(served) >= 90
 
 
 async def test_readers_do_not_wait_for_frames_on_a_store_with_time_to_spare():

@@ -17,12 +17,12 @@ from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.threads import Threads
 from slicefarm.store import _native
 from slicefarm.store.joining import parts
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.saving.copies import CopyWriter
-from slicefarm.store.threads import Threads
 from tests.blobs.test_layers import joined, packed_layers
 from tests.blobs.test_slices import noise
 from tests.coordinator.stage import config

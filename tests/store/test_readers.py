@@ -6,7 +6,6 @@ import errno
 import io
 import shutil
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -24,6 +23,7 @@ from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
 from slicefarm.net.accepting import accepting
 from slicefarm.net.front import Front, Streamed
+from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.pack import Extent
@@ -64,7 +64,7 @@ async def read(disk, tmp_path, unused_tcp_port):
         reply = await client.get(path, allow_redirects=False)
         return None if reply.status == 307 else np.load(io.BytesIO(await reply.read()))
 
-    with ThreadPoolExecutor(2) as pool:
+    with Threads(2) as pool:
         archive = ArchiveSource(FolderArchive(tmp_path / "archive"), lambda _: None)
         async with served(
             ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), archive), unused_tcp_port
@@ -87,7 +87,7 @@ async def test_both_a_new_reader_and_the_rest_of_a_large_slice_wait_for_their_tu
         yield
 
     path = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links)
-    with ThreadPoolExecutor(2) as pool:
+    with Threads(2) as pool:
         service = ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), step=step)
         async with served(service, unused_tcp_port) as client:
             beginning = asyncio.ensure_future(client.get(path))
@@ -161,7 +161,7 @@ async def test_a_reader_who_leaves_closes_no_descriptor_under_a_thread(disk, mon
 
     monkeypatch.setattr(Extent, "read_at", slowly)
     link = Link(SCAN, BLOB, ["here"], {}, packed_with=[]).path(Credentials(CONFIG.secret).links).split("/")[2]
-    with ThreadPoolExecutor(1) as pool:
+    with Threads(1) as pool:
         request = make_mocked_request("GET", "/", match_info={"link": link})
         handler = asyncio.create_task(ReaderService(CONFIG, disk, Previews(), pool, AsyncMock())._get(request))
         await asyncio.to_thread(reading.wait, 10)
@@ -176,7 +176,7 @@ async def test_a_reader_who_leaves_closes_no_descriptor_under_a_thread(disk, mon
 async def test_a_failure_of_the_readers_connection_is_no_damage(disk, monkeypatch):
     monkeypatch.setattr(Streamed, "prepare", AsyncMock(side_effect=OSError(errno.EIO, "On the wire")))
     link = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links).split("/")[2]
-    with ThreadPoolExecutor(1) as pool, pytest.raises(OSError, match="On the wire"):
+    with Threads(1) as pool, pytest.raises(OSError, match="On the wire"):
         request = make_mocked_request("GET", "/", match_info={"link": link})
         await ReaderService(CONFIG, disk, Previews(), pool, AsyncMock())._get(request)
     assert disk.listing(SCAN).sound == {BLOB}

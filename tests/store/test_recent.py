@@ -1,5 +1,5 @@
-import multiprocessing
 import random
+import weakref
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,11 +12,12 @@ from slicefarm.store.keeping.recent import RecentFrames
 SHAPE, ROWS = (50, 2), range(3, 9)
 NAMES = [f"projections.{index}.abc" for index in range(60)]
 FRAMES = np.random.default_rng(0).poisson(900, (len(NAMES), 11, 50)).astype(np.uint16)
-BLOBS = {name: pack_frame(name, frame.data, SHAPE) for name, frame in zip(NAMES, FRAMES, strict=True)}
+BLOBS = {name: bytes(pack_frame(name, frame.data, SHAPE)) for name, frame in zip(NAMES, FRAMES, strict=True)}
 
 
 def given(recent, names=NAMES, scan_id="5c"):
-    answer, lacking = recent.gather(BandRequest(scan_id, names, SHAPE, ROWS.start, len(ROWS)))
+    pieces, lacking = recent.gather(BandRequest(scan_id, names, SHAPE, ROWS.start, len(ROWS)))
+    answer = b"".join(pieces)
     bands = {name: band for name, band in zip(names, split_bands(answer, len(names)), strict=True) if band}
     assert lacking == len(names) - len(bands)
     return bands
@@ -29,45 +30,41 @@ def are_sound(bands):
 def test_memory_holds_only_the_newest_frames_and_only_for_a_while(monkeypatch):
     recent, clock = RecentFrames(10_000), SimpleNamespace(monotonic=lambda: 0)
     monkeypatch.setattr(module, "time", clock)
-    recent.keep("5c", {**BLOBS, "slices.0.abc": bytes(4000), "flats.0.abc": bytes(20_000)})
+    for name, blob in {"flats.0.abc": bytes(20_000), **BLOBS, "slices.0.abc": bytes(9000)}.items():
+        recent.keep("5c", {name: blob})
     kept = list(bands := given(recent))
-    assert kept == NAMES[-len(kept) :] and 8000 < sum(len(BLOBS[name]) for name in kept) < 10_000 and are_sound(bands)
+    assert kept == NAMES[-len(kept) :] and 4000 < sum(len(BLOBS[name]) for name in kept) < 10_000 and are_sound(bands)
     assert not given(recent, scan_id="6d")
     clock.monotonic = lambda: 60
     assert not given(recent)
 
 
-def test_frames_that_come_slowly_are_all_kept_for_their_time_in_little_of_the_memory(monkeypatch):
-    recent, clock = RecentFrames(1 << 20), SimpleNamespace()
+def test_a_frame_that_came_again_is_kept_from_then_on_and_memory_is_let_go_of_after_that(monkeypatch):
+    recent, clock, buffer = RecentFrames(1 << 20), SimpleNamespace(), np.frombuffer(BLOBS[NAMES[0]], np.uint8).copy()
     monkeypatch.setattr(module, "time", clock)
-    for second, name in enumerate(NAMES):
+    for second in (0, 4):
         clock.monotonic = lambda second=second: second
-        recent.keep("5c", {name: BLOBS[name]})
-        assert set(given(recent)) >= set(NAMES[: second + 1][-5:])
-    assert not any(recent._ring[10_000 - (1 << 20) :])
+        recent.keep("5c", {NAMES[0]: buffer.data})
+    clock.monotonic, buffer = lambda: 8, weakref.ref(buffer)
+    assert list(given(recent)) == NAMES[:1]
+    clock.monotonic = lambda: 10
+    recent.expire()
+    assert buffer() is None
 
 
-def test_the_table_finds_all_of_many_thousand_frames():
-    recent, names = RecentFrames(), [f"projections.{index}.abc" for index in range(15_000)]
-    recent.keep("5c", dict.fromkeys(names, BLOBS[NAMES[0]]))
-    assert len(given(recent, names)) == len(names)
+def test_a_frame_counts_as_all_of_the_buffer_that_it_keeps():
+    (recent := RecentFrames(10_000)).keep("5c", {NAMES[0]: memoryview(BLOBS[NAMES[0]] + bytes(10_000))[:-10_000]})
+    assert not given(recent)
 
 
-def test_a_reader_in_another_process_never_gets_a_band_that_is_being_overwritten():
-    def write():
-        while True:
-            recent.keep("5c", BLOBS)
-
-    recent, seen = RecentFrames(20_000), 0
-    (writer := multiprocessing.get_context("fork").Process(target=write)).start()
-    try:
-        while seen < 100_000:
-            bands = given(recent)
-            assert are_sound(bands) and writer.is_alive()
-            seen += len(bands)
-    finally:
-        writer.kill()
-        writer.join()
+def test_thick_bands_are_sent_from_where_they_lie():
+    shape, pixels = (4000, 2), np.random.default_rng(0).poisson(900, (11, 4000)).astype(np.uint16)
+    blobs = {name: pack_frame(name, pixels.data, shape) for name in NAMES[:4:2]}
+    (recent := RecentFrames()).keep("5c", blobs)
+    pieces, lacking = recent.gather(BandRequest("5c", NAMES[:3], shape, ROWS.start, len(ROWS)))
+    bands = split_bands(b"".join(pieces), 3)
+    assert [is_sound(name, shape, ROWS, band) for name, band in zip(NAMES, bands, strict=False)] == [True, False, True]
+    assert lacking == 1 and pieces[-1].obj is blobs[NAMES[2]].obj
 
 
 def test_a_blob_with_any_numbers_gives_no_bytes_from_outside_itself():

@@ -13,13 +13,13 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, UNFOLDED, Record, ScanKeys
 from slicefarm.net.loops import run_together
+from slicefarm.net.threads import Threads
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.saving.commits import Commit, Committer
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.saver import Saver
-from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
 from tests.store.test_copies import no_drains

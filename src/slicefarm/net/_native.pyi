@@ -1,11 +1,24 @@
-"""The loops over a TLS connection's records. Neither blocks, and both raise `OSError`."""
+"""The loops between a socket and a body. They wait for at most so many milliseconds in all, and raise `OSError`.
+
+An empty session stands for no TLS.
+"""
+
+from typing import TypeAlias
+
+_Pieces: TypeAlias = list[bytes | bytearray | memoryview]
 
 FULL: int
 """More may be waiting in the session, although the socket shows nothing."""
 ENDED: int
 
-def receive(session: bytes, socket: int, scratch: bytearray, room: memoryview, /) -> tuple[int, int]:
+def receive(session: bytes, socket: int, room: memoryview, wait_ms: int, /) -> tuple[int, int]:
     """Returns how many bytes it has put in the room, and `FULL`, `ENDED` or 0."""
 
-def send(session: bytes, socket: int, scratch: bytearray, data: memoryview, /) -> tuple[int, bytes]:
-    """Returns how many bytes it has encrypted, and what of those the socket did not take. That must go first."""
+def send(session: bytes, socket: int, sealed: bytes, pieces: _Pieces, last: int, wait_ms: int, /) -> tuple[int, bytes]:
+    """Sends what is sealed already, and then the `last` so many bytes of the pieces.
+
+    Returns how many of those it has taken, and what is sealed now and has yet to go.
+    """
+
+def size_of(pieces: _Pieces, /) -> int:
+    """In bytes."""

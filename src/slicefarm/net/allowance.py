@@ -11,15 +11,11 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
-import msgspec
-
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import unavailable
 from slicefarm.net.memory_limit import allowed_bytes
-from slicefarm.net.shared import Board
 
 LIMIT_BYTES = 1 << 30
 USUAL_RATIO = 2.0
@@ -31,15 +27,6 @@ _PART_OF_A_CONTAINER = 1 / 8
 _CRAWLING_S, _LOOK_EVERY_S, _STARVED_FOR_S = 2.0, 0.5, 2.0
 
 
-class Books(msgspec.Struct, array_like=True):
-    """Those of one process."""
-
-    held: dict[str, int] = {}
-    starved_s: float = -math.inf
-    wanted_bytes: int = 0
-    """What the owner who was starved then would have held."""
-
-
 @dataclass(slots=True)
 class Hold:
     owner: str
@@ -49,26 +36,31 @@ class Hold:
 class Allowance:
     """The requests that it admits hold less than `limit_bytes` together, not counting the last one."""
 
-    def __init__(
-        self, limit_bytes: int = LIMIT_BYTES, ratio: float = USUAL_RATIO, board: Board[Books] | None = None
-    ) -> None:
-        """The processes at a `board` share it."""
+    def __init__(self, limit_bytes: int = LIMIT_BYTES, ratio: float = USUAL_RATIO) -> None:
         self._limit_bytes, self._ratio = min(limit_bytes, _PART_OF_A_CONTAINER * allowed_bytes()), ratio
-        self._own, self._board = Books(), board
+        self._held, self._held_bytes = dict[str, int](), 0
+        self._starved_s, self._wanted_bytes = -math.inf, 0
+        """When an owner was last starved, and what it would have held."""
 
     def admits(self, owner: str, size_bytes: int) -> bool:
-        with contextlib.suppress(Problem), self.holding(owner, size_bytes):
-            return True
-        return False
+        wanted_bytes = size_bytes + (had_bytes := self._held.get(owner, 0))
+        if had_bytes:
+            is_admitted = wanted_bytes <= self._ratio * (self._free_bytes() - size_bytes)
+        else:
+            is_admitted = self._held_bytes < self._limit_bytes
+        is_starved = not is_admitted and had_bytes < _STARVED_PART * self._limit_bytes
+        if is_starved and (wanted_bytes <= self._wanted_bytes or not self._starves_someone()):
+            self._starved_s, self._wanted_bytes = time.monotonic(), wanted_bytes
+        return is_admitted
 
     @contextlib.contextmanager
     def holding(self, owner: str, size_bytes: int) -> Iterator[Hold]:
         """Raises a 503 unless the request is admitted. Its bytes must be let go of by the end of the block."""
-        self._add(owner, size_bytes)  # First, so that of two processes that ask at once, one sees the other.
+        if not self.admits(owner, size_bytes):
+            raise unavailable(f"This node has too many requests of {owner} under way.")
+        self._add(owner, size_bytes)
         hold = Hold(owner, size_bytes)
         try:
-            if not self._may_keep(hold):
-                raise unavailable(f"This node has too many requests of {owner} under way.")
             yield hold
         finally:
             self._release(hold)
@@ -98,46 +90,24 @@ class Allowance:
         finally:
             timer.cancel()
 
-    def _may_keep(self, hold: Hold) -> bool:
-        held, own = _held(self._all_books()), self._own
-        if before_bytes := held[hold.owner] - hold.size_bytes:
-            is_admitted = held[hold.owner] <= self._ratio * self._free_bytes(held)
-        else:
-            is_admitted = held.total() - hold.size_bytes < self._limit_bytes
-        if not is_admitted and before_bytes < _STARVED_PART * self._limit_bytes:
-            now_s = time.monotonic()
-            if held[hold.owner] <= own.wanted_bytes or now_s - own.starved_s > _STARVED_FOR_S:
-                own.starved_s, own.wanted_bytes = now_s, held[hold.owner]
-        return is_admitted
+    def _starves_someone(self) -> bool:
+        return time.monotonic() - self._starved_s <= _STARVED_FOR_S
 
     def _is_in_the_way(self, owner: str) -> bool:
-        held = _held(books := self._all_books())
-        wanted = [each.wanted_bytes for each in books if time.monotonic() - each.starved_s <= _STARVED_FOR_S]
         return (
-            bool(wanted)
-            and self._free_bytes(held) < _STARVED_PART * self._limit_bytes
-            and held[owner] == max(held.values(), default=0) > 2 * min(wanted)
+            self._starves_someone()
+            and self._free_bytes() < _STARVED_PART * self._limit_bytes
+            and self._held.get(owner, 0) == max(self._held.values(), default=0) > 2 * self._wanted_bytes
         )
 
-    def _free_bytes(self, held: Counter[str]) -> float:
-        return _SHARED_PART * self._limit_bytes - held.total()
-
-    def _all_books(self) -> list[Books]:
-        return [self._own, *self._board.others()] if self._board else [self._own]
+    def _free_bytes(self) -> float:
+        return _SHARED_PART * self._limit_bytes - self._held_bytes
 
     def _add(self, owner: str, size_bytes: int) -> None:
-        if left_bytes := self._own.held.pop(owner, 0) + size_bytes:
-            self._own.held[owner] = left_bytes
-        if self._board:
-            self._board.post(self._own)
+        self._held_bytes += size_bytes
+        if left_bytes := self._held.pop(owner, 0) + size_bytes:
+            self._held[owner] = left_bytes
 
     def _release(self, hold: Hold) -> None:
         self._add(hold.owner, -hold.size_bytes)
         hold.size_bytes = 0
-
-
-def _held(books: list[Books]) -> Counter[str]:
-    held = Counter[str]()
-    for each in books:
-        held.update(each.held)
-    return held

@@ -11,7 +11,7 @@ from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.credentials import Credentials, RoleKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING
-from slicefarm.net.connections import Bytes
+from slicefarm.net.connections import Body
 from slicefarm.net.handshake import VERSION_HEADER, Handshake, Offer, offer_in
 from slicefarm.net.pool import Answer, Pool, server_and_path
 from slicefarm.net.tls import authorities, trusting
@@ -33,7 +33,7 @@ class _NodePool(Pool):
         self.handshake, self._name_of = Handshake(), name_of
 
     async def exchange(
-        self, method: str, server: str, path: str, body: Bytes = b"", headers: Mapping[str, str] = {}, **waits: Any
+        self, method: str, server: str, path: str, body: Body = b"", headers: Mapping[str, str] = {}, **waits: Any
     ) -> Answer:
         """A peer that refuses this node counts as down. Passed on, its 401 would blame a client's token."""
         headers = {VERSION_HEADER: self.handshake.header, **headers}

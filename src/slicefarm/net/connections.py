@@ -9,26 +9,33 @@ import fcntl
 import math
 import socket
 import termios
-from collections.abc import Awaitable, Callable
-from typing import cast
+from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 import httptools
 import numpy as np
 
 from slicefarm.model.errors import invalid
-from slicefarm.net.secure import SCRATCH_BYTES
+from slicefarm.net.threads import Threads
+from slicefarm.net.wires import Wire, shake_hands
+
+if TYPE_CHECKING:
+    from slicefarm.net.openssl import Context
 
 Bytes = bytes | bytearray | memoryview
+Body = Bytes | list[Bytes]
+"""Pieces are sent end to end, without being joined first."""
 
 TICK_S = 0.25
 PROCESSING = "processing"
 """In `Connection`, it asks for an interim 102 on every tick. It also promises to send no `Expect`ed body unasked."""
+RECEIVING_HEADER = "Slicefarm-Receiving"
+"""In such an interim answer, it says that more of the body has just come."""
 
 _UNREAD_BYTES = 1 << 16
 """The most that a head may have. Once this much is unread, the rest waits in the kernel."""
 _PIECE_BYTES = 1 << 20
-_RECORD_BYTES = 1 << 14
-"""So much of a body may have left the kernel, and wait in TLS for the end of its record."""
+_MOVING_THREADS = 16
 _CLOSING_S = 60
 IDLE_S, _TICKS_A_SWEEP = 3600, 240
 """Connections that may be silent for so long are looked at only once in so many ticks, since there may be thousands."""
@@ -42,7 +49,7 @@ class Connections:
         self.watched: set[Connection] = set()
         self._ticks = 0
         self.scratch = memoryview(bytearray(_UNREAD_BYTES))
-        self.sealed_scratch = bytearray(SCRATCH_BYTES)
+        self.threads = Threads(_MOVING_THREADS)
         self._on_tick = on_tick
         self._timer: asyncio.TimerHandle | None = None
 
@@ -59,6 +66,7 @@ class Connections:
             connection.transport.abort()
         if self._timer:
             self._timer.cancel()
+        self.threads.close()
         while self.open:
             await asyncio.sleep(0)
 
@@ -68,7 +76,6 @@ class Connections:
         for connection in self.watched if self._ticks % _TICKS_A_SWEEP else self.open:
             connection.silent_s += TICK_S if connection in self.watched else _TICKS_A_SWEEP * TICK_S
             connection.look_at_upload()
-            connection.sleep_until(1)  # Or a slow body would pass for silence.
             if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
                 connection.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
             if connection.silent_s > connection.timeout_s:
@@ -76,82 +83,70 @@ class Connections:
         self._on_tick()
 
 
-class Connection(asyncio.BufferedProtocol):
+class Connection:
     """Waiting raises `ConnectionError`, or `TimeoutError` once nothing has moved for `timeout_s`."""
 
-    transport: asyncio.Transport
+    transport: Wire
 
     def __init__(self, among: Connections) -> None:
         self.unread = bytearray()
         self.silent_s, self.timeout_s = 0.0, math.inf
-        self.is_lost = self._is_reading_paused = self._is_writing_paused = False
+        self.is_lost = self._is_reading_paused = self._is_sending = False
         self._among, self._loop = among, asyncio.get_running_loop()
         self._room: memoryview | None = None
         """The part of a body that has yet to come."""
         self._waiter: asyncio.Future[None] | None = None
-        self._wake_bytes = 1
         self.on_upload: Callable[[], None] | None = None
         """If set, it is told whenever the peer has taken more of what the kernel holds for it."""
         self._queued = bytes(4)
 
-    async def connect(self, connecting: Awaitable[object]) -> None:
-        """If that is cancelled just as it succeeds, uvloop closes the socket and never calls `connection_lost`."""
-        try:
-            await connecting
-        except BaseException:
-            if self in self._among.open:
-                self.transport.abort()
-                self._among.discard(self)
-            raise
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-        self.is_secure = bool(transport.get_extra_info("ssl_object"))
-        self._socket = transport.get_extra_info("socket")
+    async def connect(self, plain: socket.socket, context: "Context | None", host: str | None = None) -> None:
+        """Takes over the socket, even if that fails. Only a caller names a `host`."""
+        with contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(plain)
+            if session := context.session(host) if context else None:
+                await shake_hands(plain, session)
+            on_failure.pop_all()
+        self.transport = Wire(plain, session, self, self._among.threads)
         self._among.add(self)
+        self.transport.resume_reading()
 
-    def connection_lost(self, _: Exception | None) -> None:
+    def lost(self) -> None:
         self.is_lost = True
         self._among.discard(self)
         self.wake()
 
-    def get_buffer(self, _: int) -> memoryview:
+    def room(self) -> memoryview:
         return self._room or self._among.scratch
 
-    def buffer_updated(self, count: int) -> None:
+    def received(self, room: memoryview, count: int) -> None:
         self.silent_s = 0
-        if self._room:
-            self._room = self._room[count:]
-            self.sleep_until(max(1, min(_PIECE_BYTES, len(self._room) - _RECORD_BYTES * self.is_secure)))
-        else:
+        if room is self._room:
+            self._room = room[count:] or None
+        elif room is self._among.scratch:  # Otherwise that body was given up while a thread was filling it.
             self.unread += self._among.scratch[:count]
-            if len(self.unread) > _UNREAD_BYTES and not self._is_reading_paused:
+            if len(self.unread) >= _UNREAD_BYTES and not self._is_reading_paused:
                 self._is_reading_paused = True
                 self.transport.pause_reading()
         if not self._room:
             self.wake()
 
-    def sleep_until(self, count: int) -> None:
-        """The kernel keeps quiet until it has that many bytes. Waking for each packet costs more than its bytes do."""
-        if count != self._wake_bytes and self._socket and self._socket.fileno() >= 0:
-            self._wake_bytes = count
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, count)
+    def sent(self) -> None:
+        if self._is_sending:
+            self.silent_s = 0
+            if self.on_upload:
+                self.on_upload()
+            if not self.transport.is_writing:
+                self.wake()
 
     def look_at_upload(self) -> None:
         """The kernel takes megabytes at once, which a slow link needs minutes to carry."""
-        if self.on_upload and self._socket and self._socket.fileno() >= 0:
+        if self.on_upload and not self.transport.is_closing():
             with contextlib.suppress(OSError):  # Only Linux tells.
-                before, self._queued = self._queued, fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
+                before, self._queued = self._queued, fcntl.ioctl(self.transport.socket, termios.TIOCOUTQ, bytes(4))
                 if self._queued != before and any(before):
                     self.silent_s = 0
                     self.on_upload()
-
-    def pause_writing(self) -> None:
-        self._is_writing_paused = True
-
-    def resume_writing(self) -> None:
-        self._is_writing_paused, self.silent_s = False, 0
-        self.wake()
 
     def wake(self) -> None:
         if self._waiter and not self._waiter.done():
@@ -189,7 +184,6 @@ class Connection(asyncio.BufferedProtocol):
                 await self._receive()
         finally:
             self._room = None
-            self.sleep_until(1)
         return body
 
     async def read_chunks(self, most_bytes: int) -> tuple[Bytes, bool]:
@@ -205,18 +199,17 @@ class Connection(asyncio.BufferedProtocol):
                 raise invalid("The body is not encoded as its headers say.") from error
         return chunks.body, False
 
-    async def send(self, head: bytes, body: Bytes = b"", after_piece: Callable[[], None] = lambda: None) -> None:
-        """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
-        for start in range(0, len(body) or 1, _PIECE_BYTES):
-            if self.transport.is_closing():
-                raise ConnectionResetError("The connection was closed")
-            if len(body) < _UNREAD_BYTES:  # That saves a packet and a TLS record.
-                self.transport.write(head + body)
-            else:
-                self.transport.writelines([b"" if start else head, memoryview(body)[start : start + _PIECE_BYTES]])
-            while self._is_writing_paused:
+    async def send(self, head: bytes, body: Body = b"") -> None:
+        """Returns once the kernel has it all."""
+        if self.transport.is_closing():
+            raise ConnectionResetError("The connection was closed")
+        self.transport.writelines([head, *pieces_of(body)])
+        self._is_sending = True
+        try:
+            while self.transport.is_writing:
                 await self._wait()
-            after_piece()
+        finally:
+            self._is_sending = False
 
     def _take(self, count: int) -> bytearray:
         if count >= len(self.unread):
@@ -240,6 +233,14 @@ class Connection(asyncio.BufferedProtocol):
         if not self._waiter or self._waiter.done():
             self._waiter = self._loop.create_future()
         return self._waiter
+
+
+def pieces_of(body: Body) -> list[Bytes]:
+    return body if isinstance(body, list) else [body]
+
+
+def size_of(body: Body) -> int:
+    return sum(map(len, pieces_of(body)))
 
 
 class _Chunks:

@@ -4,21 +4,14 @@ import contextlib
 import math
 import socket
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from slicefarm.net.shared import Board
-
 MOST_CLIENTS = 10_000
 STRANGERS = "callers without a token"
-CARRIED = "callers whom another process serves"
-"""That one knows whose they are, and counts them in the census."""
 _KEPT_PART = 0.9
 _FEW = 100
-
-Census = Board[dict[str, int]]
-"""For each of a node's processes, how many connections each owner has."""
 
 
 @dataclass(slots=True, eq=False)
@@ -36,9 +29,8 @@ class Caller:
 
 
 class Crowd:
-    def __init__(self, most_here: int, census: Census | None = None) -> None:
-        """With a `census`, the node's processes also keep to `MOST_CLIENTS` together, if each often calls `thin`."""
-        self._most_here, self._room, self._census = most_here, most_here, census
+    def __init__(self, most: int) -> None:
+        self._most = self._room = most
         self._callers: list[Caller] = []
         self._open = 0
         """At the last thinning."""
@@ -54,7 +46,9 @@ class Crowd:
         for caller in self._callers:
             if caller.socket.fileno() >= 0:
                 owned[caller.owner].append(caller)
-        kept = self._quotas({owner: len(callers) for owner, callers in owned.items() if owner})
+        counts = {owner: len(callers) for owner, callers in owned.items() if owner}
+        share = fair_share(counts.values(), int(_KEPT_PART * self._most))
+        kept = {owner: min(count, share) for owner, count in counts.items()}
         for owner, count in kept.items():
             if surplus := len(callers := owned[owner]) - count:
                 callers.sort(key=lambda caller: caller.used_s)
@@ -63,19 +57,7 @@ class Crowd:
                         caller.socket.shutdown(socket.SHUT_RDWR)  # Its server then closes it.
                 del callers[:surplus]
         self._callers = [caller for callers in owned.values() for caller in callers]
-        self._room, self._open = self._most_here - sum(kept.values()), len(self._callers)
-
-    def _quotas(self, counts: dict[str, int]) -> dict[str, int]:
-        share = fair_share(counts.values(), int(_KEPT_PART * self._most_here))
-        kept = {owner: min(count, share) for owner, count in counts.items()}
-        if self._census:
-            own = {owner: count for owner, count in kept.items() if owner != CARRIED}
-            totals = sum(map(Counter, self._census.others()), Counter(own))
-            share = fair_share(totals.values(), MOST_CLIENTS)
-            for owner, count in own.items():
-                kept[owner] = own[owner] = min(count, math.ceil(count * share / totals[owner]))
-            self._census.post(own)
-        return kept
+        self._room, self._open = self._most - sum(kept.values()), len(self._callers)
 
 
 def fair_share(counts: Iterable[int], most: int) -> int:

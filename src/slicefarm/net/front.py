@@ -9,11 +9,10 @@ import functools
 import logging
 import re
 import socket
-import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from types import SimpleNamespace
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any
 
 import httptools
 from aiohttp import HttpVersion11, web
@@ -23,28 +22,32 @@ from yarl import URL
 
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
-from slicefarm.net.connections import IDLE_S, PROCESSING, Bytes, Connection, Connections
-from slicefarm.net.crowd import CARRIED, Caller, Crowd
-from slicefarm.net.loops import run_together
-from slicefarm.net.secure import secure
+from slicefarm.net.connections import (
+    IDLE_S,
+    PROCESSING,
+    RECEIVING_HEADER,
+    TICK_S,
+    Body,
+    Bytes,
+    Connection,
+    Connections,
+    size_of,
+)
+from slicefarm.net.crowd import Caller, Crowd
 from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, answer_handshake, own_fault, problem_response
 
 log = logging.getLogger(__name__)
 
 _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 20, 30, 10
-_THINNING_REST_FACTOR, _LONGEST_REST_S = 1000, 10
-"""Counting thousands of connections on every tick could take all of a small CPU."""
 _MAX_MESSAGE_BYTES = 16_000_000
-_SHED_SHARE = 0.2
-_MOST_SHED_BYTES = 1 << 17
-"""What was read moves with a connection, and would grow with each move."""
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 _STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
+_INTERIMS = [f"{_STATUS_LINES[102]}{field}\r\n".encode() for field in ("", f"{RECEIVING_HEADER}: true\r\n")]
 
 if TYPE_CHECKING:
-    from OpenSSL.SSL import Context
+    from slicefarm.net.openssl import Context
 
     _Base = web.Request
 else:
@@ -183,12 +186,17 @@ class Streamed(web.StreamResponse):
         await self._connection.send(b"", data)
 
 
+class Pieces(web.StreamResponse):
+    """An answer whose body this server sends from where it lies."""
+
+    def __init__(self, body: Body) -> None:
+        super().__init__()
+        self.body, self.content_length = body, size_of(body)
+
+
 def route(method: str, path: str, handler: Callable[[Request], Awaitable[web.StreamResponse]]) -> web.RouteDef:
     """For a handler that only this server can run."""
     return web.route(method, path, handler)  # type: ignore[arg-type]
-
-
-PassOn = Callable[[socket.socket, bytes], None]
 
 
 class _Match(dict[str, str]):
@@ -198,19 +206,9 @@ class _Match(dict[str, str]):
 
 
 class Front:
-    def __init__(
-        self,
-        routes: Iterable[web.RouteDef],
-        wrappers: Sequence[Wrapper],
-        pass_on: PassOn | None = None,
-        crowd: Crowd | None = None,
-    ) -> None:
-        """A request passes each of `wrappers` in turn. A route's first part must be fixed.
-
-        `pass_on` gets each connection whose request begins like none of the routes, and the bytes that were read.
-        """
-        self._takers: list[PassOn] = []
-        self._pass_on, self._crowd, self._thin_at_s = pass_on, crowd, 0.0
+    def __init__(self, routes: Iterable[web.RouteDef], wrappers: Sequence[Wrapper], crowd: Crowd | None = None) -> None:
+        """A request passes each of `wrappers` in turn. A route's first part must be fixed."""
+        self._crowd = crowd
         self._routes: dict[str, list[tuple[Any, Any, web.RouteDef]]] = {}
         for each in routes:
             resource = web.UrlDispatcher().add_resource(each.path)
@@ -223,25 +221,16 @@ class Front:
         self._handle: Any = lambda request: request.match_info.handler(request)
         for wrapper in reversed(wrappers):
             self._handle = functools.partial(wrapper, handler=self._handle)  # type: ignore[call-arg]
-        self._connections = Connections(self._tick)
+        self._connections = Connections(self._send_interims)
         self._handled: dict[Connection, Request] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
-    @property
-    def has_connections(self) -> bool:
-        return bool(self._tasks)
-
-    def adopt(self, accepted: socket.socket, context: "Context | None", unread: bytes = b"") -> None:
-        """A connection that comes with `unread` bytes was in use elsewhere, and is plain."""
+    def adopt(self, accepted: socket.socket, context: "Context | None") -> None:
         caller = Caller(accepted)
-        self._tasks.add(task := asyncio.create_task(self._serve(caller, None if unread else context, unread)))
+        self._tasks.add(task := asyncio.create_task(self._serve(caller, context)))
         task.add_done_callback(self._tasks.discard)
         if self._crowd:
             self._crowd.add(caller)
-
-    def shed(self, taker: PassOn | None) -> None:
-        """Gives it a share of the connections in use, at their next requests. Those with TLS are closed instead."""
-        self._takers = [taker] * (1 + int(_SHED_SHARE * len(self._handled))) if taker else []
 
     async def aclose(self) -> None:
         for task in self._tasks:
@@ -249,40 +238,26 @@ class Front:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._connections.aclose()
 
-    async def _serve(self, caller: Caller, context: "Context | None", unread: bytes) -> None:
+    async def _serve(self, caller: Caller, context: "Context | None") -> None:
         connection = _Served(self._connections, self._handled)
-        connection.unread += unread
         with contextlib.suppress(OSError):
-            if context:
-                await secure(caller.socket, context, None, connection, self._connections.sealed_scratch)
-            else:
-                loop = asyncio.get_running_loop()
-                await connection.connect(loop.connect_accepted_socket(lambda: connection, caller.socket))
+            await connection.connect(caller.socket, context)
             with contextlib.closing(connection.transport):
                 while await self._answer(connection, caller):
                     pass
-                if connection.transport.can_write_eof() and not connection.transport.is_closing():
-                    connection.transport.write_eof()
+                connection.transport.write_eof()
                 await _discard(connection, 1 << 62)  # Or a sender would get a reset in place of the answer.
 
     async def _answer(self, connection: Connection, caller: Caller) -> bool:
         """Returns whether another request may follow, or raises if the connection can be closed at once."""
         connection.allow(IDLE_S)
         try:
-            request = Request(connection, head := await connection.read_head())
+            request = Request(connection, await connection.read_head())
             self._find_route(request)
         except Problem as problem:
             request = Request(connection, bytearray(b"GET / HTTP/1.0\r\n\r\n"))
             await _send(request, problem_response(problem))
             return False
-        if self._pass_on and request.path[1:].partition("/")[0] not in self._routes:
-            await self._hand_over(connection, caller, head, self._pass_on)
-        if self._takers and len(head) + len(connection.unread) <= _MOST_SHED_BYTES:
-            taker = self._takers.pop()
-            if connection.is_secure:
-                request.keep_alive = False
-            else:
-                await self._hand_over(connection, caller, head, taker)
         self._handled[connection], request[CALLER] = request, caller
         caller.begin()
         try:
@@ -309,31 +284,6 @@ class Front:
             raise ConnectionAbortedError
         return bool(request.keep_alive)
 
-    async def _hand_over(self, connection: Connection, caller: Caller, head: bytearray, pass_on: PassOn) -> NoReturn:
-        """The state of TLS cannot move to another process, so this one goes on decrypting for it."""
-
-        async def carry(source: Connection, target: Connection) -> None:
-            while True:
-                piece = await source.read_some()
-                caller.begin()
-                target.allow(_READER_SILENCE_S)
-                await target.send(b"", piece)
-                target.allow(IDLE_S)
-                caller.end()
-
-        connection.unread[:0] = head
-        if connection.is_secure:
-            caller.owner = CARRIED
-            (near, far), onward = socket.socketpair(), Connection(self._connections)
-            with far:
-                await onward.connect(asyncio.get_running_loop().create_unix_connection(lambda: onward, sock=near))
-                pass_on(far, b"")
-            with contextlib.closing(onward.transport):
-                await run_together(carry(connection, onward), carry(onward, connection))
-        elif not (connection.transport.is_closing() or connection.transport.get_write_buffer_size()):
-            pass_on(connection.transport.get_extra_info("socket"), bytes(connection.unread))
-        raise ConnectionAbortedError
-
     def _find_route(self, request: Request) -> None:
         request.path = path = request.target.partition("?")[0]
         if is_quoted := "%" in path or not path.startswith("/"):
@@ -356,21 +306,13 @@ class Front:
         match.http_exception = web.HTTPMethodNotAllowed(request.method, allowed) if allowed else web.HTTPNotFound()
         match.handler = _refuse
 
-    def _tick(self) -> None:
-        self._send_interims()
-        if self._crowd and (time.monotonic() > self._thin_at_s or not self._connections.open):
-            began_s = time.thread_time()
-            self._crowd.thin()
-            rest_s = _THINNING_REST_FACTOR * (time.thread_time() - began_s)
-            self._thin_at_s = time.monotonic() + min(rest_s, _LONGEST_REST_S)
-
     def _send_interims(self) -> None:
         """They tell a caller that waiting is not in vain, so it need not send its bytes elsewhere."""
         for request in self._handled.values():
             request.ticks += 1
             is_due = request.wants_interims and request.ticks > 1 and not request.is_answered
             if is_due and not request.transport.is_closing():
-                request.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+                request.transport.write(_INTERIMS[request.has_unread_body and request.connection.silent_s <= TICK_S])
 
 
 class _Served(Connection):
@@ -378,8 +320,8 @@ class _Served(Connection):
         super().__init__(among)
         self._handled, self._task = handled, asyncio.current_task()
 
-    def connection_lost(self, error: Exception | None) -> None:
-        super().connection_lost(error)
+    def lost(self) -> None:
+        super().lost()
         if self._task and self in self._handled and not self._handled[self].must_finish:
             self._task.cancel()
         self._task = None

@@ -9,9 +9,12 @@ import math
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Coroutine, Sequence
+from contextvars import ContextVar, copy_context
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.loops import Bell
 from slicefarm.net.rotation import Rotation
 
 T = TypeVar("T")
@@ -23,6 +26,21 @@ _FIRST_GUESS_BYTES_PER_S = 5e6
 _MOST_HEDGES, _HEDGES_AN_ANSWER = 4.0, 0.01
 _DELAYS_BEYOND_THE_BUDGET = 8
 """After so long a peer counts as stopped, which the leader cannot see if only the path to it is cut."""
+_MUCH_QUICKER = 8
+
+ON_UPLOAD = ContextVar[Callable[[], None]]("on_upload", default=lambda: None)
+"""A request calls it whenever more of its body has left."""
+
+
+@dataclass(slots=True)
+class _Attempt:
+    peer: str
+    machine: str
+    began_s: float
+    moved_s: float
+
+    def note_upload(self) -> None:
+        self.moved_s = time.monotonic()
 
 
 class Hedger:
@@ -35,7 +53,12 @@ class Hedger:
         first_guess_bytes_per_s: float = _FIRST_GUESS_BYTES_PER_S,
         crowding: Callable[[str], float] = lambda _: 1,
         machine_of: Callable[[str], str] = lambda peer: peer,
+        shares_a_link: bool = False,
     ) -> None:
+        """If the ways to all peers share a link, a moving upload is left alone until another proves much quicker."""
+        self._shares_a_link = shares_a_link
+        self._latest: dict[str, tuple[float, float]] = {}
+        """By peer, when its last answered attempt began, and its bytes a second."""
         self._least_delay_s, self._is_down, self._rotation = least_delay_s, is_down, Rotation(crowding)
         self._first_guess_bytes_per_s, self._machine_of = first_guess_bytes_per_s, machine_of
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
@@ -70,29 +93,29 @@ class Hedger:
         running ones. Raises a 503 once too few peers are left; but while a silent one is still being waited for, those
         that refused are asked again now and then. After `patience_s` they are not, since silent ones may take turns.
         """
-        untried, answers = list(peers), dict[str, T]()
-        running: dict[asyncio.Task[T], tuple[str, float]] = {}
+        untried, answers, answered = list(peers), dict[str, T](), set[str]()
+        running: dict[asyncio.Task[T], _Attempt] = {}
         refused, refused_at, patient_until = list[str](), 0.0, time.monotonic() + patience_s
-        failure = unavailable("Too few nodes are left to ask.")
+        failure, machine_of, bell = None, self._machine_of, Bell()
         delay_s, answered_attempt_began = self.delay_s(size_bytes), 0.0
         try:
             while (missing := need - len(answers)) > 0:
-                answered = set(map(self._machine_of, answers))
-                untried = [peer for peer in untried if self._machine_of(peer) not in answered]
-                awaited = [(peer, began) for peer, began in running.values() if self._machine_of(peer) not in answered]
-                if len({self._machine_of(peer) for peer in (*untried, *dict(awaited))}) < missing:
-                    raise failure
+                untried = [peer for peer in untried if machine_of(peer) not in answered] if answered else untried
+                awaited = [each for each in running.values() if each.machine not in answered]
+                if len({each.machine for each in awaited}.union(map(machine_of, untried))) < missing:
+                    raise failure or unavailable("Too few nodes are left to ask.")
                 if not untried and refused_at + delay_s < time.monotonic() < patient_until:
-                    untried, refused = [peer for peer in refused if self._machine_of(peer) not in answered], []
-                while (peer := self._next(untried, awaited, missing, delay_s)) is not None:
+                    untried, refused = [peer for peer in refused if machine_of(peer) not in answered], []
+                while untried and (peer := self._next(untried, awaited, missing, delay_s, size_bytes)) is not None:
                     untried.remove(peer)
-                    awaited.append((peer, time.monotonic()))
-                    running[asyncio.create_task(attempt(peer))] = awaited[-1]
+                    awaited.append(begun := _Attempt(peer, machine_of(peer), now_s := time.monotonic(), now_s))
+                    (context := copy_context()).run(ON_UPLOAD.set, begun.note_upload)
+                    running[task := asyncio.create_task(attempt(peer), context=context)] = begun
+                    task.add_done_callback(lambda _: bell.ring())
                     self._rotation.begin(peer)
-                done, _ = await asyncio.wait(running, timeout=_LOOK_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
-                for task in done:
-                    peer, began = running.pop(task)
-                    self._rotation.end(peer)
+                await bell.wait(_LOOK_AGAIN_S)
+                for task in [task for task in running if task.done()]:
+                    self._rotation.end(peer := (ended := running.pop(task)).peer)
                     try:
                         answer = task.result()
                     except Problem as problem:
@@ -102,49 +125,67 @@ class Hedger:
                         refused.append(peer)
                         self._avoid(peer)
                     else:
-                        if self._machine_of(peer) not in map(self._machine_of, answers):
+                        if ended.machine not in answered and len(answers) < need:
                             answers[peer] = answer
-                        self._learn(peer, size_bytes, time.monotonic() - began)
-                        answered_attempt_began = max(answered_attempt_began, began)
-            for peer, began in running.values():
-                if began < answered_attempt_began:
-                    self._avoid(peer)
-            return dict(list(answers.items())[:need])
+                            answered.add(ended.machine)
+                        self._learn(peer, size_bytes, ended.began_s)
+                        answered_attempt_began = max(answered_attempt_began, ended.began_s)
+            for each in running.values():
+                if each.began_s < answered_attempt_began:
+                    self._avoid(each.peer)
+            return answers
         finally:
-            for task, (peer, _) in running.items():
+            for task, each in running.items():
                 task.cancel()
-                self._rotation.end(peer)
-            await asyncio.gather(*running, return_exceptions=True)
+                self._rotation.end(each.peer)
+            if running:
+                await asyncio.gather(*running, return_exceptions=True)
 
     def _next(
-        self, untried: Sequence[str], running: Collection[tuple[str, float]], missing: int, delay_s: float
+        self, untried: Sequence[str], running: Sequence[_Attempt], missing: int, delay_s: float, size_bytes: int
     ) -> str | None:
         """Whom to ask now. Silence may be the machine's, so a silent peer's neighbours come after other machines."""
-        asked = [self._machine_of(peer) for peer, _ in running]
-        fresh = {self._machine_of(peer) for peer, began in running if time.monotonic() - began < delay_s}
+        if not running:
+            return untried[0]
+        waits_s = [(each, self._waited_s(each, size_bytes)) for each in running]
+        fresh = {each.machine for each, waited_s in waits_s if waited_s < delay_s}
+        if len(fresh) >= missing and not any(self._is_down(each.peer) for each in running):
+            return None
+        asked = [each.machine for each in running]
         choices = [peer for peer in untried if self._machine_of(peer) not in fresh]
         peer = min(choices, key=lambda peer: asked.count(self._machine_of(peer)), default=None)
-        return peer if peer is not None and self._may_add(running, peer, missing, delay_s) else None
+        return peer if peer is not None and self._may_add(waits_s, peer, missing, delay_s) else None
 
-    def _may_add(self, running: Collection[tuple[str, float]], next_peer: str, missing: int, delay_s: float) -> bool:
+    def _waited_s(self, attempt: _Attempt, size_bytes: int) -> float:
+        took_s = (now_s := time.monotonic()) - attempt.began_s
+        if not self._shares_a_link or any(
+            peer != attempt.peer and began_s > attempt.began_s and bytes_per_s * took_s > _MUCH_QUICKER * size_bytes
+            for peer, (began_s, bytes_per_s) in self._latest.items()
+        ):
+            return took_s
+        return now_s - attempt.moved_s
+
+    def _may_add(self, waits_s: Sequence[tuple[_Attempt, float]], next_peer: str, missing: int, delay_s: float) -> bool:
         """Takes from the budget, if the further attempt is a hedge."""
-        if len(running) >= missing + _SPARE_ATTEMPTS:
+        if len(waits_s) >= missing + _SPARE_ATTEMPTS:
             return False
-        alive = {  # When each machine was last asked.
-            self._machine_of(peer): began
-            for peer, began in running
-            if self._is_down(next_peer) or not self._is_down(peer)
+        alive = {  # By each machine's last attempt.
+            each.machine: waited_s
+            for each, waited_s in waits_s
+            if self._is_down(next_peer) or not self._is_down(each.peer)
         }
         if len(alive) < missing and self._machine_of(next_peer) not in alive:
             return True
         # Each spare attempt doubles the wait, so that a slow network is not made slower.
-        delay_s *= 2 ** (len(running) - missing) * (1 if self._hedges_left >= 1 else _DELAYS_BEYOND_THE_BUDGET)
-        if sum(time.monotonic() - began < delay_s for began in alive.values()) >= missing:
+        delay_s *= 2 ** (len(waits_s) - missing) * (1 if self._hedges_left >= 1 else _DELAYS_BEYOND_THE_BUDGET)
+        if sum(waited_s < delay_s for waited_s in alive.values()) >= missing:
             return False
         self._hedges_left = max(0, self._hedges_left - 1)
         return True
 
-    def _learn(self, peer: str, size_bytes: int, took_s: float) -> None:
+    def _learn(self, peer: str, size_bytes: int, began_s: float) -> None:
+        took_s = time.monotonic() - began_s
+        self._latest[peer] = began_s, size_bytes / (took_s or math.inf)
         self._hedges_left = min(_MOST_HEDGES, self._hedges_left + _HEDGES_AN_ANSWER)
         self._durations_by_size[size_bytes.bit_length()].append(took_s)
         self._rotation.learn(peer, size_bytes, took_s)

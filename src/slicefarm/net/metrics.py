@@ -4,7 +4,7 @@ import asyncio
 import bisect
 import itertools
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 
 import msgspec
@@ -20,7 +20,7 @@ _BUCKETS_S = (0.001, 0.005, 0.025, 0.1, 0.25, 1.0, 2.5, 10.0, 60.0)
 
 
 class RouteTotals(msgspec.Struct):
-    """Plain numbers cost a fraction of the library's own counters, and one process can add another's."""
+    """Plain numbers cost a fraction of the library's own counters."""
 
     statuses: dict[int, int] = {}
     buckets: dict[int, int] = {}
@@ -54,17 +54,6 @@ class Meter(Collector):
             totals.received_bytes += request.content.total_bytes if request.body_exists else 0
             totals.sent_bytes += sent_bytes
             totals.seconds += took_s
-
-    def add(self, others: dict[str, RouteTotals]) -> None:
-        for route, more in others.items():
-            had = self.totals[route]
-            self.totals[route] = RouteTotals(
-                Counter(had.statuses) + Counter(more.statuses),
-                Counter(had.buckets) + Counter(more.buckets),
-                had.received_bytes + more.received_bytes,
-                had.sent_bytes + more.sent_bytes,
-                had.seconds + more.seconds,
-            )
 
     def collect(self) -> Iterator[Metric]:
         def counter(name: str, text: str, *labels: str) -> CounterMetricFamily:

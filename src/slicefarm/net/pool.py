@@ -17,8 +17,8 @@ import msgspec
 from multidict import CIMultiDict
 
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
-from slicefarm.net.secure import secure
+from slicefarm.net.connections import PROCESSING, RECEIVING_HEADER, Body, Bytes, Connection, Connections, size_of
+from slicefarm.net.hedging import ON_UPLOAD
 
 KEEP_IDLE_S = 30.0
 SILENCE_S = 5.0
@@ -64,7 +64,7 @@ class Pool:
         self._idle = defaultdict[str, list[Connection]](list)
 
     async def request(
-        self, method: str, server: str, path: str, body: Bytes = b"", headers: Mapping[str, str] = {}, **waits: Any
+        self, method: str, server: str, path: str, body: Body = b"", headers: Mapping[str, str] = {}, **waits: Any
     ) -> Bytes:
         """The body of a store's answer, or else its `Problem`. A store that is at work on it is not silent."""
         answer = await self.exchange(method, server, path, body, {"Connection": PROCESSING, **headers}, **waits)
@@ -75,7 +75,7 @@ class Pool:
         method: str,
         server: str,
         path: str,
-        body: Bytes = b"",
+        body: Body = b"",
         headers: Mapping[str, str] = {},
         *,
         timeout_s: float | None = None,
@@ -91,7 +91,7 @@ class Pool:
         """
         url, fields = urlsplit(server), {"Authorization": f"Bearer {self._token_for(server)}", **headers}
         lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
-        lines += "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {len(body)}\r\n"
+        lines += "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {size_of(body)}\r\n"
         head, connection = f"{method} {url.path}{path} HTTP/1.1\r\nHost: {url.netloc}\r\n{lines}\r\n".encode(), None
         flow = _Flow()
         try:
@@ -105,7 +105,7 @@ class Pool:
                     flow = _Flow(limit if may_trickle else None, timeout_s)
                     connection.on_upload = flow.moved if may_trickle else None
                     with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
-                        await connection.send(head, body, flow.moved)
+                        await connection.send(head, body)
                     answer = await _read_head(connection)
                 connection.on_upload = None
                 began_at, found = time.monotonic(), answer.headers
@@ -144,24 +144,19 @@ class Pool:
         return None
 
     async def _connect(self, server: str, timeout_s: float) -> Connection:
-        loop, url, connection = asyncio.get_running_loop(), urlsplit(server), Connection(self._connections)
+        url, connection, context = urlsplit(server), Connection(self._connections), None
         if dialled := self._dial(server):
-            await connection.connect(loop.create_unix_connection(lambda: connection, sock=dialled))
+            await connection.connect(dialled, None)
             return connection
-        host = url.hostname or ""
         if url.scheme == "https":
             from slicefarm.net.openssl import calling  # Programs that use no TLS start sooner without it.
 
             context = calling(*self._trust)
-            async with asyncio.timeout(timeout_s):
-                plain = await _connected(host, url.port or 443)
-                await secure(plain, context, host, connection, self._connections.sealed_scratch)
-        else:
-            async with asyncio.timeout(timeout_s):
-                await connection.connect(loop.create_connection(lambda: connection, host, url.port or 80))
-        if self._send_buffer_bytes and not connection.transport.is_closing():
-            opened = connection.transport.get_extra_info("socket")
-            opened.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._send_buffer_bytes)
+        async with asyncio.timeout(timeout_s):
+            plain = await _connected(host := url.hostname or "", url.port or (443 if context else 80))
+            if self._send_buffer_bytes:
+                plain.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._send_buffer_bytes)
+            await connection.connect(plain, context, host)
         return connection
 
     def _close_idle(self) -> None:
@@ -185,9 +180,11 @@ class _Flow:
     ) -> None:
         self._limit, self._timeout_s, self.is_incoming = limit, timeout_s, is_incoming
         self._began_at, self.lasted_s = time.monotonic(), 0.0
+        self._note_upload = ON_UPLOAD.get() if limit else lambda: None
 
     def moved(self, ago_s: float = 0) -> None:
         before_s, self.lasted_s = self.lasted_s, time.monotonic() - ago_s - self._began_at
+        self._note_upload()
         if self._limit and self._timeout_s and int(self.lasted_s) > int(before_s) and not self._limit.expired():
             self._limit.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
 
@@ -210,7 +207,8 @@ _parsed = functools.lru_cache(maxsize=64)(_Head)
 async def _read_head(connection: Connection, until: int = 200) -> _Head:
     """Passes over interim answers, but for `until`."""
     while (head := _parsed(bytes(await connection.read_head()))).status < 200 and head.status != until:
-        pass
+        if connection.on_upload and RECEIVING_HEADER in head.headers:
+            connection.on_upload()
     return head
 
 

@@ -1,12 +1,12 @@
 """Puts a store together and runs it."""
 
 import contextlib
-import socket
+import os
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 from aiohttp import web
 from prometheus_client import Gauge
@@ -22,22 +22,20 @@ from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
-from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
 from slicefarm.net.expiry import Expiry
 from slicefarm.net.greeter import GREET_EVERY_S
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
+from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.service import ArchiveService
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
-from slicefarm.store.keeping.recent import RecentFrames
 from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting
 from slicefarm.store.measuring.probes import ProbeService
-from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
-from slicefarm.store.receiving.intake import Bounds, Intake
+from slicefarm.store.receiving.intake import Intake
 from slicefarm.store.saving.commits import Committer
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.drains import Drains
@@ -45,41 +43,31 @@ from slicefarm.store.serving.bands import BAND_THREADS, BandService
 from slicefarm.store.serving.deletions import Deletions
 from slicefarm.store.serving.peers import PeerService
 from slicefarm.store.serving.readers import READER_THREADS, Previews, ReaderService
-from slicefarm.store.threads import Threads
 
-_WRITER_THREADS = 16
+_WRITER_THREADS = _MOST_CORES = 16
 _TIER_GREETS_EVERY_S, _MOST_GREETINGS_PER_S = 2.0, 4
 """Frames depend on the ways between its stores. Where those are many, each matters less and is tried less often."""
 
 
 def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
-    """Forks its helpers, so no loop or thread may be running yet. Returns what this process must run."""
-
-    def run_helper(number: int, channel: socket.socket) -> None:
-        bounds.take_seat(number)
-        run_loop(_help(config, node, recent, bounds, number, channel))
-
+    """No loop or thread may be running yet. Returns what this process must run."""
     keep_freed_memory()
     node = node_named([*config.membership.values()], name)
-    recent, bounds = RecentFrames(), Bounds(cores_of(node))
-    return _own(config, node, recent, bounds, fork_helpers(cores_of(node) - 1, run_helper))
+    return _own(config, node)
 
 
-async def _own(
-    config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
-) -> None:
+async def _own(config: ClusterConfig, node: StoreNode) -> None:
     with claim_folder(Path(node.data_dir)):
-        await _serve(config, node, recent, bounds, channels)
+        await _serve(config, node)
 
 
-async def _serve(
-    config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
-) -> None:
-    outbox, previews, places = (
-        Outbox(node.name),
-        Previews(),
-        LedgerPlaces(config.ledgers, node, config.membership),
-    )
+def cores_of(node: StoreNode) -> int:
+    return node.cores or min(_MOST_CORES, len(os.sched_getaffinity(0)))
+
+
+async def _serve(config: ClusterConfig, node: StoreNode) -> None:
+    outbox, previews = Outbox(node.name), Previews()
+    places = LedgerPlaces(config.ledgers, node, config.membership)
     archive = FolderArchive(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
@@ -88,7 +76,7 @@ async def _serve(
     with (
         Threads(_WRITER_THREADS) as write_pool,
         Threads(BAND_THREADS) as band_pool,
-        ThreadPoolExecutor(READER_THREADS) as read_pool,
+        Threads(READER_THREADS) as read_pool,
         ThreadPoolExecutor(2) as pulse_pool,
     ):
         async with (
@@ -97,8 +85,8 @@ async def _serve(
             contextlib.aclosing(LeaderClient(session, config, node.zone)) as leader,
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
-            writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool, recent)
-            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
+            writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool)
+            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free))
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger)
             readers = ReaderService(
@@ -112,7 +100,7 @@ async def _serve(
                 intake.tally,
                 intake.gate.step,
             )
-            bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
+            bands = BandService(writer.recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores, ledger).routes(),
                 *parts.routes(),
@@ -123,8 +111,7 @@ async def _serve(
                 web.get("/metrics", intake.meter.report),
             ]
             async with contextlib.aclosing(intake.front(routes)) as front:
-                helpers = Helpers(channels, intake, front, ledger, bands)
-                with accepting(node, helpers.distribute, once_heard=True):
+                with accepting(node, partial(front.adopt, context=intake.context), once_heard=True):
                     await run_together(
                         _join(node, ledger, stores),
                         ledger.keep_checking_mark(outbox.note_ledger),
@@ -139,8 +126,7 @@ async def _serve(
                         intake.run(),
                         committer.run(),
                         deletions.run(),
-                        helpers.run(),
-                        keep_measuring(disk),
+                        keep_measuring(disk, writer.recent.expire),
                         disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
                         readers.keep_expiring(intake.urgency.is_listed),
                         parts.keep_expiring(intake.urgency.is_listed),
@@ -161,15 +147,3 @@ async def _keep_greeting(node: StoreNode, stores: Stores) -> None:
 
     every_s = min(max(_TIER_GREETS_EVERY_S, len(peers()) / _MOST_GREETINGS_PER_S), GREET_EVERY_S)
     await stores.greeter.keep_greeting(stores.members, peers, every_s if node.zone == "tier" else GREET_EVERY_S)
-
-
-async def _help(
-    config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, number: int, channel: socket.socket
-) -> None:
-    keep_collecting_garbage()
-    keep_trimming()
-    async with node_session(config, behind_link=node.zone == "nodes") as session:
-        owner = Owner(node, stores := Stores(session, config, node.zone), number, channel)
-        intake = Intake(config, node, stores, cast(Ledger, owner), owner, owner.commit, Meter(), bounds)
-        front = intake.front([owner.bands(recent, intake.tally)], owner.pass_on)
-        await run_together(intake.run(), owner.run(intake, front))

@@ -25,8 +25,8 @@ _Put = Callable[..., Awaitable[list[Pair]]]
 class Pairs:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage, self.is_down = stores, usage, stores.is_down
-        self._early = Hedger(2.0, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding)
-        self._last = Hedger(0.3, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding)
+        self._early = Hedger(2.0, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding, shares_a_link=True)
+        self._last = Hedger(0.3, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding, shares_a_link=True)
 
     def choose(self, scan_id: str, keeping: Collection[str] = ()) -> Pair:
         """At a crowded store, an early part would delay frames."""

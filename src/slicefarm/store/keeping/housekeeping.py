@@ -24,7 +24,8 @@ _SCRUB_REST_S = 5.0
 _BUSY_SHARE, _BUSY_FACTOR, _LOOKS = 0.25, 10, 4
 
 
-async def keep_measuring(disk: Disk) -> None:
+async def keep_measuring(disk: Disk, *chores: Callable[[], None]) -> None:
+    """The chores share its waking, and run on the loop."""
     complaints = Complaints(log)
 
     def look() -> None:
@@ -35,6 +36,8 @@ async def keep_measuring(disk: Disk) -> None:
 
     while True:
         await asyncio.sleep(HEARTBEAT_S)
+        for chore in chores:
+            chore()
         await asyncio.to_thread(look)
 
 

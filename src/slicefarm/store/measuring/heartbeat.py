@@ -93,7 +93,7 @@ async def keep_reporting(
             free_bytes=int(disk.last_free_bytes * node.disk_share),
             total_bytes=int(disk.total_bytes * node.disk_share),
             cores=cores,
-            cpu_s=time.process_time() + sum(tally.helpers_cpu_s.values()),
+            cpu_s=time.process_time(),
             runnable_s=(runnable_s := thread_runnable_s() or runnable_s),
             bands=tally.bands,
             band_bytes=tally.band_bytes,

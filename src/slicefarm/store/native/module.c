@@ -5,10 +5,17 @@
 #include <string.h>
 
 #include "append.h"
-#include "ring.h"
 
-/* Less than this is copied sooner than the GIL comes back. */
-enum { LONG_COPY_BYTES = 1 << 20 };
+/* As blobs/format.py lays out a blob's start. */
+enum { COUNT_AT = 4, HEADER_BYTES = 16, END_BYTES = 4, INDEX_CHECKSUM_BYTES = 8 };
+/* Thinner bands are copied sooner than a view is made of each. */
+enum { THIN_BYTES = 4096 };
+
+typedef struct {
+    PyObject *frame;
+    const char *bytes;
+    uint32_t start, size;
+} Band;
 
 static PyObject *append_pieces(PyObject *module, PyObject *arguments) {
     const char *pack, *index;
@@ -42,81 +49,70 @@ static PyObject *append_pieces(PyObject *module, PyObject *arguments) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
-/* Returns 0 with an exception set if there is none. */
-static size_t room_in(Py_buffer *ring) {
-    if ((size_t)ring->len > sizeof(Ring)) return ring->len - sizeof(Ring);
-    PyErr_SetString(PyExc_ValueError, "The ring has no room");
-    return 0;
+static uint64_t number_at(const char *bytes) {
+    uint32_t number;
+    memcpy(&number, bytes, sizeof number);
+    return number;
 }
 
-static PyObject *keep_frame(PyObject *module, PyObject *arguments) {
-    Py_buffer ring, blob;
-    const char *scan, *name;
-    double now_s, until_s;
-    if (!PyArg_ParseTuple(arguments, "w*ssy*dd", &ring, &scan, &name, &blob, &now_s, &until_s)) return NULL;
-    const size_t room = room_in(&ring);
-    PyThreadState *state = blob.len >= LONG_COPY_BYTES ? PyEval_SaveThread() : NULL;
-    const uint64_t key = key_of(key_of(0, scan, strlen(scan)), name, strlen(name));
-    keep(ring.buf, room, key, blob.buf, blob.len, now_s, until_s);
-    if (state) PyEval_RestoreThread(state);
-    PyBuffer_Release(&ring), PyBuffer_Release(&blob);
-    return room ? Py_NewRef(Py_None) : NULL;
+/* Its size is 0 unless the frame has those rows. No number in the frame is trusted to stay inside it. */
+static Band cut(PyObject *frame, const char *blob, size_t size, uint64_t first, uint64_t count) {
+    if (size < HEADER_BYTES || size > UINT32_MAX || memcmp(blob, "SFR", 3)) return (Band){0};
+    const uint64_t rows = number_at(blob + COUNT_AT), rows_at = HEADER_BYTES + END_BYTES * rows + INDEX_CHECKSUM_BYTES;
+    if (!count || first + count > rows || rows_at > size) return (Band){0};
+    const uint64_t start = first ? number_at(blob + HEADER_BYTES + END_BYTES * (first - 1)) : 0;
+    const uint64_t stop = number_at(blob + HEADER_BYTES + END_BYTES * (first + count - 1));
+    if (stop <= start || rows_at + stop > size) return (Band){0};
+    return (Band){frame, blob + rows_at + start, rows_at + start, stop - start};
 }
 
-static PyObject *joined(const Ring *ring, size_t room, Band *bands, size_t count) {
-    size_t size = count * sizeof bands->size, lacking = 0;
-    for (size_t i = 0; i < count; i++) size += bands[i].size, lacking += !bands[i].size;
-    PyObject *answer = PyBytes_FromStringAndSize(NULL, size);
-    if (!answer) return NULL;
-    char *sizes = PyBytes_AsString(answer), *to = sizes + count * sizeof bands->size;
-    PyThreadState *state = size >= LONG_COPY_BYTES ? PyEval_SaveThread() : NULL;
-    for (size_t i = 0; i < count; to += bands[i++].size) {
-        memcpy(sizes + i * sizeof bands->size, &bands[i].size, sizeof bands->size);
-        if (bands[i].size) memcpy(to, bands[i].bytes, bands[i].size);
+static PyObject *pieces_of(const Band *bands, size_t count, size_t size) {
+    const bool are_thin = size < count * THIN_BYTES;
+    PyObject *first = PyBytes_FromStringAndSize(NULL, count * sizeof bands->size + are_thin * size);
+    if (!first) return NULL;
+    char *sizes = PyBytes_AsString(first), *to = sizes + count * sizeof bands->size;
+    PyObject *pieces = Py_BuildValue("[N]", first);
+    for (const Band *band = bands; pieces && band < bands + count; band++, sizes += sizeof band->size) {
+        memcpy(sizes, &band->size, sizeof band->size);
+        if (band->size && are_thin) {
+            to = (char *)memcpy(to, band->bytes, band->size) + band->size;
+        } else if (band->size) {
+            PyObject *view = PySequence_GetSlice(band->frame, band->start, (size_t)band->start + band->size);
+            if (!view || PyList_Append(pieces, view)) Py_CLEAR(pieces);
+            Py_XDECREF(view);
+        }
     }
-    if (state) PyEval_RestoreThread(state);
-    bool overwritten = false;
-    for (size_t i = 0; i < count; i++)
-        if (bands[i].size && !is_intact(ring, room, bands[i].position)) overwritten = true, bands[i].size = 0;
-    if (!overwritten) return Py_BuildValue("Nn", answer, (Py_ssize_t)lacking);
-    Py_DECREF(answer);
-    return joined(ring, room, bands, count);
+    return pieces;
 }
 
 static PyObject *gather(PyObject *module, PyObject *arguments) {
-    Py_buffer ring;
-    const char *scan;
-    PyObject *names;
+    PyObject *frames, *names;
     uint32_t first, rows;
-    double now_s;
-    if (!PyArg_ParseTuple(arguments, "w*sO!IId", &ring, &scan, &PyList_Type, &names, &first, &rows, &now_s))
-        return NULL;
-    const size_t room = room_in(&ring), count = PyList_Size(names);
-    const uint64_t seed = key_of(0, scan, strlen(scan));
+    if (!PyArg_ParseTuple(arguments, "O!O!II", &PyDict_Type, &frames, &PyList_Type, &names, &first, &rows)) return NULL;
+    size_t count = PyList_Size(names), size = 0;
+    Py_ssize_t lacking = 0;
     Band *bands = PyMem_Calloc(count, sizeof *bands);
-    bool fine = room && (bands || PyErr_NoMemory());
-    for (size_t i = 0; fine && i < count; i++) {
-        Py_ssize_t size;
-        const char *name = PyUnicode_AsUTF8AndSize(PyList_GetItem(names, i), &size);
-        if ((fine = name)) bands[i] = find_band(ring.buf, room, key_of(seed, name, size), first, rows, now_s);
+    if (!bands) return PyErr_NoMemory();
+    for (size_t i = 0; i < count && !PyErr_Occurred(); i++) {
+        PyObject *frame = PyDict_GetItemWithError(frames, PyList_GetItem(names, i));
+        Py_buffer blob;
+        if (frame && PyMemoryView_Check(frame) && !PyObject_GetBuffer(frame, &blob, PyBUF_SIMPLE)) {
+            bands[i] = cut(frame, blob.buf, blob.len, first, rows); /* The view keeps its bytes in place. */
+            PyBuffer_Release(&blob);
+        }
+        size += bands[i].size, lacking += !bands[i].size;
     }
-    PyObject *result = fine ? joined(ring.buf, room, bands, count) : NULL;
+    PyObject *pieces = PyErr_Occurred() ? NULL : pieces_of(bands, count, size);
     PyMem_Free(bands);
-    PyBuffer_Release(&ring);
-    return result;
+    return pieces ? Py_BuildValue("Nn", pieces, lacking) : NULL;
 }
 
 static PyMethodDef methods[] = {
     {"append", append_pieces, METH_VARARGS},
-    {"keep", keep_frame, METH_VARARGS},
     {"gather", gather, METH_VARARGS},
     {NULL},
 };
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "slicefarm.store._native", .m_methods = methods};
 
-PyMODINIT_FUNC PyInit__native(void) {
-    PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddIntConstant(module, "RING_TABLE_BYTES", sizeof(Ring))) Py_CLEAR(module);
-    return module;
-}
+PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }

@@ -1,12 +1,15 @@
 """A store's one queue. It lets work in by priority and then by scan, and only as fast as the store can do it.
 
 A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be in service, and
-the other frames and slices wait here, frames unread. Readers go step by step, in what those leave over.
+the other frames and slices wait here, frames unread. Within the window, later scans let earlier ones go
+ahead. Readers go step by step, in what all those leave over.
 """
 
 import asyncio
+import bisect
 import contextlib
 import math
+import random
 import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable
@@ -37,11 +40,13 @@ _KEPT_S = 1.0
 """On a strained store, the room that a frame leaves is kept from later scans for so long, for its sender's next."""
 _LOOK_EVERY_S = 0.1
 _STEPS_AT_ONCE = 4
-_REST_A_STEP, _LONGEST_REST_S = 8, 0.5
-"""While a strained store has scans to save, each step is followed by a rest of so many times its length.
+_LEAST_READING_SHARE, _LONGEST_REST_S = 1 / 9, 0.5
+"""While a strained store has scans to save, readers get half of the time in which it saves nothing, or else this share.
 
-The gaps between their frames are not free for readers, since a quota may be what makes the CPU short.
+The gaps between frames are not free for them, since a quota may be what makes the CPU short.
 """
+_ABREAST = 3
+"""For every so many earlier scans in service, a turn lets one more queue's worth of their work go ahead of it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -54,6 +59,7 @@ class Turn:
     has_arrived: bool = False
     timeout_s: float = math.inf
     since_s: float = 0
+    begins_s: float = 0
     is_counted: bool = False
     granted: asyncio.Future[bool] | None = None
 
@@ -71,6 +77,12 @@ class Gate:
         self._queues: dict[tuple[Priority, str], deque[Turn]] = {}
         """In order of priority and rank. None is empty."""
         self._bytes, self._counts = [0] * len(Priority), [0] * len(Priority)
+        self._serving: dict[str, int] = {}
+        """By scan, its turns in the window."""
+        self._yielding: list[Turn] = []
+        """They are in the window, and have yet to begin."""
+        self._service_s, self._busy_share, self._looked_s = 0.0, 1.0, -math.inf
+        """How long a turn takes once it has begun, and for how much of the last second the window was in use."""
         self._arriving: set[Turn] = set()
         self._slow: set[Turn] = set()
         self._slow_groups = Counter[str | None]()
@@ -96,7 +108,7 @@ class Gate:
         self._needs_review.set()
         if kept := self._kept.get(turn.scan_id):
             kept.popleft()
-        if not self._queues and self._has_room(turn.priority):
+        if not self._queues and len(self._serving) < _ABREAST and self._has_room(turn.priority):
             self._admit(turn)
         else:
             await self._wait(turn, deque.append)
@@ -118,9 +130,11 @@ class Gate:
             self._stop_arriving(turn)
         if turn.is_counted:
             self._uncount(turn)
+            if turn.has_arrived and not has_hung_up:
+                self._service_s += (self._moved_s - turn.begins_s - self._service_s) / 8
             if self._queues and turn.priority is Priority.LIVE and self._strain.late_s:
                 self._kept.setdefault(turn.scan_id, deque()).append((self._clock() + _KEPT_S, turn.size_bytes))
-        if self._queues or self._steps:
+        if self._queues or self._yielding or self._steps:
             self._admit_waiters()
 
     @contextlib.asynccontextmanager
@@ -137,7 +151,9 @@ class Gate:
             if self._steps.pop(granted, None) is None:
                 self._stepping -= 1
                 if began_s is not None:
-                    self._rested_s = self._clock() + min(_REST_A_STEP * (self._clock() - began_s), _LONGEST_REST_S)
+                    self._look_at_use()
+                    share, now_s = max(_LEAST_READING_SHARE, (1 - self._busy_share) / 2), self._clock()
+                    self._rested_s = now_s + min((1 / share - 1) * (now_s - began_s), _LONGEST_REST_S)
                 self._admit_steps()
 
     def patience_s(self, group: str | None) -> float:
@@ -146,27 +162,23 @@ class Gate:
         return waited_s if self._clock() - at_s < _IMPATIENT_FOR_S else math.inf
 
     async def run(self) -> None:
-        """It rests while the gate is empty, since each of a store's processes has one."""
+        """It rests while the store has nothing to save or read."""
         while await self._needs_review.wait():
-            await asyncio.sleep(_LOOK_EVERY_S)
+            pause_s = _LOOK_EVERY_S * random.uniform(0.5, 1.5)  # Or it could fall in step with the period of a quota.
+            due_s = self._clock() + pause_s
+            await asyncio.sleep(pause_s)
+            self._strain.note(self._clock() - due_s)
             self.review()
-            if not (
-                self._queues
-                or self._steps
-                or self._passed_over
-                or self._kept
-                or self._arriving
-                or self._slow
-                or self._quit_s
-            ):
+            cares = self._queues, self._steps, self._passed_over, self._serving, self._slow, self._quit_s
+            if not any(cares) and self._clock() - self._moved_s > _STUCK_S:
                 self._needs_review.clear()
 
     def review(self) -> None:
         """Passes over slow senders, refuses those that have waited too long, and takes up the leader's latest order."""
         now_s = self._clock()
         kept_out = self._kept_out()
-        for turn in list(self._arriving):
-            if now_s - turn.since_s > (_IN_THE_WAY_S if turn.group and kept_out - {turn.group} else _SLOW_S):
+        for turn in self._arriving.difference(self._yielding):
+            if now_s - turn.begins_s > (_IN_THE_WAY_S if turn.group and kept_out - {turn.group} else _SLOW_S):
                 self._arriving.remove(turn)
                 self._uncount(turn)
                 self._call_slow(turn)
@@ -223,11 +235,34 @@ class Gate:
                     self._passed_over.append(turn)
                 else:
                     self._admit(turn)
-                    turn.granted.set_result(True)
+                    self._yielding.append(turn)
+        if self._yielding:
+            self._begin_those_due()
         # Early layers take only what is spare, so their wait shows no shortage.
         is_holding_back = any(priority < Priority.EARLY for priority, _ in self._queues)
         self._tally.held_back.set_running(is_holding_back or bool(self._passed_over))
         self._admit_steps()
+
+    def _begin_those_due(self) -> None:
+        """Senders with few connections may never fill the window. Without this, all would then get the same share."""
+        now_s, queue_s = self._clock(), self._window.queueing_s(self._service_s)
+        ranks, yielding, self._yielding = sorted(map(self._urgency.rank, self._serving)), self._yielding, []
+        for turn in yielding:
+            if turn.granted and not turn.granted.done():
+                ahead = bisect.bisect_left(ranks, self._urgency.rank(turn.scan_id)) // _ABREAST
+                if turn.is_counted and now_s - turn.since_s < min(ahead * queue_s, _SLOW_S / 2):
+                    self._yielding.append(turn)
+                else:
+                    turn.begins_s = now_s
+                    turn.granted.set_result(True)
+
+    def _look_at_use(self) -> None:
+        now_s, is_busy = self._clock(), bool(self._serving)
+        if now_s - self._looked_s > _STUCK_S:  # A new scan may need all of it.
+            self._busy_share = 1
+        else:
+            self._busy_share = is_busy + (self._busy_share - is_busy) * math.exp(self._looked_s - now_s)
+        self._looked_s = now_s
 
     def _admit_steps(self) -> None:
         room = int(self._clock() >= self._rested_s) if self.is_short_of_cpu() else _STEPS_AT_ONCE
@@ -265,13 +300,16 @@ class Gate:
         return sum(self._bytes[:end]) < share * self._window.limit_bytes or sum(self._counts[:end]) < 2
 
     def _admit(self, turn: Turn) -> None:
-        turn.since_s = self._moved_s = self._clock()
+        turn.since_s = turn.begins_s = self._moved_s = self._clock()
         if not turn.has_arrived:
             if turn.group and (turn.group in self._slow_groups or turn.group in self._quit_s):
                 self._call_slow(turn)
                 return
             self._arriving.add(turn)
         self._window.begin(turn.since_s)
+        if not self._serving:
+            self._look_at_use()
+        self._serving[turn.scan_id] = self._serving.get(turn.scan_id, 0) + 1
         self._bytes[turn.priority] += turn.size_bytes
         self._counts[turn.priority] += 1
         turn.is_counted = True
@@ -282,6 +320,10 @@ class Gate:
         self._bytes[turn.priority] -= turn.size_bytes
         self._counts[turn.priority] -= 1
         turn.is_counted = False
+        if not any(self._counts):
+            self._look_at_use()
+        if others := self._serving.pop(turn.scan_id) - 1:
+            self._serving[turn.scan_id] = others
 
     def _call_slow(self, turn: Turn) -> None:
         self._slow.add(turn)

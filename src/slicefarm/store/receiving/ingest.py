@@ -27,13 +27,13 @@ from slicefarm.model.segments import frame_home, outer_name, segment_name
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan, require_still_in_force
+from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
 from slicefarm.store.receiving.gate import Gate, Turn
 from slicefarm.store.receiving.urgency import Timetable, Urgency
 from slicefarm.store.saving.commits import Saved
 from slicefarm.store.saving.saver import Saver
-from slicefarm.store.threads import Threads
 
 _REMEMBERED_SCANS = 256
 _TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0

@@ -1,4 +1,4 @@
-"""What every process of a store has: the guard, the gate, and the routes by which frames, copies and slices come."""
+"""A store's way in: the guard, the gate, and the routes by which frames, copies and slices come."""
 
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable
@@ -14,15 +14,15 @@ from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.net.accepting import most_open_files
-from slicefarm.net.allowance import Allowance, Books
+from slicefarm.net.allowance import Allowance
 from slicefarm.net.crowd import MOST_CLIENTS, Crowd
-from slicefarm.net.front import Front, PassOn
+from slicefarm.net.front import Front
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
 from slicefarm.net.openssl import answering
 from slicefarm.net.server import checks, greeting_route
-from slicefarm.net.shared import Board
+from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.gate import Gate
@@ -30,32 +30,16 @@ from slicefarm.store.receiving.ingest import Ingest
 from slicefarm.store.receiving.receiver import Receiver
 from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.saving.commits import Commit, Saved
-from slicefarm.store.saving.copies import Writer
+from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.drains import Marks
 from slicefarm.store.saving.saver import Saver
-from slicefarm.store.threads import Threads
 
 _PACKER_THREADS = 16
 """They never touch the disk, so a store whose disk hangs still passes frames on."""
 _RATIO_OF_ROLES = 8.0
 """Roles are few, so each may take more of an allowance than a group may."""
-_PART_OF_THE_FILES = 1 / 4
-"""For clients' connections. One that is decrypted for another process takes three."""
-
-
-class Bounds:
-    """Those of the store as a whole. Make them before its processes are forked."""
-
-    def __init__(self, processes: int) -> None:
-        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
-        frames, copies = Board(Books, processes), Board(Books, processes)
-        self.frames, self.copies = Allowance(board=frames), Allowance(ratio=_RATIO_OF_ROLES, board=copies)
-        self.census = Board(dict[str, int], processes)
-        self._boards = frames, copies, self.census
-
-    def take_seat(self, number: int) -> None:
-        for board in self._boards:
-            board.seat = number
+_PART_OF_THE_FILES = 1 / 2
+"""For clients' connections."""
 
 
 class Intake:
@@ -65,32 +49,30 @@ class Intake:
         node: StoreNode,
         stores: Stores,
         ledger: Ledger,
-        writer: Writer,
+        writer: CopyWriter,
         commit: Callable[[Commit], Awaitable[Saved]],
         meter: Meter,
-        bounds: Bounds,
     ) -> None:
-        self._stores, self.writer, self.commit, self.meter = stores, writer, commit, meter
-        self.urgency, self.tally, self.orders, self.strain = Urgency(), Tally(), StoreOrders([]), Strain()
+        self._stores, self.writer, self.meter = stores, writer, meter
+        self.urgency, self.tally, self.strain = Urgency(), Tally(), Strain()
         self.gate, self._saver = Gate(self.urgency, self.tally, self.strain), Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of, stores.handshake)
         self._ingest = Ingest(
-            ledger, self._saver, self.gate, self.urgency, self.tally, self._packers, stores, bounds.frames
+            ledger, self._saver, self.gate, self.urgency, self.tally, self._packers, stores, Allowance()
         )
-        self.receiver = Receiver(self.gate, self.tally, writer, bounds.copies)
-        self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())), bounds.census)
+        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
+        self.receiver = Receiver(self.gate, self.tally, writer, Allowance(ratio=_RATIO_OF_ROLES))
+        self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())))
         self.context = answering(node, keys) if node.uses_tls else None
 
-    def front(self, more_routes: Iterable[web.RouteDef], pass_on: PassOn | None = None) -> Front:
+    def front(self, more_routes: Iterable[web.RouteDef]) -> Front:
         routes = [*self._ingest.routes(), *self.receiver.routes(), greeting_route(), *more_routes]
-        return Front(routes, [self.meter.measure, *checks(self._guard)], pass_on, self._crowd)
+        return Front(routes, [self.meter.measure, *checks(self._guard)], self._crowd)
 
     def obey(self, orders: StoreOrders) -> None:
-        if orders.asked_s > self.orders.asked_s:  # Without a leader, a helper is told the last ones again and again.
-            self._stores.down = set(orders.stores_down)
-        self.orders, self._stores.crowded = orders, orders.crowding
         self._stores.members.change(orders.members)
+        self._stores.down, self._stores.crowded = set(orders.stores_down), orders.crowding
         self.urgency.hear(orders.order)
         self.writer.drains.hear(Marks(orders.draining, orders.sealed), orders.asked_s)
 

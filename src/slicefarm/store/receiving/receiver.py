@@ -15,13 +15,13 @@ from slicefarm.net.front import Request, route
 from slicefarm.net.server import ROLE, message_response, parse
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.gate import Gate, Turn
-from slicefarm.store.saving.copies import Writer
+from slicefarm.store.saving.copies import CopyWriter
 
 BATCH_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
 
 
 class Receiver:
-    def __init__(self, gate: Gate, tally: Tally, writer: Writer, allowance: Allowance) -> None:
+    def __init__(self, gate: Gate, tally: Tally, writer: CopyWriter, allowance: Allowance) -> None:
         self._gate, self._tally, self._writer, self._allowance = gate, tally, writer, allowance
 
     def routes(self) -> list[web.RouteDef]:

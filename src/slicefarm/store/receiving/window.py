@@ -26,6 +26,10 @@ class Window:
         self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
 
+    def queueing_s(self, service_s: float) -> float:
+        """The part of that time which is spent behind other work."""
+        return max(0, service_s - self._unqueued_s)
+
     def begin(self, now_s: float) -> None:
         if not self._count and now_s - self._ended_s > _FORGET_AFTER_S:
             self.limit_bytes, self._round_s = _FIRST_BYTES, now_s

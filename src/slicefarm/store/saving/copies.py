@@ -1,6 +1,5 @@
 """Writing copies: one on this disk, or two on different machines."""
 
-import abc
 import asyncio
 import contextlib
 import functools
@@ -11,15 +10,17 @@ from typing import Any, TypeVar
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import Bytes
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.placement import failure_domains, partners_of
 from slicefarm.net.hedging import Hedger
+from slicefarm.net.threads import Threads
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.recent import RecentFrames
+from slicefarm.store.measuring.tally import Stopwatch
 from slicefarm.store.saving.drains import Drains
-from slicefarm.store.threads import Threads
 
 T = TypeVar("T")
 
@@ -28,9 +29,12 @@ _DISK_SILENCE_S = 60.0
 """A shared batch outlives its senders' requests, so it must end by itself."""
 
 
-class Writer(abc.ABC):
-    def __init__(self, node: StoreNode, stores: Stores, drains: Drains) -> None:
+class CopyWriter:
+    def __init__(self, node: StoreNode, disk: Disk, stores: Stores, drains: Drains, pool: Threads) -> None:
         self._node, self._stores, self.drains = node, stores, drains
+        self._disk, self._pool, self.recent = disk, pool, RecentFrames()
+        self.disk_bytes, self.disk_busy = 0, Stopwatch()
+        pool.on_busy = self.disk_busy.set_running
         hedger = functools.partial(Hedger, is_down=stores.is_down, crowding=stores.crowding)
         self._within_a_rack = hedger(machine_of=stores.members.machine_of)
         self._hedger = hedger(machine_of=self._domain_of) if node.rack else self._within_a_rack
@@ -40,9 +44,6 @@ class Writer(abc.ABC):
         self._partners = functools.lru_cache(512)(lambda scan_id, _: partners_of(stores.members, scan_id, node.name))
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
-
-    @abc.abstractmethod
-    async def write_here(self, scan_id: str, batch: BlobBatch) -> None: ...
 
     async def write_two(self, scan_id: str, batch: BlobBatch) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless it is draining, full or slow."""
@@ -89,25 +90,8 @@ class Writer(abc.ABC):
     def _domain_of(self, store: str) -> str:
         return self._domains_without(frozenset(self._stores.down), self._stores.members.digest)(store)
 
-
-class CopyWriter(Writer):
-    """That of the process which owns the disk."""
-
-    def __init__(
-        self,
-        node: StoreNode,
-        disk: Disk,
-        stores: Stores,
-        drains: Drains,
-        pool: Threads,
-        recent: RecentFrames | None = None,
-    ) -> None:
-        super().__init__(node, stores, drains)
-        self._disk, self._pool, self.recent = disk, pool, recent or RecentFrames()
-        self.disk_bytes, self.disk_busy = 0, pool.busy
-
     async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
-        await self.on_disk(lambda: self._write_or_keep(scan_id, batch), len(batch.body))
+        self.recent.keep(scan_id, await self.on_disk(lambda: self._write_or_keep(scan_id, batch), len(batch.body)))
 
     async def on_disk(self, work: Callable[[], T], written_bytes: int) -> T:
         try:
@@ -118,11 +102,11 @@ class CopyWriter(Writer):
         self.disk_bytes += written_bytes
         return outcome
 
-    def _write_or_keep(self, scan_id: str, batch: BlobBatch) -> None:
+    def _write_or_keep(self, scan_id: str, batch: BlobBatch) -> dict[str, Bytes]:
         """A sound copy is never replaced by other bytes. It is written again, since it may be a loose file."""
         blobs = dict(batch.blobs)
         for name in self._disk.held(scan_id, blobs):
             with contextlib.suppress(NoCopyError):
                 blobs[name] = self._disk.read_whole(scan_id, name, prove=True)
         self._disk.write(scan_id, blobs)
-        self.recent.keep(scan_id, blobs)
+        return blobs

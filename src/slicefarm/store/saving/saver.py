@@ -16,7 +16,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.saving.commits import Commit, Saved
-from slicefarm.store.saving.copies import Writer
+from slicefarm.store.saving.copies import CopyWriter
 
 _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""
@@ -37,7 +37,7 @@ class _PendingBatch:
 
 
 class Saver:
-    def __init__(self, writer: Writer, commit: Callable[[Commit], Awaitable[Saved]], strain: Strain) -> None:
+    def __init__(self, writer: CopyWriter, commit: Callable[[Commit], Awaitable[Saved]], strain: Strain) -> None:
         self._writer, self._commit, self._strain = writer, commit, strain
         self._gathering: dict[str, _PendingBatch] = {}
         self._wanted = asyncio.Event()

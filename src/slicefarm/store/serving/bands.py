@@ -10,14 +10,15 @@ from aiohttp import web
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import BLOB_PATTERN, BandRequest, BlobRequest, join_bands, split_bands
 from slicefarm.model.errors import invalid
+from slicefarm.net.front import Pieces
 from slicefarm.net.server import message_response, read_message
+from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.recent import RecentFrames
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.urgency import Urgency
-from slicefarm.store.threads import Threads
 
 T = TypeVar("T")
 
@@ -45,14 +46,13 @@ class BandService:
             web.post("/manifests", self._give_manifest),
         ]
 
-    async def _serve(self, request: web.Request) -> web.Response:
+    async def _serve(self, request: web.Request) -> Pieces:
         asked = await read_message(request, BandRequest)
-        answer, lacking = self._recent.gather(asked)
-        if lacking:
-            answer = await self._completed(asked, answer, lacking)
+        pieces, lacking = self._recent.gather(asked)
+        answer = Pieces(await self._completed(asked, b"".join(pieces), lacking) if lacking else pieces)
         self._tally.bands += len(asked.blobs)
-        self._tally.band_bytes += len(answer)
-        return web.Response(body=answer)
+        self._tally.band_bytes += answer.content_length or 0
+        return answer
 
     async def _completed(self, asked: BandRequest, answer: bytes, lacking: int) -> bytes:
         recent = split_bands(answer, len(asked.blobs)) if lacking < len(asked.blobs) else []

@@ -14,7 +14,6 @@ import itertools
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -34,12 +33,12 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Streamed
 from slicefarm.net.server import GROUP, LINK_PATH, require_still_in_force
+from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.tally import Tally
-from slicefarm.store.threads import to_its_end
 
 T = TypeVar("T")
 
@@ -101,7 +100,7 @@ class ReaderService:
         config: ClusterConfig,
         disk: Disk,
         previews: Previews,
-        pool: ThreadPoolExecutor,
+        pool: Threads,
         require_kept: Callable[[str], Awaitable[None]],
         archive: ArchiveSource | None = None,
         parts: PartService | None = None,
@@ -235,7 +234,7 @@ class ReaderService:
         """The archive may hang, so its work waits for a turn but does not keep it."""
         async with self._step(priority):
             if not archive:
-                return await to_its_end(self._pool, work)
+                return await self._pool.run(work, to_its_end=True)
         return await archive.run(work)
 
     def _archive_fault(self, link: Link, error: NoCopyError) -> str:

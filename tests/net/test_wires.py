@@ -1,4 +1,4 @@
-"""The TLS transport, with Python's own TLS at the other end of a socket whose every byte the test controls."""
+"""The wire, with Python's own TLS at the other end of a socket whose every byte the test controls."""
 
 import asyncio
 import contextlib
@@ -15,7 +15,7 @@ from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import Connection, Connections
 from slicefarm.net.keys import server_keys
 from slicefarm.net.openssl import answering, calling
-from slicefarm.net.secure import secure
+from slicefarm.net.threads import Threads
 from slicefarm.net.tls import showing, trusting
 
 SECRET, NODE = Credentials("s" * 32), Node(name="n", port=1, data_dir="")
@@ -71,7 +71,7 @@ async def connected(called_host=None, authority=AUTHORITY, context=None):
         async with contextlib.aclosing(among):
             shaking = asyncio.create_task(peer.shake_hands())
             try:
-                await secure(near, ours, called_host, connection, among.sealed_scratch)
+                await connection.connect(near, ours, called_host)
             finally:
                 await shaking
             yield connection, peer
@@ -143,3 +143,41 @@ async def test_a_host_may_be_an_address_and_a_client_may_have_only_tls_1_2():
         async with connected(**options) as (connection, peer):
             await peer.send(peer.sealed(b"hello"))
             assert (await connection.read_some(), peer.tls.version()) == (b"hello", version)
+
+
+@contextlib.asynccontextmanager
+async def pair(tls, threads=True):
+    async with contextlib.aclosing(among := Connections()):
+        among.threads = Threads(4 * threads)
+        (near, far), one, other = socket.socketpair(), Connection(among), Connection(among)
+        await asyncio.gather(
+            one.connect(near, calling(AUTHORITY) if tls else None, "a.example"),
+            other.connect(far, answering(NODE, KEYS) if tls else None),
+        )
+        yield one, other
+
+
+@pytest.mark.parametrize("threads", [False, True])
+@pytest.mark.parametrize("tls", [False, True])
+async def test_pieces_of_any_sizes_cross_both_ways_at_once_whether_or_not_a_thread_is_free(tls, threads):
+    rng = random.Random(0)
+    pieces = [rng.randbytes(rng.choice([0, 1, 700, 700, 16_383, 16_384, 16_385])) for _ in range(1500)]
+    whole = b"".join(pieces := [*pieces, rng.randbytes(3 << 20), b""])
+    async with pair(tls, threads) as ends:
+        sending = asyncio.gather(*(end.send(b"", pieces) for end in ends))
+        assert all(bytes(got) == whole for got in await asyncio.gather(*(e.read_exactly(len(whole)) for e in ends)))
+        await sending
+
+
+@pytest.mark.parametrize("tls", [False, True])
+@pytest.mark.parametrize("is_sending", [False, True])
+async def test_a_wire_that_is_cut_while_a_thread_has_it_ends_at_both_ends(tls, is_sending):
+    async with pair(tls) as (one, other):
+        await other.send(b"x" * 100_000)
+        waiting = asyncio.create_task(one.send(b"", bytes(8 << 20)) if is_sending else one.read_exactly(8 << 20))
+        while not one.transport._is_lent:
+            await asyncio.sleep(0)
+        one.transport.abort()
+        for outcome in await asyncio.gather(waiting, other.read_exactly(9 << 20), return_exceptions=True):
+            assert isinstance(outcome, ConnectionResetError)
+        assert one.transport.socket.fileno() < 0

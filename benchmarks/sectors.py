@@ -2,8 +2,9 @@
 
 import argparse
 import dataclasses
+import os
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
 
@@ -22,6 +23,12 @@ from slicefarm.model.sectors import MOST_SHIFT
 
 ORDINARY: dict[str, Any] = {"remove_rings": True, "closing_flats": 5}
 PHASE: dict[str, Any] = {"paganin": 80, "energy_kev": 22, "distance_mm": 70, "pixel_size_um": 2.5}
+ORDERS: dict[str, Callable[[int], np.ndarray]] = {
+    "half": lambda count: np.arange(count) * 180 / count,
+    "full": lambda count: np.arange(count) * 360 / count,
+    "interlaced": lambda count: np.argsort(np.arange(count) % 4, kind="stable") * 180 / count,
+    "golden": lambda count: np.arange(count) * 111.246,
+}
 Frames = Mapping[FrameKind, np.ndarray]
 _Sum = TypeVar("_Sum", RunningSum, SectorSum)
 _MANY_PHOTONS = 1e9
@@ -51,7 +58,7 @@ def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: in
     return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
 
 
-def trial(seed: int) -> tuple[str, np.ndarray | None]:
+def trial(seed: int, order: str = "half") -> tuple[str, np.ndarray | None]:
     rng = np.random.default_rng(seed)
     columns, has_phase = int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
     count = int(columns * rng.uniform(0.3, 1.6))
@@ -59,7 +66,7 @@ def trial(seed: int) -> tuple[str, np.ndarray | None]:
         list(SAMPLES)[seed % len(SAMPLES)],
         9 if has_phase else 1,
         columns,
-        rng.uniform(-180, 180) + np.arange(count) * 180 / count,
+        rng.uniform(-180, 180) + ORDERS[order](count),
         rng.uniform(-MOST_SHIFT, MOST_SHIFT) * columns,
         10 ** rng.uniform(3, 5.5),
         rng.choice([0, 0.7]),
@@ -71,9 +78,9 @@ def trial(seed: int) -> tuple[str, np.ndarray | None]:
     return name + ", phase" * has_phase, late_error(phantom, settings, phantom.frames(), phantom.rows // 2)
 
 
-def errors(seeds: range) -> None:
-    with ProcessPoolExecutor(4) as pool:
-        trials = list(pool.map(trial, seeds))
+def errors(seeds: range, order: str) -> None:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        trials = list(pool.map(trial, seeds, [order] * len(seeds)))
     for name, error in trials:
         print(f"{name}:", "the exact pass" if error is None else error.round(4))
     late = np.array([error for _, error in trials if error is not None])
@@ -117,8 +124,9 @@ if __name__ == "__main__":
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=55)
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--order", choices=ORDERS, default="half")
     flags = parser.parse_args()
     if flags.what == "times":
         times(flags.rows, flags.repeats)
     else:
-        errors(range(flags.first_seed, flags.first_seed + flags.seeds))
+        errors(range(flags.first_seed, flags.first_seed + flags.seeds), flags.order)

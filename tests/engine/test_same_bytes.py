@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-8:7ac8086bca0b0782"
+FINGERPRINT = "fourier-8:f8395ddf1cf3f730"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

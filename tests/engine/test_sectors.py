@@ -15,12 +15,14 @@ from slicefarm.engine.rings import Stripes
 from slicefarm.engine.rounding import allowed_change, noise_of
 from slicefarm.engine.sectors import codec
 from slicefarm.engine.sectors.sector_sum import SectorSum
+from slicefarm.engine.sweeps import Sums
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
-from slicefarm.model.sectors import in_sectors, with_found_center
+from slicefarm.model.sectors import in_sectors, late_flats, with_found_center
 from tests.engine.scans import reader
 
 HALF = np.arange(200) * 0.9
+GOLDEN = np.arange(200) * 111.246
 ORDERS = {
     "half a turn": HALF,
     "with its end point": np.linspace(0, 180, 201),
@@ -115,11 +117,15 @@ def test_bad_projections_are_left_out_as_in_the_exact_pass(bad):
         ("rock", "half a turn", ORDINARY | {"tilt_deg": 0.3}),
         ("rock", "half a turn", ORDINARY | {"bin": 2}),
         ("rock", "half a turn", PHASE | {"remove_rings": True}),
+        ("dense grains", "half a turn", PHASE | ORDINARY),
+        ("dense grains", "a full turn", PHASE | ORDINARY | {"paganin": 800}),
+        ("rock", "a full turn", ORDINARY),
+        ("rock", "golden", ORDINARY),
     ],
     ids=str,
 )
 def test_late_corrections_are_within_a_30th_of_the_noise_also_when_binned(sample, order, recipe):
-    phantom = Phantom(sample, 6, 512 * recipe.get("bin", 1), ORDERS[order], photons=5000)
+    phantom = Phantom(sample, 6, 512 * recipe.get("bin", 1), ORDERS.get(order, GOLDEN), photons=5000)
     settings = with_found_center(phantom.settings(**recipe, center=None), phantom.center)
     assert (late_error(phantom, settings, phantom.frames(), row=1) < 1 / 30).all()
 
@@ -137,7 +143,11 @@ HARD = {
     "no noise": ({"photons": 1e9}, {}, None),
     "a wall at the edge": ({"sample": "tube at the rim", "photons": 5e4}, {"center_guess": 272.5}, None),
     "a far centre": ({}, {"center_guess": 200}, None),
-    "a strong drift with phase retrieval": ({"drift": 0.15, "sample": "rock"}, PHASE, None),
+    "a strong drift with phase retrieval": (
+        {"drift": 0.2, "sample": "wide rock", "photons": 3e4},
+        PHASE | {"paganin": 800},
+        None,
+    ),
     "a pixel that goes bad": ({}, {}, lambda frames: frames["flats"][5:, :, 200].fill(9000)),
     "a frame that is condemned in hindsight": ({"drift": 0}, {}, faint_flat_among_the_projections),
     "a marker that may be an overflow": (
@@ -165,7 +175,8 @@ def test_a_plate_that_turns_edge_on_between_the_watched_views_keeps_the_bound_wi
     assert name.startswith("plate") and name.endswith("phase") and (error is None or (error < 1 / 30).all())
 
 
-def test_a_stripe_at_the_threshold_keeps_the_bound():
+def test_a_stripe_at_the_threshold_keeps_the_bound(monkeypatch):
+    monkeypatch.setattr("slicefarm.engine.sectors.bounds._OTHERS_SHARE", 1)  # It may not take the exact pass.
     assert (trial(30217)[1] < 1 / 30).all()
 
 
@@ -180,6 +191,55 @@ def test_both_ways_find_their_stripes_in_the_very_same_numbers(recipe, monkeypat
         summing = summed(kind, phantom.settings(**ORDINARY, **recipe), frames, 3)
         summing.close(0) if kind is SectorSum else summing.slice(0)
     assert found[0].tobytes() == found[1].tobytes()
+
+
+def with_closing_flats_last(settings, frames):
+    sums = Sums(settings, range(settings.rows), Threads(1))
+    sums.add("darks", frames["darks"])
+    sums.add("flats", frames["flats"][: -late_flats(settings)])
+    sums.add("projections", frames["projections"])
+    sums.add("flats", frames["flats"][-late_flats(settings) :])
+    return sums
+
+
+EXACT = {
+    "no tolerance": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
+    "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True}),
+    "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {}),
+    "a full turn beside a slit": ({"angles_deg": 2 * HALF}, {}),
+}
+
+
+@pytest.mark.parametrize("case", EXACT)
+def test_the_exact_pass_need_not_wait_for_closing_flats(case, monkeypatch):
+    phantom = Phantom("rock", 2, **{"angles_deg": HALF} | EXACT[case][0])
+    settings, frames = phantom.settings(**ORDINARY, **EXACT[case][1]), phantom.frames()
+    frames["projections"][100] = frames["darks"][0]
+    for kind in ("flats", "projections") * ("slit" in case):
+        frames[kind][..., :60] = 100
+    sums, slices = with_closing_flats_last(settings, frames), slices_of(settings, frames)
+    assert [sums.close(row).final.image.tobytes() for row in (0, 1)] == [image.tobytes() for image in slices]
+    assert sums.flaws(0) == summed(RunningSum, settings, frames).flaws(0)
+
+    spoiled = frames | {"flats": frames["flats"].copy()}
+    spoiled["flats"][5:, 1, 200] = 60_000
+    assert [with_closing_flats_last(settings, spoiled).close(row) is None for row in (0, 1)] == [False, True]
+
+    monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 9999)  # Each projection then gets its own flat.
+    assert rms(slices[0] - slices_of(replace(settings, tolerance=0), frames)[0]) < 1.5e-4 * rms(slices[0])
+
+
+def test_phase_retrieval_has_the_same_bytes_in_any_task_although_only_some_rows_wobble():
+    phantom = Phantom("rock", 16, drift=0, photons=5000)
+    settings, frames = phantom.settings(**ORDINARY, **PHASE), phantom.frames()
+    frames["flats"][5:] = frames["flats"][:5]
+    frames["flats"][5:, :3] = frames["flats"][5:, :3] * (1 + 0.03 * np.sin(np.arange(512) / 9))
+    sums = with_closing_flats_last(settings, frames)
+    closed = [sums.close(row) for row in (1, 15)]
+    assert sums._parts[0]._corrections._wobbles[[1, 15]].tolist() == [True, False]
+    assert [each.chunks for each in closed] == [
+        summed(SectorSum, settings, frames, row).close(0).chunks for row in (1, 15)
+    ]
 
 
 def test_a_dead_row_needs_no_exact_pass():
@@ -239,8 +299,19 @@ def test_a_sweep_has_the_bytes_of_the_ordinary_slices():
 def test_the_recipe_alone_decides_what_is_summed_in_sectors():
     settings, turn = Phantom(rows=2).settings, Phantom(angles_deg=2 * HALF).settings
     golden, few = Phantom(angles_deg=np.arange(500) * 111.246), Phantom(angles_deg=HALF[::2])
-    assert all(map(in_sectors, [settings(), settings(center=None, **ORDINARY), turn()]))
-    others = [settings(tolerance=0), settings(bin=2), settings(ring_strength=3), turn(center=None), turn(center=99)]
+    assert all(
+        map(
+            in_sectors,
+            [settings(), settings(center=None, **ORDINARY), turn(), turn(center=None), golden.settings(center=None)],
+        )
+    )
+    others = [
+        settings(tolerance=0),
+        settings(bin=2),
+        settings(ring_strength=3),
+        turn(center=268, center_guess=260),
+        turn(center=99),
+    ]
     assert not any(map(in_sectors, [*others, golden.settings(), few.settings(), settings(center_guess=200)]))
 
 
@@ -250,9 +321,9 @@ def test_a_found_centre_keeps_its_guess_and_a_given_one_drops_it():
     assert "center_guess" not in msgspec.to_builtins(found.changed({"center": 260}))
 
 
-@pytest.mark.parametrize("order", ["half a turn", "four passes"])
+@pytest.mark.parametrize("order", ["half a turn", "four passes", "a full turn", "golden"])
 def test_the_footprint_covers_the_sums_and_their_sectors(order):
-    phantom = Phantom("air", 32, angles_deg=ORDERS[order] - 30)
+    phantom = Phantom("air", 32, angles_deg=ORDERS.get(order, GOLDEN) - 30)
     settings = phantom.settings(**ORDINARY, center_guess=255.5)
     with Threads(1) as threads:
         summing = SectorSum(settings, 32, threads)

@@ -36,8 +36,8 @@ class Searched(Scan):
             return np.stack(list(engine.reconstruct(settings, read, threads)))
 
 
-def scan_of(off_middle=5.3, **recipe):
-    phantom = Phantom(rows=5, angles_deg=np.arange(300) * 0.6 - 20, off_middle=off_middle, photons=3000)
+def scan_of(off_middle=5.3, step_deg=0.6, **recipe):
+    phantom = Phantom(rows=5, angles_deg=np.arange(300) * step_deg - 20, off_middle=off_middle, photons=3000)
     return Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**recipe)), phantom.frames())
 
 
@@ -62,6 +62,15 @@ def test_an_ordinary_scan_is_summed_and_previewed_before_its_closing_flats_and_c
 
 def test_a_centre_far_from_the_guess_takes_the_exact_pass(farm):
     farm.run(scan_of(off_middle=30, **ORDINARY))
+
+
+@pytest.mark.parametrize(("off_middle", "step_deg"), [(5.3, 1.2), (190, 1.2), (5.3, 111.246)])
+def test_a_full_turn_is_summed_before_its_centre_shows_whether_it_is_a_half_acquisition(farm, off_middle, step_deg):
+    farm.open(scan := scan_of(off_middle, step_deg, **ORDINARY))
+    farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
+    eventually(lambda: farm.total("updates") >= 5 * 300 * 512**2)
+    farm.send(scan, CLOSING)
+    farm.check(scan)
 
 
 def test_a_row_whose_closing_flats_show_another_bad_pixel_takes_the_exact_pass(farm):

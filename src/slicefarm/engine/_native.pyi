@@ -27,6 +27,7 @@ def correct(
     gain: np.ndarray,
     ceiling: np.ndarray,
     lines: np.ndarray,
+    readings: np.ndarray = ...,
     /,
 ) -> None: ...
 def retrieve(
@@ -85,7 +86,9 @@ def spread_sheet(
     side: int,
     spectra: np.ndarray,
     factors: np.ndarray,
+    lines: np.ndarray,
     mix: np.ndarray,
+    group: int,
     /,
 ) -> None: ...
 def flatten_sheet(

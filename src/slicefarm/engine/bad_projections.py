@@ -50,6 +50,7 @@ class Screen:
         self._sorted_at = 0
         """Of the frames before this one, only those that may be needed are kept."""
         self._unplaced: dict[int, float] = {}
+        self._extra: dict[int, np.ndarray] = {}
 
     @property
     def opening_lacks(self) -> int:
@@ -58,6 +59,13 @@ class Screen:
     @property
     def good(self) -> np.ndarray:
         return np.asarray(self.verdicts[: self._seen] == GOOD)
+
+    def counted(self) -> np.ndarray:
+        """How many times each projection is in each sum, once the stand-ins are."""
+        counted = self.good.astype(np.float32)
+        for angle, factors in self._extra.items():
+            counted[angle] += factors
+        return counted
 
     def mended(self, row: int) -> int:
         return int(self._mended[:, row].sum(where=self.verdicts[:, row] == GOOD))
@@ -122,7 +130,7 @@ class Screen:
 
     def stand_ins(self) -> Iterator[tuple[int, np.ndarray, np.ndarray]]:
         """After the last projection: the angles to add again, with their frames and a factor for each sum."""
-        factors: dict[int, np.ndarray] = {}
+        factors = self._extra
         for rows in self._alike() if self._any_bad else ():
             plan, bad = self._plans[rows[0]], np.flatnonzero(self.verdicts[:, rows[0]])
             extra, unplaced = _handed_over(plan, bad, np.flatnonzero(self._neighbours(rows[0])))
@@ -145,7 +153,8 @@ def verdicts_after(readings: np.ndarray, lines: np.ndarray) -> np.ndarray:
     opening, others = np.split(readings, [opening_of(len(readings))])
     _native.judge_opening(opening, histories := _typical(opening))
     histories["anchor"] = 0
-    _native.judge_opening(others, histories)
+    if len(others):
+        _native.judge_opening(others, histories)
     return readings["verdict"]
 
 

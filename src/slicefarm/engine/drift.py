@@ -25,7 +25,15 @@ class Drift:
         self._levels = np.zeros((len(plan.weights), rows))
 
     def watch(self, angles: slice, lines: np.ndarray) -> None:
-        self._levels[angles] = total(lines * self._overlap) / max(total(self._overlap), 1)
+        self._levels[angles] = self._level_of(lines)
+
+    def add(self, lines: np.ndarray, shares: np.ndarray) -> None:
+        """As if each watched projection had had the first of two lines, and its share of the second."""
+        steady, changing = self._level_of(lines)
+        self._levels += steady + shares[:, None] * changing
+
+    def _level_of(self, lines: np.ndarray) -> np.ndarray:
+        return np.asarray(total(lines * self._overlap) / max(total(self._overlap), 1))
 
     def excesses(self, good: np.ndarray) -> np.ndarray:
         """Once all are watched: how far each projection's p is above the mean of its own and its opposite's."""

@@ -11,7 +11,7 @@ from slicefarm.engine.bad_exposures import judge_exposures
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.engine.saturation import ceilings
 from slicefarm.engine.threads import instruction_sets
-from slicefarm.engine.verdicts import GOOD
+from slicefarm.engine.verdicts import GOOD, READING
 from slicefarm.model.scan import FrameKind, ScanSettings
 
 ZINGER_EXCESSES = 5
@@ -49,9 +49,15 @@ class FlatField(NamedTuple):
 
     def logarithms(self, frames: np.ndarray) -> np.ndarray:
         """ln T, mended and clamped exactly as a sum does it."""
-        lines = np.empty(frames.shape, np.float32)
-        _native.correct(instruction_sets()[0], readable(frames), *self, lines)
-        return lines
+        return self._corrected(frames)[0]
+
+    def readings(self, frames: np.ndarray) -> np.ndarray:
+        return np.concatenate([self._corrected(frame[None])[1] for frame in frames])
+
+    def _corrected(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        lines, readings = np.empty(frames.shape, np.float32), np.empty(frames.shape[:2], READING)
+        _native.correct(instruction_sets()[0], readable(frames), *self, lines, readings)
+        return lines, readings
 
     def overflows(self) -> np.ndarray:
         """Where a count at the ceiling is taken for the open beam, and not for a marker."""

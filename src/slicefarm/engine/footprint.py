@@ -7,11 +7,21 @@ from slicefarm.engine.bad_projections import OPENING
 from slicefarm.engine.grid import floats_per_sum, points_for
 from slicefarm.engine.rings import PARTS, SPLITS
 from slicefarm.engine.running_sum import sum_bytes
-from slicefarm.engine.sectors.bounds import watched_pairs
+from slicefarm.engine.sectors.bounds import PAIRS
 from slicefarm.engine.sectors.bundle import INNER_SAMPLES, core_samples
+from slicefarm.engine.sectors.wobble import group_size
 from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import SECTORS_FACTOR, assumed_center, in_sectors, is_corrected_late, passes
+from slicefarm.model.sectors import (
+    SECTORS_FACTOR,
+    assumed_center,
+    has_opposite_views,
+    in_order,
+    in_sectors,
+    is_corrected_late,
+    late_flats,
+    passes,
+)
 
 _FIELD_BYTES, _STRIPES_BYTES = 128, 1400
 """For each pixel of a line: its flat field, and the work of finding its stripes."""
@@ -38,7 +48,9 @@ class Footprint(NamedTuple):
         exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
         parts = PARTS * SPLITS * settings.remove_rings
         held_bytes = references * exposure_bytes + (_FIELD_BYTES + 8 * parts) * columns
-        held_bytes += len(watched_pairs(2)) * exposure_bytes * (in_sectors(settings) and is_corrected_late(settings))
+        held_bytes += 2 * PAIRS * exposure_bytes * (in_sectors(settings) and is_corrected_late(settings))
+        if settings.paganin and late_flats(settings):
+            held_bytes += settings.angles // group_size(settings) * max(exposure_bytes, 2 * columns)
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
         opening_bytes = 2 * min(OPENING, settings.angles) * (4 * columns if settings.paganin else exposure_bytes)
@@ -60,5 +72,9 @@ def _more_for_sectors(settings: ScanSettings) -> int:
     side, grid_bytes = settings.slice_columns, 4 * floats_per_sum(settings.slice_columns)
     open_bytes = min(grid_bytes, grid_bytes / 6 + _OPEN_BYTES_A_COLUMN * side) if passes(settings) < 1.1 else grid_bytes
     kept = INNER_SAMPLES if assumed_center(settings) is None else core_samples(points_for(side))
-    held_bytes = SECTORS_FACTOR * settings.packed_slice_bytes + 8 * kept * settings.angles
-    return max(0, int(open_bytes + grid_bytes / 10 + held_bytes) - grid_bytes)
+    sheets = 2 if has_opposite_views(settings) and assumed_center(settings) is not None else 1
+    if sheets == 2 and passes(settings) < 2.1:
+        open_bytes = min(grid_bytes, grid_bytes / 3 + _OPEN_BYTES_A_COLUMN * side)
+    cut_bytes = grid_bytes / 10 if in_order(settings.chosen.angles_deg) else grid_bytes
+    sheet_bytes = open_bytes + cut_bytes + SECTORS_FACTOR * settings.packed_slice_bytes
+    return max(0, int(sheets * sheet_bytes + 8 * kept * settings.angles) - grid_bytes)

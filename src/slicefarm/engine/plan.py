@@ -9,6 +9,7 @@ from slicefarm.engine import _native, grid
 from slicefarm.engine.angles import angle_weights, cos_sin
 from slicefarm.engine.fourier import twiddles
 from slicefarm.engine.full_turn import redundancy_weights
+from slicefarm.model.sectors import in_order
 
 _RAY = np.dtype([("across", "i8"), ("down", "i8"), ("re_weight", "f4"), ("im_weight", "f4"), ("unpaired", "f8")])
 _FIXED_ONE = 1 << 32
@@ -19,15 +20,25 @@ class Plan:
     """native/engine.h says how each table is laid out."""
 
     def __init__(
-        self, columns: int, slice_columns: int, angles_deg: tuple[float, ...], one_sided: bool = False
+        self,
+        columns: int,
+        slice_columns: int,
+        angles_deg: tuple[float, ...],
+        one_sided: bool = False,
+        weight: float = 0,
     ) -> None:
+        """With a `weight`, every ray has that one."""
         degrees = np.array(angles_deg, np.float64)
         weights, unpaired = redundancy_weights(degrees) if one_sided else (angle_weights(degrees), 0 * degrees)
+        weights = 0 * weights + weight if weight else weights
         self.weights, self.unpaired = weights, unpaired
         self.period_deg = 360 if one_sided else 180
         """Projections this far apart can stand in for each other."""
         self.directions_deg = degrees - self.period_deg * np.floor(degrees / self.period_deg)
         self.by_direction = np.argsort(self.directions_deg, kind="stable")
+        self.is_in_order = in_order(angles_deg)
+        self.neighbours = np.arange(len(degrees)) if self.is_in_order else np.argsort(degrees % 360, kind="stable")
+        """The projections, in an order in which each looks like the next."""
         cells, points = grid.cells_for(slice_columns), grid.points_for(slice_columns)
         self.slice_columns, self.cells, self.step_cells = slice_columns, cells, cells / (2 * points)
         self.samples = points + -points % grid.BUNCH

@@ -20,11 +20,13 @@ ROLL_OFF_FROM = 0.3
 
 
 @functools.lru_cache(maxsize=16)
-def response(name: FilterName, sharp: bool, slice_columns: int, center: float) -> np.ndarray:
-    """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are."""
+def response(name: FilterName, sharp: bool, slice_columns: int, center: float, movable: bool = False) -> np.ndarray:
+    """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are.
+
+    Spectra with a `movable` response are right only once they are multiplied by `moving`.
+    """
     points = points_for(slice_columns)
-    # The lags that lead from any column to the circle's shadow, which overhangs the detector if the axis is off centre.
-    ramp = _ramp(points, math.floor(center - slice_columns / 2) + 1 - points)
+    ramp = _ramp_about(slice_columns, center, movable)
     frequency, gain, (turn_cos, turn_sin) = _shared_by_centers(name, sharp, points)
     cos, sin = cos_sin(360 * center * frequency)
     filtering = product(ramp, (gain * cos, gain * sin))
@@ -33,6 +35,20 @@ def response(name: FilterName, sharp: bool, slice_columns: int, center: float) -
     # frequency and one for the conjugate of its mirror image.
     factors = *product(filtering, (1 - turn_sin, -turn_cos)), *product(filtering, (1 + turn_sin, turn_cos))
     return np.column_stack(factors).astype(np.float32)
+
+
+def moving(slice_columns: int, center: float, shift: float) -> Complex:
+    """What a shift of the centre does to a movable response, besides turning its phase."""
+    re, im = _ramp_about(slice_columns, center, True)
+    power = re * re + im * im
+    return product(_ramp_about(slice_columns, center + shift, False), (re / power, -im / power))
+
+
+def _ramp_about(slice_columns: int, center: float, movable: bool) -> Complex:
+    """Of the lags from any column to the circle's shadow, which overhangs the detector if the axis is off centre."""
+    points = points_for(slice_columns)
+    re, im = _ramp(points, math.floor(center - slice_columns / 2) + 1 - points)
+    return np.r_[1, re[1:]] if movable else re, im  # The first may be zero, from which nothing could be moved.
 
 
 def passed(name: FilterName, sharp: bool, frequency: np.ndarray) -> np.ndarray:

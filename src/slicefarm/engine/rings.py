@@ -212,10 +212,10 @@ def _is_real(stripes: np.ndarray, centers: np.ndarray | float) -> np.ndarray:
     return np.asarray(shared > np.maximum(REAL_SIGMAS * scatter(stripes), np.abs(stripes) / 2))
 
 
-def exp(x: np.ndarray) -> np.ndarray:
+def exp(x: np.ndarray, dtype: type = np.float32) -> np.ndarray:
     """(1 + x / n)^n, in the symmetric form that is far closer. numpy's last bits depend on the CPU."""
     small = x.astype(np.float64) / 512
     power = (1 + small) / (1 - small)
     for _ in range(8):
         power *= power
-    return power.astype(np.float32)
+    return power.astype(dtype)

@@ -2,24 +2,27 @@
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
 from slicefarm.engine import _native, grid
+from slicefarm.engine.beam_change import BeamChange
 from slicefarm.engine.drift import Drift
-from slicefarm.engine.flat_field import FlatField, readable
+from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.full_turn import column_shares
 from slicefarm.engine.grid import floats_per_sum
+from slicefarm.engine.lines import Lines
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
-from slicefarm.engine.rings import PARTS, SPLITS, Stripes
+from slicefarm.engine.rings import PARTS, SPLITS, Stripes, exp
 from slicefarm.engine.rounding import Rounded, rounded
-from slicefarm.engine.summing import NONE, Summing, View, equal_runs
+from slicefarm.engine.summing import LateLines, Summing, View, equal_runs
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import READING
 from slicefarm.model import sectors
+from slicefarm.model.errors import invalid
 from slicefarm.model.scan import ScanSettings
 
 PASS_PIXELS = 1 << 22
@@ -44,7 +47,7 @@ class RunningSum(Summing):
         floats = floats_per_sum(self._settings.slice_columns)
         self._sums = threads.memory.zeros(self._count * floats).reshape(self._count, floats)
 
-    def _arrange(self, views: list[View], flats: np.ndarray, field: FlatField) -> list[Plan]:
+    def _arrange(self, views: list[View], flats: np.ndarray) -> list[Plan]:
         settings, columns = self._settings, self._settings.columns
         self._plans: list[Plan] = []
         self._off_middle: list[tuple[slice, Drift, UnseenRays | None, np.ndarray]] = []
@@ -59,21 +62,27 @@ class RunningSum(Summing):
             if span:
                 unseen = UnseenRays(settings, center, span, plan, shares, rows) if plan.unpaired.any() else None
                 self._off_middle.append((sums, Drift(plan, shares, rows), unseen, own))
+                self._hopeless[sums] |= bool(unseen and self._hindsight)  # Continuing lines is not linear.
         self._alike = []
         """Sums of one plan, with a response and shares for all of them or for each."""
         for sums, plan in equal_runs(self._plans):
             some = views[sums] if len(set(views[sums])) > 1 else views[sums][:1]
             self._alike.append((sums, plan, [np.stack(each) for each in zip(*map(tables.get, some), strict=True)]))
+        self._change = None
+        if self._off_middle and (change := self._band_change):
+            self._change = BeamChange.of(self._of_sums(change.factors), change.shares)
         return self._plans
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
-        if self.projections == self._declared.angles:
+        if self._is_whole:
             return self.final(row).image
         return rounded(self.preview(row)[0], self._settings.tolerance).image
 
     def final(self, row: int) -> Rounded:
-        """The slice with its step, once every projection is in."""
+        """The slice with its step, once every frame is in."""
+        if row in self.hopeless_rows():
+            raise invalid(f"The closing flats change too much of row {row}. Sum it again, with all flats first.")
         return rounded(self._invert(row), self._settings.tolerance)
 
     def preview(self, row: int) -> tuple[np.ndarray, int]:
@@ -103,15 +112,34 @@ class RunningSum(Summing):
 
     def _stretch_added(self, field: FlatField) -> None:
         if self._summed == self._settings.angles:
-            stand_ins = list(self._screen.stand_ins())
-            for angle, frame, weights in stand_ins:
-                self._spread(frame[None], angle, field, weights[None])
-            if change := self._change:
-                counted = self._screen.good.astype(np.float32)
-                for angle, _, weights in stand_ins:
-                    counted[angle] += weights
-                self._spread_gain(field.gain * 0 + change.factors, counted * change.shares[:, None])
-            self._finish_off_middle(field)
+            for angle, frame, weights in self._screen.stand_ins():
+                self._spread(Lines(frame[None], angle, field, weights[None]))
+
+    def _all_added(self, field: FlatField) -> None:
+        if (change := self._band_change) and sectors.has_linear_flats(self._raw):
+            self._add_stripes(late := self._beam_lines(field), self._centers)
+            self._spread_apart(self._projections_of(late))
+            lines = -FlatField.of_gain(field.gain * 0 + 1).logarithms(late.factors)
+            for sums, drift, _, _ in self._off_middle:
+                drift.add(lines[:, sums], late.shares)
+        elif change:
+            counted = self._screen.counted() * change.shares[:, None]
+            self._spread_gain(field.gain * 0 + self._of_sums(change.factors), counted)
+        self._finish_off_middle(field)
+
+    def _projections_of(self, late: LateLines) -> Iterator[Lines]:
+        """The shares are evenly spaced, so each projection is the one before it times a fixed line."""
+        field = FlatField.of_gain(late.factors[0])
+        changing, angles = FlatField.of_gain(field.gain * 0 + 1).logarithms(late.factors[1:])[0], self._raw.angles
+        line, ratio = (exp(changing.astype(float) * share, float) for share in (-0.5 / angles - 0.5, 1 / angles))
+        gaps, step = np.diff(self._used["projections"], prepend=-1), max(16, PASS_PIXELS // line.size)
+        for first in range(0, len(gaps), step):
+            frames = np.empty((len(gaps[first:][:step]), *line.shape), np.float32)
+            for frame, gap in zip(frames, gaps[first:].tolist(), strict=False):
+                for _ in range(gap):
+                    line *= ratio
+                frame[:] = line
+            yield Lines(frames, first, field, late.counted[first:][:step])
 
     def _watch(self, raw: np.ndarray, frames: np.ndarray, field: FlatField) -> None:
         frames = np.broadcast_to(frames, (len(frames), *field.gain.shape))
@@ -120,9 +148,15 @@ class RunningSum(Summing):
             for start in range(0, len(frames), step):
                 lines = -field.part(sums).logarithms(frames[start : start + step, sums])
                 angles = slice(self._summed + start, self._summed + start + len(lines))
+                if self._judging:  # The late lines are added for the drift at the end, whenever the flats came.
+                    drift.watch(angles, lines)
+                    lines -= FlatField.of_gain(field.gain[sums] * 0 + 1).logarithms(
+                        self._of_sums(self._steady)[None, sums]
+                    )
                 if change := self._change:
                     lines -= change.shares[angles, None, None] * change.logarithms[sums]
-                drift.watch(angles, lines)
+                if not self._judging:
+                    drift.watch(angles, lines)
                 if unseen:
                     unseen.watch(angles, lines)
 
@@ -137,9 +171,9 @@ class RunningSum(Summing):
         for sums, _, unseen, filtering in watched:
             if unseen:
                 ones = np.ones_like(field.gain[sums])
-                tables = 0 * ones, ones, np.inf * ones[:, 0], filtering, ones[0]
                 for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
-                    self._add_natively(unseen.opposite, first, frames, tables, factors, NONE, self._sums[sums])
+                    lines = Lines(frames, first, FlatField.of_gain(ones), factors)
+                    lines.add_to(self._sums[sums], self._threads, unseen.opposite, (filtering, ones[0]))
                 self._continued[sums] = unseen.continued
 
     def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
@@ -153,7 +187,7 @@ class RunningSum(Summing):
             self._spread_gain(ones * factors[0], good)
         else:
             for first, frames in stripes.by_projection(factors):
-                self._spread(frames, first, FlatField.of_gain(ones), good[first : first + len(frames)])
+                self._spread(Lines(frames, first, FlatField.of_gain(ones), good[first : first + len(frames)]))
             if not self._retrieval:
                 field = field._replace(gain=np.where(stripes.dead(), np.float32(np.nan), field.gain))
         with np.errstate(over="ignore"):
@@ -162,40 +196,26 @@ class RunningSum(Summing):
     def _spread_gain(self, gain: np.ndarray, weights: np.ndarray) -> None:
         """Adds a projection with these transmissions at each angle so far."""
         ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *gain.shape))
-        # The cells about the origin are so large that they would swallow each small term, so those are summed apart.
-        # Narrow slices do without that, and keep the bytes of earlier releases.
+        self._spread_apart([Lines(ones, 0, FlatField.of_gain(gain), weights)])
+
+    def _spread_apart(self, faint: Iterable[Lines]) -> None:
+        """The cells about the origin are so large that they would swallow each small term, so those are summed apart.
+
+        Narrow slices do without that, and keep the bytes of earlier releases.
+        """
         columns = self._settings.slice_columns
         tiles = self._sums.reshape(self._count, len(grid.tiles(columns)), -1)
         apart = grid.tiles_at_origin(columns) if self._settings.columns >= sectors.LEAST_COLUMNS else []
         before, tiles[:, apart] = tiles[:, apart], 0
-        self._spread(ones, 0, FlatField.of_gain(gain), weights)
+        for lines in faint:
+            self._spread(lines)
         tiles[:, apart] += before
 
-    def _spread(
-        self,
-        frames: np.ndarray,
-        first_angle: int,
-        field: FlatField,
-        weights: np.ndarray = NONE,
-        histories: np.ndarray = NONE,
-        measured: np.ndarray = NONE,
-    ) -> np.ndarray:
-        step = max(16, PASS_PIXELS // field.gain.size)
-        readings = np.empty((len(frames), len(self._sums)), READING)
-        measured = np.broadcast_to(measured, readings.shape) if measured.size else measured
-        for start, (sums, plan, tables) in itertools.product(range(0, len(frames), step), self._alike):
-            angles = slice(start, start + step)
-            part = readable(frames[angles])
-            readings[angles, sums] = self._add_natively(
-                plan,
-                first_angle + start,
-                np.broadcast_to(part, (len(part), *field.gain.shape))[:, sums],
-                [*field.part(sums), *tables],
-                weights[angles, sums],
-                histories[sums],
-                self._sums[sums],
-                measured[angles, sums],
-            )
+    def _spread(self, lines: Lines) -> np.ndarray:
+        step, readings = max(16, PASS_PIXELS // lines.field.gain.size), np.empty(lines.shape, READING)
+        for start, (sums, plan, tables) in itertools.product(range(0, len(readings), step), self._alike):
+            some = slice(start, start + step), sums
+            readings[some] = lines.part(*some).add_to(self._sums[sums], self._threads, plan, tables)
         return readings
 
 

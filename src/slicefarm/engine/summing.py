@@ -4,22 +4,23 @@ import abc
 import itertools
 import threading
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from slicefarm.engine import _native
-from slicefarm.engine.bad_projections import Screen
+from slicefarm.engine.bad_projections import FEWEST_ANGLES, Screen
 from slicefarm.engine.beam_change import BeamChange, halfway, steady_factors, with_gains_of
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.engine.full_turn import is_one_sided
+from slicefarm.engine.hindsight import Hindsight
+from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.verdicts import GOOD, READING, listed
+from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model import sectors
 from slicefarm.model.errors import invalid
@@ -27,7 +28,6 @@ from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
-NONE = np.empty((0, 0))
 _T = TypeVar("_T")
 View = tuple[float, range | None]
 """A sum's centre, and its lit columns if opposite projections have different shares of them."""
@@ -42,11 +42,21 @@ class _Calibration(NamedTuple):
     flats: np.ndarray
 
 
+class LateLines(NamedTuple):
+    """What closing flats and stripes add to every projection: a steady line, and its share of a changing one."""
+
+    factors: np.ndarray
+    """On the transmissions, as (2, sum, column)."""
+    shares: np.ndarray
+    counted: np.ndarray
+    """(projection, sum): how many times each is in the sum."""
+
+
 class Summing(abc.ABC):
     """The sums of `rows` consecutive slices, from the one numbered `first` on.
 
     Feed it all darks, then all flats, then the projections, each with the rows `band` of the detector.
-    The projections are summed without the last `late_flats`, which may come after them.
+    The settings' `late_flats` may also come after the projections. Some rows may then need another pass.
     With several `centers`, it has one row's sums about each of those, all as wide as the settings say.
     """
 
@@ -57,7 +67,6 @@ class Summing(abc.ABC):
         threads: Threads,
         first: int,
         centers: Sequence[float],
-        late_flats: int = 0,
     ) -> None:
         if not (rows >= 1 and 0 <= first <= settings.slices - rows):
             raise invalid(f"A sum of this scan holds 1 to {settings.slices} rows, not {rows} from row {first} on.")
@@ -74,11 +83,13 @@ class Summing(abc.ABC):
         self._retrieval: Retrieval | None = None
         self._zingers: Zingers | None = None
         self._band_change: BeamChange | None = None
-        self._change: BeamChange | None = None
-        """The first is that of the frames' rows, and this that of the sums."""
         self._steady = NONE
-        """Wide scans decide what is a stripe or a zinger by their opening flats, and then multiply the stripes' sums by
-        this. Sectors must, and the exact pass does too, so that no last bit can make the two decide otherwise."""
+        """What turns transmissions by the opening flats into those of the scan's middle."""
+        self._hindsight: Hindsight | None = None
+        self._judging: FlatField | None = None
+        """The field by which lines are judged, if it is not the one that they are summed with."""
+        self._watched: Stripes | None = None
+        """Stripes that are left for the `LateLines`."""
         self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
@@ -89,30 +100,21 @@ class Summing(abc.ABC):
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
         self._clipped = {kind: np.zeros((settings.count(kind), rows), np.uint16) for kind in FRAME_KINDS[1:]}
-        self._first, self._late_flats = first, late_flats
+        self._first, self._late_flats = first, sectors.late_flats(self._raw)
         self._stripes = Stripes(settings, len(lines)) if settings.remove_rings else None
         self._count = rows * len(self._centers)
         self._continued = np.zeros(self._count, int)
+        self._hopeless = np.zeros(self._count, bool)
+        """Sums that need another pass, with all flats and the centre first."""
         self._changing = threading.Lock()
 
     @abc.abstractmethod
-    def _arrange(self, views: list[View], flats: np.ndarray, field: FlatField) -> list[Plan]:
-        """Weighs each sum's columns and angles, and returns their plans. The flats and field have all the lines."""
+    def _arrange(self, views: list[View], flats: np.ndarray) -> list[Plan]:
+        """Weighs each sum's columns and angles, and returns their plans. The flats have all the lines."""
 
     @abc.abstractmethod
-    def _spread(
-        self,
-        frames: np.ndarray,
-        first_angle: int,
-        field: FlatField,
-        weights: np.ndarray = NONE,
-        histories: np.ndarray = NONE,
-        measured: np.ndarray = NONE,
-    ) -> np.ndarray:
-        """Returns each line's reading. With `histories`, bad lines are left out. `weights` are (frame, sum).
-
-        Lines are judged by the readings `measured`, if there are any.
-        """
+    def _spread(self, lines: Lines) -> np.ndarray:
+        """Returns their readings."""
 
     @abc.abstractmethod
     def _clear(self) -> None:
@@ -129,14 +131,26 @@ class Summing(abc.ABC):
     @abc.abstractmethod
     def _stretch_added(self, field: FlatField) -> None: ...
 
+    @abc.abstractmethod
+    def _all_added(self, field: FlatField) -> None: ...
+
+    @property
+    def _defers_flats(self) -> bool:
+        """Whether the projections are summed as if there were only the opening flats."""
+        return self._given["flats"] < self._raw.flats
+
+    @property
+    def _is_whole(self) -> bool:
+        return all(count == self._raw.count(kind) for kind, count in self._given.items())
+
     def _until_next_stop(self) -> int:
         """Whatever changes the sums besides a projection happens at a fixed one, wherever chunks end."""
         return self._screen.opening_lacks or (self._stripes.wanted if self._stripes else self._settings.angles)
 
-    def _views(self, lit: list[range]) -> list[View]:
+    def _views(self, lit: list[range], centers: np.ndarray) -> list[View]:
         """One for each sum, once the flats have shown which columns of each row are lit."""
         settings = self._settings
-        pairs = list(zip(self._centers[:, self._own].ravel().tolist(), lit * len(self._centers), strict=True))
+        pairs = list(zip(centers[:, self._own].ravel().tolist(), lit * len(centers), strict=True))
         one_sided = {pair: is_one_sided(settings, *pair) for pair in set(pairs)}
         return [(center, span if one_sided[center, span] else None) for center, span in pairs]
 
@@ -160,6 +174,13 @@ class Summing(abc.ABC):
             elif len(frames):
                 self._exposures[kind].append(frames.copy())
             self._given[kind] += count
+            if count and self._field and self._is_whole:
+                self._take_closing_flats()
+                self._all_added(self._field)
+
+    def hopeless_rows(self) -> list[int]:
+        """Those that are known so far to need another pass."""
+        return list(np.flatnonzero(self._hopeless).tolist())
 
     def _count_clipped_before_binning(self, kind: FrameKind, first: int, frames: np.ndarray) -> None:
         """Sums do not pile up at a full scale."""
@@ -213,24 +234,57 @@ class Summing(abc.ABC):
         verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
         return _Calibration(field, change, verdicts, saturated[self._own], flats)
 
+    def _begin(self) -> FlatField:
+        """Returns the sums' field."""
+        closing, defers = self._settings.closing_flats or 0, self._defers_flats
+        field, self._band_change, self._verdicts, self._saturated, flats = self._calibration(closing * defers)
+        self._true_field = self._deciding = field
+        """Wide scans decide what is a stripe or a zinger by their opening flats, whenever the others come.
+        So no last bit can make two ways of summing decide otherwise."""
+        if self._band_change and self._settings.columns >= sectors.LEAST_COLUMNS:
+            self._deciding = with_gains_of(self._calibration(closing).field, field)
+            self._steady = steady_factors(field, self._deciding)
+            if sectors.has_linear_flats(self._raw):
+                self._judging, field = field, self._deciding
+        self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
+        self._hindsight = Hindsight(field, self._own, self._settings.angles, self._count) if defers else None
+        if self._decay:
+            self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
+            field = self._retrieval.field
+        self._screen = Screen(self._settings, self._arrange(self._views(field.lit(), self._centers), flats))
+        self._exposures = self._exposures if defers else {}
+        count = len(self._centers)
+        return FlatField(*(np.repeat(table, count, axis=0) for table in field)) if count > 1 else field
+
+    @np.errstate(all="ignore")
+    def _take_closing_flats(self) -> None:
+        if hindsight := self._hindsight:
+            self._true_field, self._band_change, self._verdicts, self._saturated, _ = self._calibration(0)
+            self._steady, self._hindsight = steady_factors(self._true_field, self._deciding), None
+            self._hopeless |= hindsight.has_other_pixels(self._true_field, phase_margin(self._decay))
+            if not self._settings.keep_bad_frames and self._summed >= FEWEST_ANGLES:
+                self._hopeless |= hindsight.has_other_verdicts(self._steady, self._screen.verdicts)
+        if self._watched and self._band_change:
+            self._watched.correct(self._steady, self._band_change)
+
+    def _of_sums(self, factors: np.ndarray) -> np.ndarray:
+        """What factors on the frames' rows amount to."""
+        return np.repeat(self._retrieval.blurred(factors) if self._retrieval else factors, len(self._centers), axis=0)
+
+    def _beam_lines(self, field: FlatField) -> LateLines:
+        """Without the stripes."""
+        factors, shares = np.stack([field.gain * 0 + 1] * 2), np.zeros(self._summed, np.float32)
+        if change := self._band_change:
+            factors, shares = factors * [self._of_sums(self._steady), self._of_sums(change.factors)], change.shares
+        return LateLines(factors, shares, self._screen.counted())
+
+    def _add_stripes(self, late: LateLines, centers: np.ndarray) -> None:
+        if self._watched:
+            found, self._watched = self._watched.factors(centers, self._threads), None
+            late.factors[0] *= self._retrieval.blurred(found) if self._retrieval else found[0]
+
     def _add_projections(self, frames: np.ndarray) -> None:
-        if self._field is None:
-            unused = (self._settings.closing_flats or 0) if self._late_flats else 0
-            field, self._band_change, self._verdicts, self._saturated, flats = self._calibration(unused)
-            band_field = self._deciding = field
-            if self._band_change and self._settings.columns >= sectors.LEAST_COLUMNS:
-                self._deciding = with_gains_of(self._calibration(self._settings.closing_flats or 0).field, field)
-                self._steady = steady_factors(field, self._deciding)
-            self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
-            if self._decay:
-                self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
-                field = self._retrieval.field
-            if change := self._band_change:
-                factors = self._retrieval.blurred(change.factors) if self._retrieval else change.factors
-                self._change = BeamChange.of(np.repeat(factors, len(self._centers), axis=0), change.shares)
-            self._screen = Screen(self._settings, self._arrange(self._views(field.lit()), flats, band_field))
-            self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
-            self._exposures = self._exposures if unused else {}
+        self._field = self._field or self._begin()
         frames = self._zingers.removed(frames) if self._zingers else frames
         while len(frames):
             count = self._until_next_stop()
@@ -247,7 +301,12 @@ class Summing(abc.ABC):
             self._stripes.watch(frames, self._deciding, every, change)
         raw = frames
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, NONE)
-        screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
+        readings = self._judging.readings(frames) if self._judging else readings
+        screen.note(
+            frames, readings := self._spread(Lines(frames, self._summed, field, NONE, screen.histories, readings))
+        )
+        if self._hindsight:
+            self._hindsight.watch(self._summed, raw, readings)
         counted = self._clipped["projections"][self._summed :][: len(frames)]
         np.maximum(counted, clipped, out=counted)
         self._watch(raw, frames, field)
@@ -258,35 +317,19 @@ class Summing(abc.ABC):
             frames = screen.judge_opening()
             if not (good := screen.good).all():
                 self._clear()
-                self._spread(frames, 0, field, good)
+                self._spread(Lines(frames, 0, field, good))
         if self._stripes and not self._retrieval:
             self._stripes.watch(frames, self._deciding, screen.good[:, : self._rows], change)
-        if self._stripes and not self._stripes.wanted:
-            if self._band_change and not change:
-                self._stripes.correct(self._steady, self._band_change)
-            field, self._stripes = self._cancel(self._stripes, field), None
+        if (stripes := self._stripes) and not stripes.wanted:
+            self._stripes = None
+            if self._hindsight or self._judging:
+                self._watched = stripes
+            else:
+                if self._band_change and not change:
+                    stripes.correct(self._steady, self._band_change)
+                field = self._cancel(stripes, field)
         self._stretch_added(field)
         return field
-
-    def _add_natively(
-        self,
-        plan: Plan,
-        first_angle: int,
-        frames: np.ndarray,
-        tables: Sequence[np.ndarray],
-        weights: np.ndarray,
-        histories: np.ndarray,
-        sums: np.ndarray,
-        measured: np.ndarray = NONE,
-        bundled: bool = False,
-    ) -> np.ndarray:
-        readings = np.empty(frames.shape[:2], READING)
-        if given := measured.size > 0:
-            readings[:] = measured
-        weights = np.ascontiguousarray(weights, np.float32)
-        arrays: Any = frames, *tables, weights, histories, readings, sums, given, bundled
-        _native.add(self._threads.team, self._threads.instruction_set, plan.native, first_angle, *arrays)
-        return readings
 
 
 def equal_runs(items: Iterable[_T]) -> Iterator[tuple[slice, _T]]:

@@ -1,5 +1,6 @@
 """The sums of some of a result's slices, which are consecutive ones or those of a sweep."""
 
+import functools
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -85,13 +86,38 @@ class Sums:
                     if found:  # The slices of a sweep have one width.
                         one = replace(one, center=found[number]).as_wide_as(settings)
                     begin(range(number, number + 1), one, 1, own.start)
-        self._parts = list(dict.fromkeys(part for part, _ in self._places.values()))
+        self._references: list[tuple[FrameKind, np.ndarray]] | None = None
+        """Kept until the first projection shows which rows plainly need the exact pass."""
+        if not (sweep or exact) and in_sectors(settings) and settings.center is not None:
+            self._references = []
+            self._exact_sum = functools.partial(RunningSum, settings, len(slices), threads, slices.start)
+
+    @property
+    def _parts(self) -> list[RunningSum | SectorSum]:
+        return list(dict.fromkeys(part for part, _ in self._places.values()))
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         if frames.shape[1] != len(self.band):
             raise ValueError(f"Expected frames of {len(self.band)} rows, not {frames.shape[1]}.")
+        if self._references is not None and kind == "projections":
+            self._feed(self._parts[0], kind, frames[:0])
+            self._begin_exact_rows(self._parts[0].hopeless_rows(), self._references)
+            self._references = None
         for part in self._parts:
-            part.add(kind, frames[:, part.band.start - self.band.start :][:, : len(part.band)])
+            self._feed(part, kind, frames)
+        if self._references is not None:
+            self._references.append((kind, frames.copy()))
+
+    def _feed(self, part: RunningSum | SectorSum, kind: FrameKind, frames: np.ndarray) -> None:
+        part.add(kind, frames[:, part.band.start - self.band.start :][:, : len(part.band)])
+
+    def _begin_exact_rows(self, rows: list[int], references: list[tuple[FrameKind, np.ndarray]]) -> None:
+        """Only if all need it, as for a full turn beside a slit. Otherwise two kinds of sums would need memory."""
+        if len(rows) == len(self._places):
+            exact = self._exact_sum()
+            for kind, frames in references:
+                self._feed(exact, kind, frames)
+            self._places = {row: (exact, row) for row in rows}
 
     def take_center(self, center: float) -> None:
         """For sums in sectors that were begun without one."""
@@ -106,12 +132,14 @@ class Sums:
 
     def needs_exact_pass(self, index: int) -> bool:
         part, row = self._places[index]
-        return isinstance(part, SectorSum) and part.needs_exact_pass(row)
+        return part.needs_exact_pass(row) if isinstance(part, SectorSum) else row in part.hopeless_rows()
 
     def close(self, index: int) -> Closed | None:
         """None if these sums cannot give that slice. It has no chunks unless it was summed in sectors."""
         part, row = self._places.get(index, (None, 0))
-        return Closed(part.final(row), []) if isinstance(part, RunningSum) else part.close(row) if part else None
+        if isinstance(part, RunningSum):
+            return None if row in part.hopeless_rows() else Closed(part.final(row), [])
+        return part.close(row) if part else None
 
     def preview(self, index: int, center: float | None = None) -> tuple[np.ndarray, int]:
         """Sums that were begun without a centre show it about this one."""

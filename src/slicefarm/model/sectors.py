@@ -29,14 +29,24 @@ def in_sectors(settings: ScanSettings) -> bool:
     """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
     if settings.columns // settings.bin < LEAST_COLUMNS or settings.tolerance < LEAST_TOLERANCE:
         return False
-    count, overlaps = _about_angles(settings.chosen.angles_deg)
-    if settings.chosen.angles < LEAST_ANGLES or count > MOST_PASSES or (settings.ring_strength or 1) > 1:
+    if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
-    center, guess = settings.center, assumed_center(settings)
-    if overlaps:
-        middle = (settings.columns - 1) / 2
-        return center is not None and guess is None and abs(center - middle) <= CENTRED_WITHIN * settings.columns
-    return can_shift(settings, center)
+    if (guess := assumed_center(settings)) is None and not in_order(settings.chosen.angles_deg):
+        return False
+    middle, known = (settings.columns - 1) / 2, [center for center in (settings.center, guess) if center is not None]
+    is_centred = all(abs(center - middle) <= CENTRED_WITHIN * settings.columns for center in known)
+    return can_shift(settings, settings.center) and (is_centred or not has_opposite_views(settings))
+
+
+def in_order(angles_deg: tuple[float, ...]) -> bool:
+    """Other angles, such as golden ones, finish no cell early. Sectors then only spare them the wait for a centre."""
+    return _about_angles(angles_deg)[0] <= MOST_PASSES
+
+
+def has_linear_flats(settings: ScanSettings) -> bool:
+    """Whether even the exact pass adds what closing flats show at the end. Narrow scans keep their earlier bytes."""
+    is_wide = settings.columns // settings.bin >= LEAST_COLUMNS
+    return is_wide and not settings.paganin and (settings.ring_strength or 1) <= 1
 
 
 def can_shift(settings: ScanSettings, center: float | None) -> bool:
@@ -53,8 +63,9 @@ def passes(settings: ScanSettings) -> float:
 
 
 def is_corrected_late(settings: ScanSettings) -> bool:
-    """If it is `in_sectors`. Some of its rows may then turn out to need the exact pass."""
-    return assumed_center(settings) is not None or bool(late_flats(settings)) or settings.remove_rings
+    """Some of its rows may then turn out to need a second pass over the frames."""
+    is_late = assumed_center(settings) is not None or settings.remove_rings
+    return bool(late_flats(settings)) or (is_late and in_sectors(settings))
 
 
 def assumed_center(settings: ScanSettings) -> float | None:
@@ -73,9 +84,9 @@ def with_found_center(settings: ScanSettings, center: float | None) -> ScanSetti
 
 
 def late_flats(settings: ScanSettings) -> int:
-    """So many of the last flats are needed only to close a slice, if it is `in_sectors`."""
-    chosen = settings.chosen
-    return (settings.closing_flats or 0) if 0 < (chosen.closing_flats or 0) < chosen.flats else 0
+    """So many of the last flats are needed only to close a slice."""
+    has_both = 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats
+    return (settings.closing_flats or 0) if has_both and (has_linear_flats(settings) or in_sectors(settings)) else 0
 
 
 @functools.lru_cache(64)

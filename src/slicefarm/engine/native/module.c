@@ -133,22 +133,25 @@ static PyObject *correct(PyObject *module, PyObject *arguments) {
     const Kernels *kernels;
     Frames frames;
     PyObject *array;
-    Py_buffer pixels = {0}, dark, gain, ceiling, lines;
-    if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling, &lines))
+    Py_buffer pixels = {0}, dark, gain, ceiling, lines, readings = {0};
+    if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*w*|w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling, &lines, &readings))
         return NULL;
     bool fits = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
                 describe_frames(&pixels, &dark, &gain, &ceiling, &frames) &&
-                require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns),
+                require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns) &&
+                            (!readings.obj || holds(&readings, (size_t)frames.angles * frames.rows, sizeof(Reading))),
                         "The lines must fit the frames");
     if (fits) {
         PyThreadState *state = PyEval_SaveThread();
         float *line = lines.buf;
         for (int angle = 0; angle < frames.angles; angle++)
-            for (int row = 0; row < frames.rows; row++, line += frames.columns)
-                kernels->correct(&frames, angle, row, line);
+            for (int row = 0; row < frames.rows; row++, line += frames.columns) {
+                const Reading reading = kernels->correct(&frames, angle, row, line);
+                if (readings.obj) ((Reading *)readings.buf)[(size_t)angle * frames.rows + row] = reading;
+            }
         PyEval_RestoreThread(state);
     }
-    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &lines, NULL});
+    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &lines, &readings, NULL});
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 

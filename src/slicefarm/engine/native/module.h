@@ -31,6 +31,8 @@ static inline bool holds(const Py_buffer *buffer, size_t count, size_t item_byte
 
 static inline bool holds_floats(const Py_buffer *buffer, size_t count) { return holds(buffer, count, sizeof(float)); }
 
+static inline void *or_null(const Py_buffer *buffer) { return buffer->len ? buffer->buf : NULL; }
+
 static inline int to_kernels(PyObject *name, void *kernels) {
     const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
     return text && require((*(const Kernels **)kernels = kernels_named(text)), "This CPU lacks that instruction set");

@@ -31,9 +31,11 @@ typedef struct {
     Sheet sheet;
     int first_angle, angles, samples;
     int side;               /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
-    const float *spectra;   /* (angle, sample, 2, row) */
+    const float *spectra;   /* (angle, sample, 2, row), or NULL. */
     const Complex *factors; /* One for each sample, or NULL. */
-    const float *mix;       /* (angle, 2, row), or NULL. With it, there are two spectra, and each ray has so much of each. */
+    const float *lines;     /* More spectra, or NULL: a steady one for each group, and then the changing one. */
+    const float *mix;       /* (angle, 2, row): how much of the two each ray gets. */
+    int group;              /* The scan's rays share steady lines in groups of so many. */
 } Spreading;
 
 typedef struct {
@@ -87,6 +89,11 @@ typedef struct {
                      void *workspace);
     void (*subtract)(const Rings *rings, int size, const Run *runs, const Run *end, float *cells);
 } SectorKernels;
+
+static inline int groups_before(const Spreading *task, int angle) {
+    return (task->first_angle + angle) / task->group - task->first_angle / task->group;
+}
+static inline int groups_in(const Spreading *task) { return groups_before(task, task->angles - 1) + 1; }
 
 static inline int first_tile_down(const Plan *plan) { return -(plan->grid_fft.size / 2 + 1) - WINDOW; }
 static inline int tiles_across(const Plan *plan) { return (TILE - 1 - first_tile_down(plan)) / TILE; }

@@ -48,22 +48,24 @@ PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     const Plan *plan;
     int rows;
     Spreading task;
-    Py_buffer slots, pool, spectra, factors, mix;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iy*w*iiiiy*y*y*", to_team, &team, to_kernels, &kernels, to_plan, &plan, &rows,
-                          &slots, &pool, &task.first_angle, &task.angles, &task.samples, &task.side, &spectra, &factors, &mix))
+    Py_buffer slots, pool, spectra, factors, lines, mix;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iy*w*iiiiy*y*y*y*i", to_team, &team, to_kernels, &kernels, to_plan, &plan, &rows,
+                          &slots, &pool, &task.first_angle, &task.angles, &task.samples, &task.side, &spectra, &factors,
+                          &lines, &mix, &task.group))
         return NULL;
-    task.spectra = spectra.buf, task.factors = factors.len ? factors.buf : NULL, task.mix = mix.len ? mix.buf : NULL;
+    task.spectra = or_null(&spectra), task.factors = or_null(&factors), task.lines = or_null(&lines), task.mix = mix.buf;
     const bool done =
         describe_sheet(plan, rows, &slots, &pool, &task.sheet) &&
         require(task.first_angle >= 0 && task.angles >= 1 && task.angles <= plan->angles - task.first_angle &&
-                    task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1,
+                    task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1 && task.group >= 1,
                 "The angles and samples must be among the plan's") &&
-        require(holds(&spectra, (size_t)(mix.len ? 2 : task.angles) * task.samples * rows, sizeof(Complex)) &&
+        require((!spectra.len || holds(&spectra, (size_t)task.angles * task.samples * rows, sizeof(Complex))) &&
                     (!factors.len || holds(&factors, task.samples, sizeof(Complex))) &&
-                    (!mix.len || holds_floats(&mix, (size_t)task.angles * 2 * rows)),
+                    (!lines.len || (holds(&lines, (groups_in(&task) + 1ul) * task.samples * rows, sizeof(Complex)) &&
+                                    holds_floats(&mix, (size_t)task.angles * 2 * rows))),
                 "The spectra, the factors and the mix must fit the angles and samples") &&
         run_on_team(team, kernels->sectors.spread, &task, count_of(&slots, sizeof(int32_t)), CACHE_LINE);
-    release((Py_buffer *[]){&slots, &pool, &spectra, &factors, &mix, NULL});
+    release((Py_buffer *[]){&slots, &pool, &spectra, &factors, &lines, &mix, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
 

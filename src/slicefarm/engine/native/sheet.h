@@ -33,16 +33,19 @@ INLINE void add_bunch(const Bunch *bunch, const int rows) {
 
 INLINE void take_sample(const Spreading *task, size_t angle, int sample, float side, float *restrict to, const int rows) {
     const size_t line = (size_t)task->samples * 2 * rows;
-    const float *from = task->spectra + sample * 2 * rows;
-    if (task->mix) {
-        const float *mix = task->mix + angle * 2 * rows;
-        for (int row = 0; row < rows; row++) to[row] = from[row] * mix[row] + from[line + row] * mix[rows + row];
-        from += rows;
-        for (int row = 0; row < rows; row++)
-            to[rows + row] = side * (from[row] * mix[row] + from[line + row] * mix[rows + row]);
-    } else {
-        memcpy(to, from += angle * line, 2 * rows * sizeof *to);
+    if (task->spectra) {
+        const float *from = task->spectra + angle * line + sample * 2 * rows;
+        memcpy(to, from, 2 * rows * sizeof *to);
         __builtin_prefetch(from + line), __builtin_prefetch(from + line + rows);
+    } else {
+        memset(to, 0, 2 * rows * sizeof *to);
+    }
+    if (task->lines) {
+        const float *mix = task->mix + angle * 2 * rows, *first = task->lines + sample * 2 * rows;
+        const float *steady = first + groups_before(task, angle) * line, *changing = first + groups_in(task) * line;
+        for (int row = 0; row < rows; row++) to[row] += steady[row] * mix[row] + changing[row] * mix[rows + row];
+        for (int row = 0; row < rows; row++)
+            to[rows + row] += side * (steady[rows + row] * mix[row] + changing[rows + row] * mix[rows + row]);
     }
     if (!task->factors) return;
     const Complex factor = {task->factors[sample].re, side * task->factors[sample].im};

@@ -13,23 +13,33 @@ from slicefarm.engine.sectors.noise import binned_power
 
 _RESIDUAL_SHARE, _OTHERS_SHARE = 1 / 90, 1 / 33
 """Of the noise: for the rounding of late lines, and for the errors below. Together they are under a 30th."""
+_SLIGHT_SHARE = 1 / 50
+"""Errors under this leave room for others."""
 _DECODER_SHARE = 0.005
 """Of late lines, from interpolating their spectra."""
-_PAIRS = 32
-_WRAPPED = 0.29
-_OWN, _OF_THE_BULK = 1.4e-6, 0.1
+PAIRS = 32
+_WRAPPED, _OUTSIDE_CORE = 0.29, 0.05
+_OWN, _OF_THE_BULK = 1.9e-6, 0.1
 """The exact pass has errors of its own. They grow with the root of the angles, and with the slice's detail."""
 _OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
 """Of the shifted cells, since their window is not quite flat."""
 
 
-def watched_pairs(angles: int) -> np.ndarray:
+def watched_pairs(plan: Plan) -> np.ndarray:
     """The projections that the estimates go by. Each has a neighbour, whose noise is not its own."""
-    return np.add.outer(np.arange(_PAIRS) * (angles - 2) // (_PAIRS - 1), [0, 1]).ravel()
+    return np.asarray(
+        plan.neighbours[np.add.outer(np.arange(PAIRS) * (len(plan.sides) - 2) // (PAIRS - 1), [0, 1]).ravel()]
+    )
 
 
-def residual_change(noise: np.ndarray) -> np.ndarray:
-    return np.asarray(_RESIDUAL_SHARE * noise[0])
+def residual_change(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
+    """Where the other errors leave room, late lines are rounded more coarsely, since they cross the link in the tail."""
+    left = np.square(_SLIGHT_SHARE * noise[0]) - np.square(errors[0])
+    return np.asarray(np.sqrt(np.fmax(left, np.square(_RESIDUAL_SHARE * noise[0]))))
+
+
+def are_slight(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
+    return np.asarray((errors <= _SLIGHT_SHARE * noise).all(axis=0))
 
 
 def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray) -> np.ndarray:
@@ -43,11 +53,12 @@ def are_within(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
     return np.asarray((errors <= _OTHERS_SHARE * noise).all(axis=0))
 
 
-def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget) -> np.ndarray:
+def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget, is_moved: bool) -> np.ndarray:
     """`lines` are the watched ones, (projection, sum, column).
 
     The ramp filter is exact only for the circle about the assumed centre. Beyond it, whatever a line does in its
-    outermost columns wraps round into the opposite rim. The smaller terms were fitted to made-up samples.
+    outermost columns wraps round into the opposite rim. The core is free of that if it `is_moved`.
+    The smaller terms were fitted to made-up samples.
     """
     columns = lines.shape[2]
     edge = (lines if shift > 0 else lines[..., ::-1])[..., : int(abs(shift)) + 2].astype(float)
@@ -55,8 +66,8 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget)
     products = (rises[::2] * rises[1::2]).swapaxes(1, 2).reshape(-1, lines.shape[1])
     wrapped = _WRAPPED * share / columns * np.sqrt(budget.total(products) / len(products))
     detail = np.maximum(spent.inner - (1 - _OF_THE_BULK) * spent.bulk, 0) + spent.outer
-    smooth = wrapped + _OWN * np.sqrt(angles * detail)
-    return np.stack([smooth + (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer), smooth])
+    own, outer = _OWN * np.sqrt(angles * detail), (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer)
+    return np.stack([own + wrapped + outer, own + wrapped * (_OUTSIDE_CORE if is_moved else 1)])
 
 
 def of_spectra(plan: Plan, spectra: np.ndarray) -> np.ndarray:

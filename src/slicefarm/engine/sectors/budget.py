@@ -57,10 +57,9 @@ class Budget:
 
 def inner_energies(plan: Plan, spectra: np.ndarray) -> np.ndarray:
     """Those of these lowest samples, if all rays are like the first ones. The cells there are finished last."""
-    every = math.ceil(len(spectra) / _MOST_PAIRS)
-    first, second = (spectra[start : len(spectra) - 1 + start : every] for start in (0, 1))
-    weights = (plan.weights[:-1] * plan.weights[1:])[::every][: len(first)]
-    return energies(plan, first, second, math.fsum(weights))
+    every, order = math.ceil(len(spectra) / _MOST_PAIRS), plan.neighbours[plan.neighbours < len(spectra)]
+    first, second = order[:-1:every], order[1::every]
+    return energies(plan, spectra[first], spectra[second], math.fsum(plan.weights[first] * plan.weights[second]))
 
 
 def energies(plan: Plan, first: np.ndarray, second: np.ndarray, weight: float) -> np.ndarray:

@@ -7,21 +7,26 @@ it cannot be applied to cells. There each ray's samples are kept instead, and sp
 import functools
 import itertools
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.fourier import product
+from slicefarm.engine.lines import NONE
 from slicefarm.engine.plan import Plan
+from slicefarm.engine.ramp import moving, response
 from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, Rings, encoded
 from slicefarm.engine.sectors.flattening import flattening_for
 from slicefarm.engine.sectors.schedule import Schedule, schedule_for
-from slicefarm.engine.sectors.sheet import Cells, Sheet
-from slicefarm.engine.summing import NONE
+from slicefarm.engine.sectors.sheet import Cells, Mix, Sheet
 from slicefarm.engine.threads import Threads
+from slicefarm.model.scan import ScanSettings
 
+Tables = tuple[np.ndarray, np.ndarray]
+"""The filter's responses, and the columns' shares."""
 BUNDLE = 16
 """As in native/sectors.h."""
 INNER_SAMPLES = 32
@@ -46,16 +51,35 @@ def in_core(plan: Plan, numbers: np.ndarray) -> np.ndarray:
     return np.asarray(cos * cos)
 
 
-class Bundle:
-    """If it `shifts`, it is summed about an assumed centre."""
+def tables_about(settings: ScanSettings, centers: Sequence[float], movable: bool = False) -> Tables:
+    centers, name = centers if len(set(centers)) > 1 else centers[:1], settings.filter
+    responses = [response(name, settings.sharp, settings.slice_columns, center, movable) for center in centers]
+    return np.stack(responses), np.ones((len(centers), settings.columns), np.float32)
 
-    def __init__(self, plan: Plan, sums: slice, tolerance: float, shifts: bool, threads: Threads) -> None:
+
+class Bundle:
+    """If it `shifts`, its `centers` are only assumed. Unless the axis `is_upright`, each row has another."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        sums: slice,
+        settings: ScanSettings,
+        centers: list[float],
+        shifts: bool,
+        is_upright: bool,
+        threads: Threads,
+    ) -> None:
         self.sums, self._rows = sums, sums.stop - sums.start
         self._plan, self._shifts, self._threads = plan, shifts, threads
+        self.movable_from = centers[0] if shifts and is_upright else None
+        self.tables = tables_about(settings, centers, self.movable_from is not None)
         self.flattening = flattening_for(plan.slice_columns, shifts)
         self._sides = sorted(set(plan.sides.tolist())) if shifts else [0]
         self._sheets = [self._sheet(schedule_for(plan, self.flattening.reach, side), side) for side in self._sides]
-        self.budget = Budget(plan, self._rows, sum(sheet.schedule.patches for sheet in self._sheets), tolerance)
+        self.budget = Budget(
+            plan, self._rows, sum(sheet.schedule.patches for sheet in self._sheets), settings.tolerance
+        )
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
         self._kept = threads.memory.zeros(int(np.prod(shape))).reshape(shape)
         self._steps = np.zeros(self._rows)
@@ -69,7 +93,7 @@ class Bundle:
     def add(self, first_angle: int, spectra: np.ndarray) -> None:
         self._kept[first_angle:][: len(spectra)] += spectra[:, : self._kept.shape[1]]
         for sheet in self._sheets:
-            sheet.spread(first_angle, spectra, _outside_core(self._plan) if self._shifts else NONE)
+            sheet.spread(Mix(first_angle), spectra, _outside_core(self._plan) if self._shifts else NONE)
 
     def cut(self, roughness: np.ndarray) -> None:
         """Codes what the projections up to `next_cut` have finished."""
@@ -91,26 +115,31 @@ class Bundle:
                 schedule = Schedule(plan, own, plan.samples, self.flattening.reach, [len(plan.sides)])
                 self._sheets.append(self._sheet(schedule, side))
 
-    def close_core(self, shift: float, lines: np.ndarray, mix: np.ndarray) -> None:
-        """Codes the low frequencies of the rays about their true centre, and of any late lines."""
-        if self._shifts or mix.size:
-            core = self._core()
-            if mix.size:  # These go first, or the large cells at the origin would swallow them.
-                count = core_samples(self._plan.samples)
-                core.spread(0, np.ascontiguousarray(lines[:, :count]), _inside_core(self._plan, 0), mix)
-            if self._shifts:
-                core.spread(0, self._kept, _inside_core(self._plan, shift))
+    def close_core(self, shift: float, mixes: Iterable[Mix] = ()) -> None:
+        """Codes the low frequencies of the rays and of any late lines, moved to their true centre."""
+        if self._shifts or mixes:
+            core, factors = self._core(), self._inside_core(shift)
+            for mix in mixes:
+                kept = self._kept[mix.first_angle :][: len(mix.amounts)] if self._shifts else NONE
+                core.spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept, factors)
+            if not mixes:
+                core.spread(Mix(), self._kept, factors)
             self.budget.spent += self._code(core.cut(), self._steps)
         self._kept = NONE
 
     def code_residual(
-        self, schedule: Schedule, lines: np.ndarray, mix: np.ndarray, rings: Mapping[int, Rings], change: np.ndarray
+        self,
+        schedule: Schedule,
+        mixes: Callable[[int, int], Iterable[Mix]],
+        rings: Mapping[int, Rings],
+        change: np.ndarray,
     ) -> None:
-        """Spreads two late lines exactly, and codes what these rows' `rings` miss of them, to within this RMS."""
+        """Spreads the late lines exactly, and codes what these rows' `rings` miss of them, to within this RMS."""
         sheet, name = self._sheet(schedule), self._threads.instruction_set
         tables = {row: (each.table(self._plan.cells, name), each.arcs) for row, each in rings.items()}
         for start, end in itertools.pairwise([0, *schedule.ends]):
-            sheet.spread(start, lines, _outside_core(self._plan), mix[start:end])
+            for mix in mixes(start, end):
+                sheet.spread(mix, NONE, _outside_core(self._plan))
             if (cells := sheet.cut()).runs:
                 self._code(cells, self.budget.steps_for(change), tables)
 
@@ -119,8 +148,16 @@ class Bundle:
         sheets = [sheet for sheet in self._sheets if sheet.stages]
         if self._shifts and self._kept.size:
             sheets.append(self._core())
-            sheets[-1].spread(0, self._kept[:summed], _inside_core(self._plan, shift))
+            sheets[-1].spread(Mix(), self._kept[:summed], self._inside_core(shift))
         return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
+
+    def _inside_core(self, shift: float) -> np.ndarray:
+        plan, numbers = self._plan, np.arange(core_samples(self._plan.samples))
+        factors = cos_sin(numbers * (360 * shift * plan.step_cells / plan.cells))
+        if self.movable_from is not None:
+            re, im = moving(plan.slice_columns, self.movable_from, shift)
+            factors = product(factors, (re[numbers], im[numbers]))
+        return np.asarray(in_core(plan, numbers)[:, None] * np.column_stack(factors), np.float32)
 
     def _core(self) -> Sheet:
         return self._sheet(schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples)))
@@ -148,9 +185,3 @@ class Bundle:
 def _outside_core(plan: Plan) -> np.ndarray:
     share = 1 - in_core(plan, np.arange(plan.samples))
     return np.column_stack([share, 0 * share]).astype(np.float32)
-
-
-def _inside_core(plan: Plan, shift: float) -> np.ndarray:
-    numbers = np.arange(core_samples(plan.samples))
-    phases = np.column_stack(cos_sin(numbers * (360 * shift * plan.step_cells / plan.cells)))
-    return np.asarray(in_core(plan, numbers)[:, None] * phases, np.float32)

@@ -82,7 +82,7 @@ class Schedule:
 def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Schedule:
     """For the rays of one side, or all. If only so many `samples` of each are summed, they make one sector."""
     rays = np.flatnonzero(plan.sides != -side)
-    ends = [len(plan.sides)] if samples else _ends(plan, reach)
+    ends = [len(plan.sides)] if samples or not plan.is_in_order else _ends(plan, reach, bool(side))
     return Schedule(plan, rays, samples or plan.samples, reach, ends)
 
 
@@ -99,10 +99,11 @@ def count_patches(runs: bytes) -> int:
 
 
 @functools.lru_cache(16)
-def _ends(plan: Plan, reach: int) -> list[int]:
+def _ends(plan: Plan, reach: int, by_side: bool) -> list[int]:
     """No sector ends within the opening, which may have to be summed again."""
     angles = len(plan.sides)
-    last = _patches(plan, np.arange(angles), plan.samples, reach).last
+    sheets = (np.flatnonzero(plan.sides != -side) for side in ((-1, 1) if by_side else (0,)))
+    last = np.stack([_patches(plan, rays, plan.samples, reach).last for rays in sheets])
     due = np.sort(last[last >= 0])
     start = max(0, 2 * int(due[len(due) // 2]) - angles)
     return sorted({angles, *(max(OPENING, start + int(share * (angles - start))) for share in CUT_AT)})

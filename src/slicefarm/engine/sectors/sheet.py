@@ -6,9 +6,9 @@ import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.grid import TILE, WINDOW
+from slicefarm.engine.lines import NONE
 from slicefarm.engine.sectors.codec import PATCH_FLOATS
 from slicefarm.engine.sectors.schedule import Schedule, count_patches
-from slicefarm.engine.summing import NONE
 from slicefarm.engine.threads import Threads
 
 
@@ -18,6 +18,17 @@ class Cells(NamedTuple):
     floats: np.ndarray
     runs: bytes
     side: int
+
+
+class Mix(NamedTuple):
+    """Late lines for some rays, from `first_angle` on."""
+
+    first_angle: int = 0
+    lines: np.ndarray = NONE
+    """(line, sample, 2, row): a steady one for each group that has some of the rays, and then the changing one."""
+    amounts: np.ndarray = NONE
+    """(ray, 2, row)"""
+    group: int = 1
 
 
 class Sheet:
@@ -30,13 +41,10 @@ class Sheet:
         floats = 2 * (TILE + WINDOW) ** 2 * rows
         self._pool = threads.memory.zeros(schedule.pool_tiles * floats).reshape(-1, floats)
 
-    def spread(self, first_angle: int, spectra: np.ndarray, factors: np.ndarray = NONE, mix: np.ndarray = NONE) -> None:
-        """`spectra` are (angle, sample, 2, row), and `factors` (sample, 2).
-
-        With a `mix` of (angle, 2, row), there are two spectra, and each ray gets so much of each.
-        """
-        shape = len(mix if mix.size else spectra), spectra.shape[1]
-        arguments: Any = *self._native, first_angle, *shape, self._side, spectra, factors, mix
+    def spread(self, mix: Mix, spectra: np.ndarray, factors: np.ndarray) -> None:
+        """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty."""
+        shape = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
+        arguments: Any = *self._native, mix.first_angle, *shape, self._side, spectra, factors, *mix[1:]
         _native.spread_sheet(*arguments)
 
     def cut(self) -> Cells:

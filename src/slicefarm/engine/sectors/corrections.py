@@ -1,0 +1,132 @@
+"""Adds the centre, the closing flats and the rings to finished sums, and tells for which that is not good enough."""
+
+import functools
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.lines import Lines
+from slicefarm.engine.paganin import Retrieval
+from slicefarm.engine.plan import Plan, plan_for
+from slicefarm.engine.sectors import bounds
+from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, core_samples, tables_about
+from slicefarm.engine.sectors.codec import Rings
+from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of
+from slicefarm.engine.sectors.schedule import schedule_for, schedule_near
+from slicefarm.engine.sectors.sheet import Mix
+from slicefarm.engine.sectors.wobble import Wobble
+from slicefarm.engine.summing import LateLines
+from slicefarm.engine.threads import Threads
+from slicefarm.model.scan import ScanSettings
+
+_GROUPS_AT_ONCE = 16
+
+
+class Corrections:
+    """For `sums` that go through `rows` in turn. Errors are estimated from a few pairs
+    of projections. Noise is as in bounds.py, and `good` is (projection, sum)."""
+
+    def __init__(
+        self,
+        settings: ScanSettings,
+        plan: Plan,
+        threads: Threads,
+        sums: int,
+        rows: int,
+        wobble: Wobble | None,
+    ) -> None:
+        self._settings, self._plan, self._threads, self._wobble = settings, plan, threads, wobble
+        self._row_of = np.arange(sums) % rows
+        self._pairs, self._paired = bounds.watched_pairs(plan), dict[int, np.ndarray]()
+        self._wobbles = np.zeros(sums, bool)
+        """Sums whose wobble is too large to leave."""
+        self._errors = np.zeros((2, sums))
+        """From what is left of it."""
+
+    def watch(self, first: int, frames: np.ndarray) -> None:
+        wanted = self._pairs[(self._pairs >= first) & (self._pairs < first + len(frames))].tolist()
+        self._paired |= {angle: frames[angle - first].copy() for angle in wanted}
+        if self._wobble:
+            self._wobble.watch(frames)
+
+    def survey(self, field: FlatField, retrieval: Retrieval | None, good: np.ndarray, noise: np.ndarray) -> None:
+        """Once all are watched. `field` is that of the own rows."""
+        self._good, self._noise = good, noise
+        self._frames = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
+        self._paired.clear()
+        self._filtered = retrieval.filtered(self._frames)[0] if retrieval else self._frames
+        self._lines = field.logarithms(self._filtered)
+
+    @np.errstate(all="ignore")
+    def under_retrieval(self, exact: Retrieval, assumed: Retrieval, steady: np.ndarray) -> np.ndarray:
+        """Returns the steady factors, (sum, column), with the mean of what they miss. Finds the wobble if need be."""
+        good, rows = self._good[self._pairs, :, None], self._row_of
+        missed = np.where(good, (exact.filtered(self._frames)[0] / self._filtered)[:, rows] / steady, np.float32(1))
+        usual = 1 + sum(missed - 1) / len(missed)
+        missed, steady = missed / usual, steady * usual
+        self._errors = self._of_missed(missed)
+        self._wobbles = ~bounds.are_slight(self._errors, self._noise)
+        if self._wobble and self._wobbles.any():
+            self._wobble.find(exact, assumed, steady[: rows.max() + 1])
+            found = self._wobble.factors(self._pairs // self._wobble.group, rows)
+            self._errors = self._of_missed(np.where(good & self._wobbles[:, None], missed / found, missed))
+            # What is left cancels within each group, so binning takes as much of it as of the noise.
+            like_noise = self._errors[0] / self._noise[0] * self._noise[1]
+            np.minimum(self._errors[1], like_noise, out=self._errors[1], where=self._wobbles)
+        else:
+            self._wobble = None
+        return np.asarray(steady)
+
+    def close(
+        self, bundle: Bundle, shift: float, centers: list[float], late: LateLines | None, hopeless: np.ndarray
+    ) -> Sequence[Rings | None]:
+        """Codes a bundle's last sectors. The true `centers` are those of its sums, and it adds to the `hopeless`."""
+        sums, plan, noise = bundle.sums, self._plan, self._noise[:, bundle.sums]
+        lines = self._lines[:, self._row_of[sums]] * self._good[self._pairs, sums, None]
+        shifting = bounds.of_shift(shift, len(plan.sides), lines, bundle.budget, bundle.movable_from is not None)
+        errors = np.sqrt(np.square(shifting) + np.square(self._errors[:, sums]))
+        hopeless |= ~bounds.are_within(errors, noise)
+        if not late or hopeless.all():
+            bundle.close_core(shift)
+            return [None] * len(centers)
+        spectra = self._spectra(factors := late.factors[:, sums], tables := tables_about(self._settings, centers))
+        mixes = functools.partial(self._mixes, late, sums, tables)
+        bundle.close_core(shift, self._mixes(late, sums, bundle.tables, 0, len(plan.sides)))
+        lines, arcs = -FlatField.of_gain(factors[0] * 0 + 1).logarithms(factors), arcs_of(plan, late.shares)
+        rings = [rings_of(lines[:, k], center, plan, self._settings, arcs) for k, center in enumerate(centers)]
+
+        # In most scans the rings are right except along a few rays and near the origin, which saves most work.
+        reach, seams, change = bundle.flattening.reach, seams_of(plan), bounds.residual_change(errors, noise)
+        is_usual = self._good[:, sums].all(axis=0) & bounds.are_faint(plan, spectra, noise) & ~self._wobbles[sums]
+        for usual in (True, False):
+            if rows := np.flatnonzero((is_usual & bool(seams) == usual) & ~hopeless).tolist():
+                near = plan, reach, seams, core_samples(plan.samples)
+                schedule = schedule_near(*near) if usual else schedule_for(plan, reach)
+                bundle.code_residual(schedule, mixes, {row: rings[row] for row in rows}, change)
+        return rings
+
+    def _mixes(self, late: LateLines, sums: slice, tables: Tables, start: int, end: int) -> Iterator[Mix]:
+        """The late lines of these projections."""
+        weights = late.counted[:, sums] * self._plan.weights.astype(np.float32)[:, None]
+        amounts = np.stack([weights, weights * late.shares[:, None]], axis=1)
+        if not (self._wobble and self._wobbles[sums].any()):
+            yield Mix(start, self._spectra(late.factors[:, sums], tables), amounts[start:end], len(weights))
+            return
+        group, (steady, changing) = self._wobble.group, late.factors[:, sums]
+        for first in range(start, end, group * _GROUPS_AT_ONCE):
+            stop = min(end, first + group * _GROUPS_AT_ONCE)
+            found = self._wobble.factors(np.arange(first // group, (stop - 1) // group + 1), self._row_of[sums])
+            factors = np.concatenate([np.where(self._wobbles[sums, None], steady * found, steady), changing[None]])
+            yield Mix(first, self._spectra(factors, tables), amounts[first:stop], group)
+
+    def _of_missed(self, missed: np.ndarray) -> np.ndarray:
+        tables = tables_about(self._settings, [self._settings.columns / 2])
+        spectra = (self._spectra(missed[:, sums], tables) for sums in bundles_of(missed.shape[1]))
+        return np.concatenate([bounds.of_spectra(self._plan, some) for some in spectra], axis=1)
+
+    def _spectra(self, factors: np.ndarray, tables: Tables) -> np.ndarray:
+        """At a weight of 1. Bad pixels are NaN, and are filled as in the projections."""
+        plan = plan_for(self._settings.columns, self._settings.slice_columns, (0.0,) * 2 * bounds.PAIRS, False, 1.0)
+        lines = Lines(factors, 0, FlatField.of_gain(np.ones(factors.shape[1:], np.float32)))
+        return lines.spectra(self._threads, plan, tables)[0]

@@ -14,6 +14,7 @@ from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import (
     SECTORS_FACTOR,
+    as_summed,
     assumed_center,
     has_opposite_views,
     in_order,
@@ -54,7 +55,10 @@ class Footprint(NamedTuple):
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
         opening_bytes = 2 * min(OPENING, settings.angles) * (4 * columns if settings.paganin else exposure_bytes)
-        line_bytes, one_sum_bytes = held_bytes + scratch_bytes, sum_bytes(settings, 1) + _more_for_sectors(settings)
+        line_bytes, one_sum_bytes = (
+            held_bytes + scratch_bytes,
+            max(sum_bytes(some, 1) + _more_for_sectors(some) for some in (settings, as_summed(settings))),
+        )
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
         if not (sweep := origin and origin.asked.sweep):
             return cls(margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes))
@@ -67,7 +71,7 @@ class Footprint(NamedTuple):
 
 def _more_for_sectors(settings: ScanSettings) -> int:
     """Than a whole grid takes. Any row may still need one for the exact pass, so this is never negative."""
-    if not in_sectors(settings):
+    if not (in_sectors(settings) and settings.knows_slice_columns):
         return 0
     side, grid_bytes = settings.slice_columns, 4 * floats_per_sum(settings.slice_columns)
     open_bytes = min(grid_bytes, grid_bytes / 6 + _OPEN_BYTES_A_COLUMN * side) if passes(settings) < 1.1 else grid_bytes

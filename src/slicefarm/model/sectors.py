@@ -83,6 +83,12 @@ def with_found_center(settings: ScanSettings, center: float | None) -> ScanSetti
     )
 
 
+def as_summed(settings: ScanSettings) -> ScanSettings:
+    """With the width of its sums. Until its centre is found, sectors assume that a full turn is centred."""
+    is_assumed = not settings.knows_slice_columns and in_sectors(settings)
+    return replace(settings, slice_width=settings.columns) if is_assumed else settings
+
+
 def late_flats(settings: ScanSettings) -> int:
     """So many of the last flats are needed only to close a slice."""
     has_both = 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats

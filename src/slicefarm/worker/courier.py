@@ -18,7 +18,7 @@ from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import slot
-from slicefarm.model.sectors import SECTORS_FACTOR
+from slicefarm.model.sectors import SECTORS_FACTOR, as_summed
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
 from slicefarm.worker.pairs import Pair, Pairs
@@ -187,4 +187,4 @@ class Courier:
 
 
 def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:
-    return pack_sectors(slot(KIND, row), sectors, job.scan.settings.slice_columns, base)
+    return pack_sectors(slot(KIND, row), sectors, as_summed(job.settings).slice_columns, base)

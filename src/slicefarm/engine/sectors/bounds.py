@@ -33,7 +33,7 @@ def watched_pairs(plan: Plan) -> np.ndarray:
 
 
 def residual_change(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
-    """Where the other errors leave room, late lines are rounded more coarsely, since they cross the link in the tail."""
+    """Where other errors leave room, late lines are rounded more coarsely, since they cross the link in the tail."""
     left = np.square(_SLIGHT_SHARE * noise[0]) - np.square(errors[0])
     return np.asarray(np.sqrt(np.fmax(left, np.square(_RESIDUAL_SHARE * noise[0]))))
 

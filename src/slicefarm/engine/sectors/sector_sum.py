@@ -26,7 +26,7 @@ from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import FIRST_LIGHT, READING
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import assumed_center, can_shift, in_sectors
+from slicefarm.model.sectors import as_summed, assumed_center, can_shift, in_sectors
 
 PASS_SAMPLES = 1 << 19
 """A bundle is transformed and spread in passes of about this many for each thread, which stay in the caches."""
@@ -48,7 +48,7 @@ class SectorSum(Summing):
     ) -> None:
         guess = None if len(centers) else assumed_center(settings)
         about = centers if len(centers) else [settings.known_center if guess is None else guess]
-        super().__init__(settings, rows, threads, first, about)
+        super().__init__(as_summed(settings), rows, threads, first, about)
         self.center, self._shifts = settings.center, guess is not None
         own = self._settings
         self._plan = plan_for(own.columns, own.slice_columns, own.angles_deg, False)

@@ -1,7 +1,7 @@
 """A stage whose detectors stream and whose workers do what they are told, as a fluid."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 
 from slicefarm.model.messages.workers import Usage
 from tests.coordinator.stage import Stage
@@ -19,7 +19,7 @@ class BusyStage(Stage):
         """By worker, where that is not 1: its true speed over the one that it reports."""
         self.tails_s, self.updates = {}, 0.0
         self._streams, self._ended_s, self._added, self._sent = {}, {}, Counter(), Counter()
-        self._returned, self.paces = Counter(), defaultdict(dict)
+        self._returned, self._sent_frames = Counter(), Counter()
         self.fetching = {}
         """By worker: the bytes of pixels that its path brings in a second, if that is a limit."""
         self.starting_s, self._heard_s = 0.0, {}
@@ -51,7 +51,9 @@ class BusyStage(Stage):
                 return
             now_s = self.farm.fleet.now_s
             for scan, (slots, began_s, fps) in self._streams.items():
-                self.save(scan, slots[: round((now_s - began_s) * fps)])
+                due = slots[: round((now_s - began_s) * fps)]
+                self.save(scan, due[self._sent_frames[scan] :])
+                self._sent_frames[scan] = len(due)
                 if not scan.unsaved:
                     self._ended_s.setdefault(scan, now_s)
             self._return([(name, slices) for name in self.workers if (slices := self._compute(name))])
@@ -82,8 +84,6 @@ class BusyStage(Stage):
         waiting = Counter(scan for scan, _ in ready)
         sizes = {scan.id: (0, count * scan.settings.packed_slice_bytes) for scan, count in waiting.items()}
         self.workers[name] |= {"waiting_bytes": sizes, "usage": Usage(returned_bytes=self._returned[name])}
-        paces = {task.scan_id: (byte_s, self.paces[name].get(task.scan_id, 0)) for task in tasks}
-        self.workers[name]["paces"] = paces
         return [(scan, row) for scan, row in ready if self.farm.fleet.windows_of(scan).returning]
 
     def _return(self, queues):
@@ -95,9 +95,6 @@ class BusyStage(Stage):
                     break
                 self._sent[name] -= scan.settings.packed_slice_bytes
                 self._returned[name] += scan.settings.packed_slice_bytes
-                self.paces[name][scan.id] = scan.settings.packed_slice_bytes / rate
-                paces = self.workers[name]["paces"]
-                paces[scan.id] = paces[scan.id][0], self.paces[name][scan.id]
                 self.result(name, scan, row)
             else:
                 self._sent[name] = 0

@@ -3,6 +3,7 @@ import itertools
 import pytest
 
 from slicefarm.model.messages.work import Failure, Task
+from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings, worker_report
 
 _ids = itertools.count()
@@ -73,6 +74,15 @@ def test_the_only_worker_gets_more_tries_and_rests_between_them():
     assert (scan.state, len(tried)) == ("failed", 6)
 
 
+def test_a_worker_that_has_failed_once_still_backs_up_one_that_hangs():
+    stage = BusyStage(2, gups=50)
+    scan = stage.stream("g/a", settings())
+    stage.farm.worker_reported(worker_report("w0", failures=[Failure(stage.tasks("w0")[0], "OSError", "once")]))
+    stage.computing["w1"] = 0
+    stage.run(60)
+    assert scan.state == "complete"
+
+
 def test_errors_in_different_rows_do_not_add_up():
     stage = Stage(workers=8, task_rows=8)
     scan = stage.accept("g/a", settings())
@@ -131,14 +141,14 @@ def test_workers_that_are_killed_for_memory_together_count_once():
     assert scan.state == "failed"
 
 
-def replace_workers(stage, times, dies=lambda name: True, same_name=False):
+def replace_workers(stage, times, dies=lambda name: True, same_name=False, **fields):
     """Each whole container dies, and another starts."""
     for _ in range(times):
         stage.wait(5)
         for boot in [boot for boot in stage.workers if dies(boot)]:
             name, new = stage.farm.fleet.workers[boot].report.name, f"new{next(_ids)}"
             del stage.workers[boot]
-            stage.workers[new] = {}
+            stage.workers[new] = fields
             if same_name:
                 stage.names[new] = name
 
@@ -197,7 +207,8 @@ def test_workers_that_are_paused_in_turn_or_cut_off_together_fail_no_scan():
 def test_one_machine_that_keeps_dying_fails_no_scan():
     stage = Stage(workers=2)
     stage.save(scan := stage.accept("g/a", settings()))
-    replace_workers(stage, 20, lambda boot: boot != "w1", same_name=True)
+    stage.workers["w1"] = {"gups": 0.001}  # So it is not late, although nobody gets anything done on this stage.
+    replace_workers(stage, 20, lambda boot: boot != "w1", same_name=True, gups=0.001)
     stage.wait(1)
     assert scan.state == "reconstructing" and [boot for boot in stage.workers if stage.rows(boot)] == ["w1"]
 

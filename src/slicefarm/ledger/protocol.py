@@ -48,7 +48,7 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
     add: dict[str, Entries] = {}
     """Entries for the blocks under these keys. Only `expect` can go with this. See `merging`."""
     at: Moment = {}
-    """Each block that gets an entry keeps this, as its `added_at`."""
+    """Each block that gets an entry keeps this, as its `added_at`. If it adds none, the answer has `at` too."""
 
     def key_count(self) -> int:
         listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read) + len(self.add)

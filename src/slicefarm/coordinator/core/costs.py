@@ -1,4 +1,4 @@
-"""The one model of what a scan costs a worker. Scheduling, lateness and admission all go by it."""
+"""The one model of what a scan costs a worker. Scheduling, the judge and admission all go by it."""
 
 import math
 from collections.abc import Iterable, Sequence
@@ -22,6 +22,8 @@ _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 _WORTH_PARTS_S, _WORTH_PARTS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
 _PARTED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
+USABLE = 0.85
+"""Of a deadline. The rest is for what no estimate shows: last chunks, uneven shares, noticing a fault."""
 AT_RISK = 0.5
 """Of the deadline. A share should take no more, since a late frame or a lost worker leaves all of it for the end."""
 _WORTH_SPARES_S = 1.0

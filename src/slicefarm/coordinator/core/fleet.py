@@ -43,10 +43,9 @@ class Lease:
     progress: Progress
     report: WorkerReport
     """The worker's, when it got the lease."""
-    stuck: bool = False
-    """Its transfers fail, although the stores seem well. `Lateness` keeps this."""
-    overdue: bool = False
-    """It would make its scan late. `Relief` sets this."""
+    late: bool = False
+    steps: int = 0
+    """Its progress at the last look. The `Judge` keeps these two."""
     rows: range = field(init=False)
     """The task's, kept because every tick needs them."""
 
@@ -94,11 +93,14 @@ class Worker:
     """It returned other bytes than the published ones."""
     gone: bool = False
     """It said that it was leaving, or another has started under its name since it last reported."""
-    behind_s: float = 0
-    late: bool = False
-    """`Lateness` keeps these two."""
+    late_for_s: float = 0
+    """It was found far too slow, and for so much longer gets rows only if no other can take them."""
     revoked: set[Task] = field(default_factory=set)
     """Tasks that it was told to drop, and may still report."""
+
+    @property
+    def late(self) -> bool:
+        return self.late_for_s > 0
 
 
 @dataclass

@@ -59,8 +59,6 @@ class Publishing:
         shared, holders, before = results[0], results[0].record.holders, len(scan.publications)
         if self._logbook.is_set_aside(shared.boot):
             return
-        if worker := self._fleet.workers.get(shared.boot):
-            self._leasing.lateness.slices_returned(worker, scan, {result.row for result in results})
         is_sound = (shared.inputs, shared.engine) == (scan.inputs, scan.header.engine) and self._is_safe(shared.record)
         # A sealed store may be gone already. The worker finds the rows still wanted, and returns them again.
         is_sealed = not self._catalog.sealed.isdisjoint(holders)
@@ -79,7 +77,7 @@ class Publishing:
                 self._changed.add((scan.id, result.row))
         if published := len(scan.publications) - before:
             self._fleet.meters.records.count(slices=published)
-            scan.failures.deaths.slice_published()
+            scan.failures.slice_published()
             if not all(map(self._keeps_copies, holders)):
                 self._audits.add(scan.home_id, repair=True)  # The audit after its loss did not know of these.
             self._lifecycle.slices_published(scan)

@@ -6,8 +6,8 @@ from contextlib import AbstractContextManager
 
 from slicefarm.coordinator.core.arrival import Arrival
 from slicefarm.coordinator.core.last_frame import LastFrame
-from slicefarm.coordinator.core.leases.blockage import Blockage
 from slicefarm.coordinator.core.leases.failures import Failures
+from slicefarm.coordinator.core.leases.pacing import Pacing
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.parts import Parts
 from slicefarm.coordinator.core.previews import Previews
@@ -39,7 +39,7 @@ class Scan(ScanRecords):
         """When each worker, by its boot, was asked to find the centre."""
         self.silent_since_s = 0.0
         self.last_frame = LastFrame()
-        self.blockage = Blockage()
+        self.pacing = Pacing()
         self.leased_as_cold = False
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
@@ -52,10 +52,6 @@ class Scan(ScanRecords):
         """Rows whose slices were returned to stores that this leader cannot count as two machines, and those stores."""
         self.publishers: dict[int, str] = {}
         """By row: the boot of the worker whose slice this leader published."""
-        self.shunned: set[str] = set()
-        """The boots of choked workers that the others can do without. `Relief` keeps this."""
-        self.relieved: set[int] = set()
-        """The rows of its leases that have been overdue."""
         self.previews, self.parts = Previews(), Parts()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
@@ -68,12 +64,12 @@ class Scan(ScanRecords):
 
     @property
     def blocked(self) -> bool:
-        return self.blockage.holds(len(self.publications))
+        return self.pacing.blocked_at == len(self.publications)
 
     @property
     def is_suspect(self) -> bool:
         """Its work may be killing workers, so it shares none with other scans."""
-        return self.failures.deaths.is_suspect and not self.blocked
+        return self.failures.is_suspect and not self.blocked
 
     @property
     def needs_a_place(self) -> bool:

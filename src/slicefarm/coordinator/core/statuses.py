@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.leases import blockage
+from slicefarm.coordinator.core.leases.pacing import BLOCKED
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.publishing import why_put_off
 from slicefarm.coordinator.core.scan import Scan
@@ -35,7 +35,7 @@ class Statuses:
         if holders := next((on for row, on in scan.put_off.items() if row in scan.unpublished), None):
             return replace(status, warnings=[why_put_off(holders), *status.warnings])
         if scan.blocked or (isinstance(scan, Series) and any(each.blocked for each in scan.open.values())):
-            return replace(status, warnings=[blockage.WARNING, *status.warnings])
+            return replace(status, warnings=[BLOCKED, *status.warnings])
         return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
 
     def stored(self, header: Header) -> ScanStatus | None:

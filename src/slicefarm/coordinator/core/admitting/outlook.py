@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
-from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows, task_bytes
+from slicefarm.coordinator.core.costs import USABLE, fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE
@@ -59,8 +59,8 @@ class Outlook:
     ) -> None:
         self._luck = luck
         self.bad_data = bad_data = luck == "bad_data"
-        self.usable = 0.95 if bad_data else 0.85
-        """Of a deadline. The rest is for what a fluid does not show: last chunks, uneven shares, noticing a fault."""
+        self.usable = 0.95 if bad_data else USABLE
+        """Of a deadline."""
         self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"
         self._workers = sorted(workers, key=lambda worker: worker.speed.gups(columns=2048))
         self._least_memory_bytes = min(worker.memory_bytes for worker in workers)
@@ -161,7 +161,7 @@ class Outlook:
         """For each worker, the share of the scan's adding that is in its sums."""
         added = Counter[Worker]()
         for worker, lease in self._leases[scan.id]:
-            if not (worker.late or lease.overdue):
+            if not lease.late:
                 added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
         return [each / scan.settings.angles / scan.settings.slices for each in added.values()]
 

@@ -9,8 +9,7 @@ from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
-from slicefarm.coordinator.core.leases.lateness import Lateness
-from slicefarm.coordinator.core.leases.relief import Relief, overtaken
+from slicefarm.coordinator.core.leases.judge import Judge
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.leases.standing import Standing
@@ -37,18 +36,12 @@ class Leasing:
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
-        self._slack, self._relief = Slack(), Relief(fleet)
-        self._standing = Standing(fleet)
-        self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
+        self._slack, self._judge, self._standing = Slack(), Judge(fleet), Standing(fleet)
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
         for scan_id in self._fleet.leases_by_scan():
-            self._catalog.leasable[scan_id].failures.deaths.was_worked_on(elapsed_s)
-        with self._notes.surviving("judging workers"):
-            self.lateness.time_passed(elapsed_s)
-        with self._notes.surviving("looking for blocked scans"):
-            self._look_for_blockages()
+            self._catalog.leasable[scan_id].failures.was_worked_on(elapsed_s)
         with self._notes.surviving("timing the archive"):
             self._time_the_archive(elapsed_s)
 
@@ -68,14 +61,14 @@ class Leasing:
         is_limit = 2 * sum(waiting) > len(waiting) and link_has_room and not fleet.meters.stores_are_busy
         fleet.meters.archive.observe(elapsed_s, read, is_limit)
 
-    def _look_for_blockages(self) -> None:
-        held = self._fleet.leases_by_scan()
-        for scan in (scan for scan in self._catalog.leasable.values() if not scan.unsaved):
-            was_blocked, tasks = scan.blocked, [lease.progress for _, lease in held[scan.id]]
-            scan.blockage.observe(self._fleet.now_s, len(scan.publications), tasks, scan.settings.angles)
-            if scan.blocked and not was_blocked:
-                text = f"The frames of {scan.name!r} cannot be read, so it lets later scans pass."
-                self._notes.add("scan_overtaken", text, scan=scan.name)
+    def _judge_leases(self, queue: list[Scan]) -> None:
+        moving = [scan for scan in queue if not scan.blocked]
+        for worker, lease in list(self._judge.look(queue)):
+            self._end(worker, lease.task)
+            self.wake([worker])
+        for scan in (scan for scan in moving if scan.blocked):
+            text = f"The frames of {scan.name!r} cannot be read, so it lets later scans pass."
+            self._notes.add("scan_overtaken", text, scan=scan.name)
 
     def _expire(self) -> None:
         """Ends the leases of silent workers, and those with nothing left to do."""
@@ -95,13 +88,11 @@ class Leasing:
         """Renews the worker's leases, and adopts any running task that is worth keeping."""
         worker = self._hear(report)
         worker.set_aside |= set_aside
-        self._relief.hear(worker)
         for failure in report.failures:
             self._take_back(worker, failure)
         worker.revoked.intersection_update(progress.task for progress in report.tasks)
         for progress in report.tasks:
             if lease := worker.leases.get(task := progress.task):
-                self.lateness.progress_made(worker, lease, progress)
                 lease.progress = progress
             elif (
                 task not in worker.revoked
@@ -117,7 +108,7 @@ class Leasing:
         fleet, known = self._fleet, self._fleet.workers.get(report.boot)
         if not (known and fleet.is_running(known)):
             for scan in self._catalog.leasable.values():
-                scan.failures.deaths.worker_returned(report.boot)
+                scan.failures.worker_returned(report.boot)
         namesakes = () if known else (w for w in fleet.workers.values() if w.report.name == report.name)
         held = {earlier: list(earlier.leases.values()) for earlier in namesakes}
         worker = fleet.worker_reported(report)
@@ -134,7 +125,7 @@ class Leasing:
                 continue
             rows = scan.unpublished & {row for lease in own for row in lease.rows}
             alone = len(scan_ids) == 1
-            failures.verdict = failures.deaths.add(boot, name, rows, alone, self._able_names(scan), self._fleet.now_s)
+            failures.worker_lost(boot, name, rows, alone, self._able_names(scan), self._fleet.now_s)
 
     def _able_names(self, scan: Scan) -> set[str]:
         """Those that are silent just now may return."""
@@ -156,11 +147,7 @@ class Leasing:
         grants = first_come(queue, self._fleet, self._containing)
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("judging leases"):
-            self._relief.look(queue)
-            held = self._fleet.leases_by_scan()
-            for worker, lease in itertools.chain(*(overtaken(scan, held[scan.id]) for scan in queue)):
-                self._end(worker, lease.task)
-                self.wake([worker])
+            self._judge_leases(queue)
         with self._notes.surviving("scheduling"):
             reserved = reserved_in(self._catalog)
             reserved_bytes = reserved.running_bytes + reserved.stalled_bytes
@@ -195,7 +182,7 @@ class Leasing:
 
     def _place(self, scan: Scan) -> tuple[bool, bool, float]:
         leases = self._leases(scan) if scan.gives_way_to else []
-        sound = (lease.progress for worker, lease in leases if not (worker.late or lease.stuck or lease.overdue))
+        sound = (lease.progress for _, lease in leases if not lease.late)
         return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.leasable)
 
     def grant_search(self, scan: Scan) -> None:
@@ -238,7 +225,7 @@ class Leasing:
         """The task is from before a takeover or a pause. If it was leased again, the one further along keeps it."""
         rows = set(lease.rows)
         rivals = [(w, rival) for w, rival in self._leases(scan) if not rows.isdisjoint(rival.rows)]
-        ahead = [rival.rows for _, rival in rivals if rival.done > lease.done and not rival.stuck]
+        ahead = [rival.rows for _, rival in rivals if rival.done > lease.done and not rival.late]
         if rows <= set(itertools.chain(*ahead)):
             return
         for other, rival in rivals:

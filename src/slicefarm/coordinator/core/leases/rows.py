@@ -5,22 +5,22 @@ from bisect import bisect_left
 from collections import Counter
 
 from slicefarm.coordinator.core.fleet import Lease, Worker
+from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S
 from slicefarm.coordinator.core.scan import Scan
 
 _MOST_LEASES_A_ROW = 3
-_HOPELESS_S = 30.0
-"""A lease that has been stuck for so long does not count, and nor does a stuck one that never got a frame."""
+"""One whose transfers fail counts only if it ever got a frame, and only until it is forgotten."""
 
 
 class WaitingRows:
-    """Those that no worker holds, or only late, stuck or overdue ones. Runs and tasks begin and end with one."""
+    """Those that no worker holds, or only late ones. Runs and tasks begin and end with one."""
 
     def __init__(self, scan: Scan, leases: list[tuple[Worker, Lease]]) -> None:
         late, sound = list[Lease](), list[Lease]()
-        for worker, lease in leases:
-            (late if worker.late or lease.stuck or lease.overdue else sound).append(lease)
+        for _, lease in leases:
+            (late if lease.late else sound).append(lease)
         rows = scan.unpublished.difference(*(lease.rows for lease in sound))
-        hopeful = (each for each in late if not each.stuck or (each.fetched and each.progress.failing_s < _HOPELESS_S))
+        hopeful = (each for each in late if each.progress.failing_s <= (FORGET_S if each.fetched else IN_VAIN_S))
         tries = Counter(row for lease in hopeful for row in lease.rows)
         rows.difference_update(row for row, count in tries.items() if count >= _MOST_LEASES_A_ROW)
         self.held_by_late = {row for lease in late for row in lease.rows if row in rows}

@@ -100,11 +100,11 @@ def first_come(scans: list[Scan], fleet: Fleet, containing: Containing) -> Itera
 
 def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Worker, Lease]]) -> list[Worker]:
     """One whose transfers for the scan fail, or that is too slow for it, takes no more of its rows."""
-    failing = {worker for worker, lease in leases if lease.progress.failing_s or lease.overdue}
-    failing.update(fleet.workers[boot] for boot in scan.shunned & fleet.workers.keys())
+    failing = {worker for worker, lease in leases if lease.progress.failing_s or lease.late}
     able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
-    return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)
+    quick = [worker for worker in trusted if not (worker.late or worker.report.boot in scan.pacing.shunned_s)]
+    return quick or ([] if rows.held_by_late else trusted)
 
 
 def _only_gives_way(scan: Scan, to: Scan) -> bool:
@@ -189,7 +189,7 @@ class _Deal:
 
         A scan that needs much of the link also gets every worker that is not behind it.
         """
-        sound = ((load, lease) for load, lease in self._leases if not (load.worker.late or lease.overdue))
+        sound = ((load, lease) for load, lease in self._leases if not lease.late)
         behind = [(load, lease) for load, lease in sound if lease.is_behind(self._scan)]
         members, rows = {load for load, _ in behind}, waiting_rows + sum(len(lease.rows) for _, lease in behind)
         fills_link = rows * self._settings.packed_slice_bytes > self._link * _TASK_S

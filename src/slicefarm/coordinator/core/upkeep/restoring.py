@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.leases.pacing import Pacing
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -96,6 +97,7 @@ class Restoring:
             self.stop(scan.home_id)
         elif stand_in and result.row in stand_in.unpublished:
             self._counters["recomputed_slices"] += 1
+            stand_in.publishers[result.row] = result.boot
             self._strike(stand_in, {result.row})
         return True
 
@@ -111,6 +113,7 @@ class Restoring:
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
+        stand_in.pacing, stand_in.publishers = Pacing(), {}
         if sources:
             stand_in.borrow_frames(*sources)
         self._stand_ins[scan.id], self._originals[scan.id] = stand_in, scan

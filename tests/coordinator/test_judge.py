@@ -2,6 +2,7 @@ import math
 
 import pytest
 
+from slicefarm.coordinator.core.costs import task_bytes
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings
 
@@ -38,6 +39,16 @@ def calm_s():
 def test_a_worker_that_reports_but_is_slow_or_stuck_costs_little(calm_s, trouble, at_s):
     tail_s, backups = kestrel_tail_s(trouble, at_s)
     assert tail_s < calm_s + 3 and 0 < backups <= 32
+
+
+@pytest.mark.parametrize("at_s", [4, 4.9])
+def test_the_rows_of_a_worker_that_falls_silent_at_the_end_are_spread_before_its_leases_run_out(at_s):
+    stage = BusyStage(16, gups=40)
+    stage.stream("g/a", settings(512, 1024, 3000, fps=600))
+    stage.run(at_s)
+    del stage.workers["w7"]
+    stage.run(20)
+    assert stage.tails_s["g/a"] < 2.5 and stage.backups >= 8
 
 
 @pytest.mark.parametrize("link_mb_s", [None, 1000])
@@ -96,10 +107,9 @@ def test_a_worker_that_began_to_return_late_costs_little(calm_s):
     stage.stream("g/a", kestrel())
     stage.returning["w7"] = 0
     stage.run(32.5)
-    assert stage.backups == 0
     stage.returning = {}
     stage.run(120)
-    assert stage.tails_s["g/a"] < calm_s + 1
+    assert stage.tails_s["g/a"] < calm_s + 1 and stage.backups <= 32
 
 
 def test_a_worker_with_a_thin_share_of_the_link_is_late_only_once_its_slices_should_have_crossed():
@@ -127,12 +137,13 @@ def test_a_team_of_one_is_backed_up_only_if_the_others_get_on(stuck):
     assert stage.backups == (stuck == 1)
 
 
-def test_only_a_few_workers_are_backed_up_at_a_time():
-    stage = BusyStage(32, gups=100, link_mb_s=1000)
-    stage.stream("g/a", kestrel())
+@pytest.mark.slow
+def test_only_the_rows_of_the_workers_that_are_stuck_are_repeated(calm_s):
+    stage = BusyStage(64, gups=200, link_mb_s=1000)
+    scan = stage.stream("g/a", kestrel())
     stage.computing = {f"w{n}": 0 for n in range(6)}
-    stage.run(4.5)
-    assert sum(worker.late for worker in stage.farm.fleet.workers.values()) == 3
+    stage.run(60)
+    assert stage.tails_s["g/a"] < calm_s + 1 and stage.updates == pytest.approx(scan.settings.updates(2048, 3000))
 
 
 def test_of_two_workers_one_that_reports_but_never_finishes_is_backed_up():
@@ -142,7 +153,7 @@ def test_of_two_workers_one_that_reports_but_never_finishes_is_backed_up():
     for row in stage.rows("w0"):
         stage.result("w0", scan, row)
     stage.wait(4)
-    assert stage.rows("w0") == stage.rows("w1") == sorted(scan.unpublished) != []
+    assert stage.rows("w0") == sorted(scan.unpublished) != []
 
 
 @pytest.mark.parametrize(("rows_a_tick", "most_backed_up"), [(100, 0), (5, 200)])
@@ -272,16 +283,10 @@ def test_a_worker_that_returns_all_its_slices_between_two_looks_backs_up_the_slo
 
 
 def tail_with_choked_paths_s(workers, choked):
-    """Their slices all set out and none arrives, so they can report only for how long those have been under way."""
     stage = BusyStage(workers, gups=0.05)
-    scan = stage.stream("g/a", settings(24 * workers, 256, 150, fps=15, deadline_s=20))
+    stage.stream("g/a", settings(24 * workers, 256, 150, fps=15, deadline_s=20))
     stage.returning = {f"w{number}": 1e-9 for number in range(choked)}
-    stage.run(12)
-    rows = {name: len(stage.rows(name)) for name in stage.returning}
-    for waited_s in range(2, 60):
-        for name in filter(rows.get, rows):
-            stage.paces[name][scan.id] = waited_s / rows[name]
-        stage.run(1)
+    stage.run(70)
     return stage.tails_s.get("g/a", math.inf)
 
 
@@ -297,11 +302,7 @@ def test_a_whole_team_whose_slices_never_arrive_is_backed_up_by_workers_that_hav
     rows = {name: len(stage.rows(name)) for name in stage.workers if stage.rows(name)}
     assert 1 < len(rows) < 5
     stage.returning = dict.fromkeys(rows, 1e-9)
-    stage.run(11)
-    for waited_s in range(2, 20):
-        for name, count in rows.items():
-            stage.paces[name][scan.id] = waited_s / count
-        stage.run(1)
+    stage.run(29)
     assert scan.state == "complete"
 
 
@@ -315,18 +316,14 @@ def test_a_whole_team_with_slow_paths_is_backed_up_by_workers_that_have_not_been
     assert stage.tails_s["g/a"] < 20
 
 
-def test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time():
+def test_workers_whose_first_slices_are_held_up_have_no_row_repeated_twice():
     stage = BusyStage(4, gups=0.05)
     scan = stage.stream("g/a", settings(96, 256, 150, fps=15))
     stage.returning = {"w0": 1e-9, "w1": 1e-9, "w2": 1e-9}
-    stage.run(12)
-    for name in stage.returning:
-        stage.paces[name][scan.id] = 2 / 24
-    stage.run(10)
-    assert scan.shunned == {"w0", "w1", "w2"}
+    stage.run(22)
     stage.returning = {}
-    stage.run(1)
-    assert scan.state == "complete" and not stage.backups
+    stage.run(2)
+    assert scan.state == "complete" and stage.updates <= scan.settings.updates(96 + 72, 150)
 
 
 def test_choked_workers_are_backed_up_after_a_minute_however_long_the_deadline():
@@ -334,25 +331,21 @@ def test_choked_workers_are_backed_up_after_a_minute_however_long_the_deadline()
     scan = stage.stream("g/a", settings(96, 256, 150, fps=15, deadline_s=86_400))
     stage.run(1)
     stage.returning = {"w0": 1e-9, "w1": 1e-9, "w2": 1e-9}
-    stage.run(11)
-    for name in stage.returning:
-        stage.paces[name][scan.id] = 1
-    stage.run(90)
+    stage.run(101)
     assert scan.state == "complete"
 
 
 def test_a_choked_worker_is_not_shunned_if_earlier_scans_fill_the_others_memory():
     stage = BusyStage(2, gups=0.05)
-    stage.stream("g/a", settings(1, 256, 150, fps=15))
+    first = stage.stream("g/a", settings(1, 256, 150, fps=15))
     stage.run(1)
     (full,) = [name for name in stage.workers if stage.rows(name)]
     (choked,) = stage.workers.keys() - {full}
-    stage.workers[full]["memory_gb"], stage.returning[choked] = 0.001, 1e-9
+    stage.workers[full]["memory_gb"], stage.returning[choked] = 1.5 * task_bytes(first, 1) / 1e9, 1e-9
     stage.run(0.2)
     scan = stage.stream("h/b", settings(8, 256, 300, fps=300))
-    stage.paces[choked][scan.id] = 1
     stage.run(6)
-    assert stage.rows(choked) and not scan.shunned
+    assert stage.rows(choked) and not scan.pacing.shunned_s
 
 
 def test_a_fast_senders_surplus_that_waits_for_a_later_scan_makes_no_worker_late():

@@ -1,0 +1,250 @@
+"""The judge of late work. It estimates when each worker will be done with a scan, at the pace that it has shown.
+
+A lease is *late* if quicker workers could do its rows from the start, and be done clearly sooner. Others then back it
+up. Whatever slows all workers, such as the link or a store, makes none quicker than another, and so repeats nothing.
+
+While a scan has time, quicker means three times as quick, and nobody counts as quicker than is usual for that scan.
+Once its deadline is at risk, a quarter is enough, however few are so quick. That repeats a row only once.
+"""
+
+import math
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from slicefarm.coordinator.core.costs import USABLE, Costs, able_to_take
+from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.leases.loads import Load
+from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S, Pace
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.workers import WINDOW_S
+from slicefarm.model.scan import USUAL_DEADLINE_S
+
+_SLOWER, _SLOWER_AT_RISK = 3.0, 1.25
+_SOONER, _SOONER_S = 0.8, 1.0
+_LATENCY_S = 0.75
+"""However small it is, a task waits for orders, for a fetch and for a write to the ledger."""
+_CONFIRM_S = 0.5
+"""One reading of a worker's speed may be a pause."""
+_WHILE_STORES_ARE_BUSY = 0.25
+"""Of each second. Their gates make some workers wait longer than others, and so does a store that has just stopped."""
+_TRYING_OTHERS = 0.25
+"""Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
+
+
+class Judge:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet, self._at_s = fleet, 0.0
+
+    def look(self, queue: Sequence[Scan]) -> Iterator[tuple[Worker, Lease]]:
+        """Marks the late leases. Yields those whose backups have caught up, which would only take the link."""
+        fleet = self._fleet
+        if (elapsed_s := fleet.now_s - self._at_s) < fleet.hold_s * _SOONER:
+            return
+        self._at_s, held, by_id = fleet.now_s, fleet.leases_by_scan(), {scan.id: scan for scan in queue}
+        silences_s = (fleet.now_s - store.heard_s for store in fleet.tier_in_use())
+        held_up = fleet.meters.stores_are_busy or max(silences_s, default=0) > 2 * HEARTBEAT_S
+        for worker in fleet.workers.values():
+            worker.late_for_s -= min(elapsed_s, worker.late_for_s)
+        elapsed_s = min(elapsed_s, 2 * fleet.hold_s) * (_WHILE_STORES_ARE_BUSY if held_up else 1)
+        loads, used_s = (
+            {w: Load(w, by_id) for w in fleet.healthy_workers()},
+            defaultdict[tuple[Worker, int], float](float),
+        )
+        races = [_Race(scan, fleet, held[scan.id], loads) for scan in queue if held[scan.id] or scan.blocked]
+        for race in races:
+            race.observe(elapsed_s, used_s)
+        overall = [[pace.slowness() for race in races for pace in race.tried(stage)] for stage in (0, 1)]
+        usual = [statistics.median_low(each) if len(each) > 2 else 1 for each in overall]
+        for race in races:
+            race.judge(usual, held_up)
+            yield from race.overtaken()
+
+
+class _Runner(NamedTuple):
+    """A worker's part in one scan."""
+
+    busy_s: float
+    """Until its sums are done."""
+    rows: int
+    row_s: float
+    slice_s: float
+    """To sum one more row, and to return its slice."""
+
+    def end_s(self, left_s: float) -> float:
+        return max(left_s, self.busy_s) + self.rows * self.slice_s
+
+    def more_rows_by(self, limit_s: float, left_s: float) -> int:
+        spare_s = limit_s - self.rows * self.slice_s
+        return max(
+            0, int(min((spare_s - left_s) / self.slice_s, (spare_s - self.busy_s) / (self.row_s + self.slice_s)))
+        )
+
+    def outruns(self, other: "_Runner", times: float) -> bool:
+        return times * self.row_s < other.row_s or times * self.slice_s < other.slice_s
+
+
+class _Race:
+    """One scan at one look. Its stages are 0 for summing and 1 for returning."""
+
+    def __init__(self, scan: Scan, fleet: Fleet, held: list[tuple[Worker, Lease]], loads: dict[Worker, Load]) -> None:
+        self._scan, self._fleet, self._held, self._loads, self._pacing = scan, fleet, held, loads, scan.pacing
+        self._own: dict[Worker, list[Lease]] = {}
+        for worker, lease in held:
+            if worker in loads:
+                self._own.setdefault(worker, []).append(lease)
+        self._left_s, self._usual = scan.arrival.left_s, [1.0, 1.0]
+
+    def observe(self, elapsed_s: float, used_s: dict[tuple[Worker, int], float]) -> None:
+        """`used_s` is how much of that time each worker's stages have given to earlier scans."""
+        scan, fleet, pacing = self._scan, self._fleet, self._pacing
+        before, pacing.slices = pacing.slices, Counter(scan.publishers.values())
+        references = scan.settings.position("projections", 0)
+        for worker in self._own.keys() | {w for boot in pacing.slices if (w := fleet.workers.get(boot))}:
+            leases, boot, windows = self._own.get(worker, []), worker.report.boot, fleet.windows_of(scan, worker)
+            summing, summed_s, angle_s = self._costs(worker, 0), 0.0, 0.0
+            for lease in leases:  # A dark or flat that has come counts like a projection that is added.
+                steps, each_s = (
+                    lease.projections + min(references, lease.fetched),
+                    summing.summing_s(len(lease.rows), 1),
+                )
+                summed_s, angle_s = summed_s + each_s * max(0, steps - lease.steps), max(angle_s, each_s)
+                lease.steps = steps
+            slice_s, is_silent = self._costs(worker, 1).returning_s, fleet.now_s - worker.heard_s > 2 * fleet.hold_s
+            is_due = (
+                windows.fetching > 1
+                and any(e.is_behind(scan) or (is_silent and not e.is_summed(scan)) for e in leases),
+                windows.returning > 1 and not scan.waits and any(lease.is_summed(scan) for lease in leases),
+            )
+            returned_s = slice_s * max(0, pacing.slices.get(boot, 0) - before.get(boot, 0))
+            for stage, done in enumerate([(summed_s, angle_s or math.inf), (returned_s, slice_s)]):
+                is_timed = is_due[stage] and not scan.blocked
+                pacing.paces[boot][stage].observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
+                used_s[worker, stage] += elapsed_s if is_timed and not scan.reads_archive else done[0]
+        if not scan.unsaved:
+            tasks = [lease.progress for _, lease in self._held]
+            pacing.watch_fetches(fleet.now_s, len(scan.publications), tasks, scan.settings.angles)
+
+    def tried(self, stage: int) -> list[Pace]:
+        return [pace for boot in self._pacing.paces if (pace := self._pace(boot, stage))]
+
+    def judge(self, overall: list[float], held_up: bool) -> None:
+        """A team of one has no peers on its scan, so the `overall` slowness stands in for theirs."""
+        scan, now_s, pacing = self._scan, self._fleet.now_s, self._pacing
+        for stage in 0, 1:
+            each = [pace.slowness() for pace in self.tried(stage)]
+            self._usual[stage] = statistics.median_low(each) if len(each) > 1 else overall[stage]
+        for _, lease in self._held:  # A verdict that nobody has acted on is made again.
+            is_stuck = lease.progress.failing_s > IN_VAIN_S and not held_up
+            lease.late = is_stuck or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
+        before, pacing.doubted_s = pacing.doubted_s, {}
+        pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
+        for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(held_up):
+            boot = worker.report.boot
+            if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= _CONFIRM_S:
+                lease.late, pacing.shunned_s[boot] = True, now_s + FORGET_S
+                worker.late_for_s = max(worker.late_for_s, 2 * IN_VAIN_S * is_far_slower)
+        for worker, leases in self._own.items():
+            speed, settings = worker.report.speed, scan.settings
+            ready_s, all_s = (
+                sum(
+                    speed.adding_s(settings, len(e.rows), angles - e.projections)
+                    for e in leases
+                    if angles > e.projections
+                )
+                for angles in (scan.ready_angles, settings.angles)
+            )
+            self._loads[worker].add(scan, ready_s, all_s - ready_s)
+
+    def overtaken(self) -> Iterator[tuple[Worker, Lease]]:
+        """One whose transfers fail takes no link, and counts towards its rows' tries."""
+        for worker, lease in self._held:
+            if lease.late and not lease.progress.failing_s:
+                self._pacing.repeated.update(self._covered().intersection(lease.rows))
+                if self._covered(max(1, lease.projections)) >= self._scan.unpublished.intersection(lease.rows):
+                    yield worker, lease
+
+    def _covered(self, projections: int = 0) -> set[int]:
+        """The rows of the sound leases that have got so far."""
+        return set[int]().union(*(e.rows for _, e in self._held if not e.late and e.projections >= projections))
+
+    def _late_leases(self, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
+        scan, fleet, left_s = self._scan, self._fleet, self._left_s
+        sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
+        runners = {worker: self._runner(worker, leases) for worker, leases in sound.items() if leases}
+        waiting_rows = max(0, len(scan.unpublished) - sum(runner.rows for runner in runners.values()))
+        in_time_s = USABLE * scan.settings.deadline_s - (0 if scan.unsaved else fleet.now_s - scan.silent_since_s)
+        patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
+        fields = dict[tuple[bool, bool], tuple[list[_Runner], _Runner]]()
+        for worker in sorted(runners, key=lambda worker: -runners[worker].end_s(left_s)):
+            if (tail_s := runners[worker].end_s(left_s) - left_s) <= _SOONER_S:
+                return
+            leases, paces = sound[worker], self._pacing.paces[worker.report.boot]
+            is_at_risk = tail_s > in_time_s or max(pace.idle_s for pace in paces) > USUAL_DEADLINE_S
+            is_at_risk &= not held_up and any(self._pacing.repeated.isdisjoint(lease.rows) for lease in leases)
+            view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > patience_s
+            rivals, best = fields.get(view) or fields.setdefault(view, self._rivals(sound, *view))
+            at_best = self._runner(worker, leases, [pace.slowness(_LATENCY_S + fleet.hold_s) for pace in paces])
+            if not best.outruns(at_best, times := _SLOWER_AT_RISK if is_at_risk else _SLOWER):
+                continue
+            quicker = [rival for rival in rivals if rival.outruns(at_best, times)]
+            for lease in sorted(leases, key=lambda lease: lease.done):
+                if is_at_risk and not self._pacing.repeated.isdisjoint(lease.rows):
+                    continue
+                tail_s = self._runner(worker, leases).end_s(left_s) - left_s
+                limit_s = min(max(_SOONER * tail_s, in_time_s * is_at_risk), tail_s - _SOONER_S)
+                rows = waiting_rows + len(scan.unpublished.intersection(lease.rows))
+                on_link_s = rows * scan.settings.packed_slice_bytes / fleet.transfer_rates()[1]
+                if on_link_s > limit_s or rows > sum(rival.more_rows_by(left_s + limit_s, left_s) for rival in quicker):
+                    break
+                waiting_rows = rows
+                leases.remove(lease)
+                yield worker, lease, best.outruns(at_best, _SLOWER)
+
+    def _rivals(self, sound: dict[Worker, list[Lease]], at_risk: bool, hopeful: bool) -> tuple[list[_Runner], _Runner]:
+        """Those that could take rows, and one with the best of their paces."""
+
+        def slowness(worker: Worker, stage: int) -> float:
+            usual, pace = self._usual[stage], self._pace(worker.report.boot, stage)
+            if not at_risk or worker not in trusted or (scan.reads_archive and not stage):
+                return max(usual, pace.slowness()) if pace else usual
+            return pace.slowness() if pace else 1 if hopeful and usual > _SLOWER else usual
+
+        scan, fleet = self._scan, self._fleet
+        able = able_to_take(scan, fleet.workers_in_use())
+        trusted = set(scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s))
+        rivals = [
+            self._runner(worker, sound.get(worker, []), [slowness(worker, 0), slowness(worker, 1)])
+            for worker in able
+            if worker.report.boot not in self._pacing.shunned_s and not worker.late
+            if worker in sound or self._loads[worker].has_room_for(scan)
+        ]
+        row_s, slice_s = (min((rival[field] for rival in rivals), default=math.inf) for field in (2, 3))
+        return rivals, _Runner(0, 0, row_s, slice_s)
+
+    def _pace(self, boot: str, stage: int) -> Pace | None:
+        """None if it has not been tried at that stage."""
+        paces = self._pacing.paces.get(boot)
+        return paces[stage] if paces and (not stage or paces[stage].total_s or boot in self._pacing.slices) else None
+
+    def _runner(self, worker: Worker, leases: list[Lease], slowness: Sequence[float] = ()) -> _Runner:
+        scan, angles, costs = self._scan, self._scan.settings.angles, self._costs(worker, 0)
+        slowness = slowness or [pace.slowness() for pace in self._pacing.paces[worker.report.boot]]
+        work_s = sum(costs.summing_s(len(e.rows), angles - e.projections) for e in leases if e.projections < angles)
+        load, height = self._loads[worker], len(self._held[0][1].rows)
+        ahead_s = load.ahead_of(scan, self._left_s + work_s + _SOONER_S) if work_s or not leases else 0
+        return _Runner(
+            busy_s=max(max(ahead_s, self._left_s * scan.is_cold) + work_s, slowness[0] * work_s),
+            rows=sum(len(scan.unpublished.intersection(lease.rows)) for lease in leases),
+            row_s=slowness[0] * costs.summing_s(height, angles) / height,
+            slice_s=slowness[1] * self._costs(worker, 1).returning_s,
+        )
+
+    def _costs(self, worker: Worker, stage: int) -> Costs:
+        """At the rate that it was granted, or else at its share of the link."""
+        windows = self._fleet.windows_of(self._scan, worker)
+        granted_bytes = windows.returning if stage else windows.fetching
+        share = self._fleet.transfer_rates()[stage] / max(1, len(self._own))
+        return Costs.of(self._scan.settings, worker.report, granted_bytes / WINDOW_S if granted_bytes > 1 else share)

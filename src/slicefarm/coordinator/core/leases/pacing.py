@@ -1,0 +1,73 @@
+"""What the leader has seen of one scan's progress. The judge of late work keeps it."""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from slicefarm.model.messages.work import Progress
+
+BLOCKED = "Workers get nowhere with this scan, so later ones pass it. Is a store or the archive out of reach?"
+IN_VAIN_S = 4.0
+"""A task whose transfers have failed for so long will not finish. After twice that, nor will its backups."""
+FORGET_S = 30.0
+"""A verdict lapses after so long, since whatever it passed over may get no turn in which to disprove it."""
+_REMEMBERED_S = 3.0
+
+
+@dataclass(slots=True)
+class Pace:
+    """Of one worker at one stage. Time counts only while the worker has that work to do, and a window for it."""
+
+    idle_s: float = 0
+    """Since it last got anything done."""
+    total_s: float = 0
+    step_s: float = math.inf
+    """What the least progress that would show should take."""
+    _took_s: float = 0
+    _expected_s: float = 0
+
+    def observe(self, elapsed_s: float, done_s: float, step_s: float) -> None:
+        """`done_s` is the expected time of what it got done meanwhile."""
+        self.idle_s, self.total_s, self.step_s = self.idle_s + elapsed_s, self.total_s + elapsed_s, step_s
+        if done_s:
+            kept = math.exp(-max(self.idle_s, done_s) / _REMEMBERED_S)
+            self._took_s, self._expected_s = kept * self._took_s + self.idle_s, kept * self._expected_s + done_s
+            self.idle_s = 0
+
+    def slowness(self, grace_s: float = 0) -> float:
+        """How many times as long as expected it takes, if so much of that time was only latency."""
+        lately_s = self._took_s * (1 - grace_s / max(grace_s, self.total_s, 1e-9))
+        return max(1, lately_s / (self._expected_s or math.inf), (self.idle_s - grace_s) / self.step_s)
+
+
+class Pacing:
+    def __init__(self) -> None:
+        self.paces = defaultdict[str, tuple[Pace, Pace]](lambda: (Pace(), Pace()))
+        """By a worker's boot: at summing, which includes fetching, and at returning."""
+        self.slices: dict[str, int] = {}
+        """By a worker's boot: how many it had published at the last look."""
+        self.doubted_s: dict[str, float] = {}
+        self.shunned_s: dict[str, float] = {}
+        """By a worker's boot: since when it has seemed late, and until when it gets no more of the rows."""
+        self.repeated: set[int] = set()
+        """The rows of its leases that have been late."""
+        self.blocked_at: int | None = None
+        """How many slices it had when its frames turned out to be unreadable."""
+        self._done = -1
+        self._moved_s = self._failed_s = self._failing_s = 0.0
+
+    def watch_fetches(self, now_s: float, slices: int, tasks: Sequence[Progress], angles: int) -> None:
+        """Only fetches that fail or hang block a scan. One that is slow, or waits its turn, is not blocked."""
+        done, limit_s = slices + sum(task.fetched + task.projections for task in tasks), 2 * IN_VAIN_S
+        if done > self._done:
+            self._moved_s = now_s
+        summing = (task for task in tasks if task.projections < angles)
+        failing_s = [t.failing_s + t.hanging_s * (t.failing_s + t.hanging_s > limit_s) for t in summing]
+        if sum(failing_s) > self._failing_s:
+            self._failed_s = now_s
+            if min(max(failing_s), now_s - self._moved_s) > limit_s:
+                self.blocked_at = slices
+        elif now_s - self._failed_s > FORGET_S:
+            self.blocked_at = None
+        self._done, self._failing_s = done, sum(failing_s)

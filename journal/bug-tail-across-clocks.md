@@ -40,6 +40,7 @@ A new leader can read it if that store's machine has not rebooted, or if any sto
 - **The leader dies between sending its last slice's write and the landing of its next.** In one run it heard the answer and served a reader, and in its twin it did not. Only it knew, and recording that takes a further write with the same doubt.
   The tail runs until the takeover, as in 0.8.0. `missed_deadline` is null, with no alarm, if the two runs would differ in it.
 
-**Left.** A lone coordinator that is frozen with its clocks learns of the lost time from the stores' next reports. A scan that it completes in the quarter of a second before those lacks that time, as in 0.8.0.
+A leader that is frozen with its clocks could complete a scan before any store's fresh report showed the lost time. Waiting for one would lengthen every tail.
+So its writes carry its clock too, and the ledger member answers with what that should show by now. A tail ends with such an answer.
 
 **Tests.** `tests/coordinator/test_tails.py` and `tests/system/test_tails.py`.

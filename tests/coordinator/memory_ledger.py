@@ -14,7 +14,7 @@ class MemoryLedger:
         self.served = set()
         """The keys that were read."""
 
-    async def transact(self, *, expect=None, put=None, delete_prefixes=(), read=(), may_wait_s=0):
+    async def transact(self, *, expect=None, put=None, delete_prefixes=(), read=(), may_wait_s=0, at=None):
         self.history.append({"expect": expect, "put": put})
         if succeeded := all(self.values.get(key) == value for key, value in (expect or {}).items()):
             apply(self.values, Write(put or {}, delete_prefixes))

@@ -207,7 +207,7 @@ def test_workers_that_are_paused_in_turn_or_cut_off_together_fail_no_scan():
 def test_one_machine_that_keeps_dying_fails_no_scan():
     stage = Stage(workers=2)
     stage.save(scan := stage.accept("g/a", settings()))
-    stage.workers["w1"] = {"gups": 0.001}  # So it is not late, although nobody gets anything done on this stage.
+    stage.workers = {name: {"gups": 0.001} for name in stage.workers}  # So none is late for getting nothing done.
     replace_workers(stage, 20, lambda boot: boot != "w1", same_name=True, gups=0.001)
     stage.wait(1)
     assert scan.state == "reconstructing" and [boot for boot in stage.workers if stage.rows(boot)] == ["w1"]

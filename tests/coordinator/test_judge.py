@@ -335,9 +335,9 @@ def test_choked_workers_are_backed_up_after_a_minute_however_long_the_deadline()
     assert scan.state == "complete"
 
 
-def test_a_choked_worker_is_not_shunned_if_earlier_scans_fill_the_others_memory():
+def test_a_choked_worker_is_not_shunned_if_earlier_scans_need_the_others_memory():
     stage = BusyStage(2, gups=0.05)
-    first = stage.stream("g/a", settings(1, 256, 150, fps=15))
+    first = stage.stream("g/a", settings(1, 256, 110, fps=15))
     stage.run(1)
     (full,) = [name for name in stage.workers if stage.rows(name)]
     (choked,) = stage.workers.keys() - {full}

@@ -1,7 +1,11 @@
 """What people are told of a scan's tail: before it is accepted, and once it is complete."""
 
+import asyncio
+
 import pytest
 
+from slicefarm.ledger.merging import Merger
+from slicefarm.ledger.protocol import Applied, Request, Txn
 from slicefarm.model.clocks import Clocks
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames, StoreReport
@@ -156,6 +160,23 @@ def test_a_tail_counts_the_time_for_which_the_leaders_clock_stood_still():
     assert stage.ended(scan) == (21, False)
 
 
+async def test_the_ledger_tells_a_leader_that_completes_a_scan_just_after_thawing_how_long_it_was_frozen():
+    async def apply(_):
+        return Applied(1, "token", True, {})
+
+    async def write():
+        flush, txn = stage.farm.take_writes(), Txn(at=stage.farm.clocks.own_at(stage.farm.unix_s))
+        stage.farm.writes_landed(flush, (await member.apply(Request(caller="c", floor=0, round=1, txn=txn))).at)
+
+    stage, member = Stage(), Merger(apply, 0)
+    stage.save(scan := stage.accept("g/a", settings(rows=2)))
+    await write()
+    await asyncio.sleep(2)
+    stage.finish(scan)
+    await write()
+    assert scan.header.tail_s == pytest.approx(2, abs=0.1)
+
+
 @pytest.mark.parametrize(("before_s", "write_s", "tail_s"), [(1, 0.05, 1.05), (1, 2, 3), (1, 15, 16), (6, 15, 21)])
 def test_a_tail_runs_until_the_last_slice_is_in_the_ledger(before_s, write_s, tail_s):
     stage = Stage()
@@ -208,10 +229,10 @@ async def test_no_reader_gets_the_tail_from_before_a_slow_last_write():
         await term.look_for_frames(await term.scan("g/a"))
         commit = term.fence.commit
 
-        async def slow_commit(write):
+        async def slow_commit(*write):
             term.fence.commit = commit
             stage.farm.clock_advanced(15)
-            await commit(write)
+            return await commit(*write)
 
         stage.finish(await term.scan("g/a"))
         term.fence.commit = slow_commit

@@ -13,7 +13,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from time import CLOCK_BOOTTIME, clock_gettime
 from typing import Protocol, TypeVar
 
@@ -83,8 +83,8 @@ class Fence:
         """Good enough for steering workers, never for answering clients."""
         return time.monotonic() - self.proven_at < SILENCE_S
 
-    async def commit(self, write: Write) -> None:
-        """Returns once the write has landed, however long that takes, or raises `DeposedError`."""
+    async def commit(self, write: Write, at: Mapping[str, float] = {}) -> Mapping[str, float]:
+        """Returns the ledger's `at` once the write has landed, however long that takes, or raises `DeposedError`."""
         following = msgspec.structs.replace(self._beat, count=self._beat.count + 1)
         old, new = msgspec.msgpack.encode(self._beat), msgspec.msgpack.encode(following)
         leased_until = _lease_clock() + READ_LEASE_S  # From the first attempt, which may be the one that lands.
@@ -96,6 +96,7 @@ class Fence:
                     put=write.put | {LEADER_KEY: new},
                     delete_prefixes=write.delete_prefixes,
                     read=[LEADER_KEY],
+                    at=at,
                 )
             except Problem as problem:
                 if problem.code == "ledger_rolled_back":
@@ -108,7 +109,7 @@ class Fence:
             if (took_s := time.monotonic() - began) > _AFTER_STALL_S:
                 self._complaints.add("The ledger is slow", f"a write took {took_s:.2f} s")
             self._beat, self.proven_at, self._leased_until = following, began, leased_until
-            return
+            return outcome.at
 
     async def keep_during(self, reading: Awaitable[T]) -> T:
         """Beats until it has ended. If it fails, one more beat rules out that another leader is the cause."""

@@ -284,13 +284,13 @@ class Term:
             self.read_clock()
             flush = self.farm.take_writes()
             self._being_written, pending = flush.writes, deque(flush.writes)
-            await self.fence.commit(take_batch(pending))
-            while pending:
-                await self.fence.commit(take_batch(pending))
+            while (batch := take_batch(pending)) and pending:
+                await self.fence.commit(batch)
+            landed_at = await self.fence.commit(batch, self.farm.clocks.own_at(self.farm.unix_s))
             self._being_written = []
             written.set()
             self.read_clock()
-            self.farm.writes_landed(flush)
+            self.farm.writes_landed(flush, landed_at)
             for scan in flush.ending:
                 self.manifests.begin_first(scan)
             del flush  # Its writes keep scans in memory.

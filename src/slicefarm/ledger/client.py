@@ -6,7 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NoReturn
 from weakref import WeakValueDictionary
@@ -64,6 +64,7 @@ class Outcome:
     succeeded: bool
     values: dict[str, bytes]
     """The keys asked for that exist, as they are after the transaction, whether or not it succeeded."""
+    at: Mapping[str, float] = field(default_factory=dict)
 
 
 class Ledger:
@@ -114,6 +115,7 @@ class Ledger:
         delete_prefixes: Sequence[str] = (),
         read: Sequence[str] = (),
         may_wait_s: float = 0,
+        at: Mapping[str, float] = {},
     ) -> Outcome:
         """Writes all or nothing: all if every key in `expect` has exactly that value, None meaning absent.
 
@@ -121,9 +123,11 @@ class Ledger:
         No attempt lands after the call has returned an outcome.
         With `may_wait_s`, the ledger holds the call for up to that long, to let it share the cost of another's commit.
         """
-        txn = Txn(expect=dict(expect), put=dict(put), delete_prefixes=list(delete_prefixes), read=list(read))
+        txn = Txn(
+            expect=dict(expect), put=dict(put), delete_prefixes=list(delete_prefixes), read=list(read), at=dict(at)
+        )
         applied = await self._apply(txn, may_wait_s)
-        return Outcome(applied.succeeded, applied.values)
+        return Outcome(applied.succeeded, applied.values, applied.at)
 
     async def add(
         self, entries: dict[str, Entries], expect: Mapping[str, bytes | None], at: Mapping[str, float] = {}

@@ -9,6 +9,7 @@ checks its mark and gives it a stamp, just as if it had written by itself.
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.protocol import MAX_ADDING_KEYS, Applied, Reply, Request, Txn
 from slicefarm.model.blocks import Block, Entries, add_entries
-from slicefarm.model.clocks import Moment
+from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.errors import Problem, unavailable
 
 _REMEMBERED_BLOCKS = 4096
@@ -34,13 +35,19 @@ class Merger:
         self._blocks: _Known = {}
         """As they were last seen, the oldest first."""
         self._token: str | None = None
+        self._clocks = Clocks("", most_read=1)
         self._had_to_read = False
         """If so, the next transaction will probably have to as well."""
         self._batcher = Batcher(self._answer_all, gather_s=gather_s)
         self.run = self._batcher.run
 
     async def apply(self, request: Request) -> Reply:
-        return await (self._batcher.submit if request.txn.add else self._back_end)(request)
+        if request.txn.add:
+            return await self._batcher.submit(request)
+        self._clocks.heard(request.txn.at, time.monotonic())
+        reply = await self._back_end(request)
+        is_timed = request.txn.at and isinstance(reply, Applied)
+        return replace(reply, at=self._clocks.at(time.monotonic())) if is_timed else reply
 
     async def _answer_all(self, requests: list[Request]) -> list[Reply | Problem]:
         replies, waiting = dict[int, Reply | Problem](), deque(enumerate(requests))

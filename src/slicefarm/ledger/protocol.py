@@ -112,6 +112,8 @@ class Applied(msgspec.Struct, frozen=True, tag=True):
     """The place of a member that is adding to the same blocks. All would be quicker if the caller went there too."""
     seen: int = 0
     """A read may get no new stamp. This is then that of the last call, by anyone, whose writes it could see."""
+    at: Moment = {}
+    """What the caller's clock should show by now. So a leader that was frozen with its clocks learns of that."""
 
 
 class Superseded(msgspec.Struct, frozen=True, tag=True):

@@ -235,7 +235,9 @@ class Farm:
         self._catalog.writes.clear()
         return flush
 
-    def writes_landed(self, flush: Flush) -> None:
+    def writes_landed(self, flush: Flush, at: Mapping[str, float] = {}) -> None:
+        if self._term in at:
+            self.clocks.heard({self._term: at[self._term]}, self.unix_s)
         self.fleet.meters.records.write_landed(self.unix_s - flush.taken_s)
         self.tails.endings_settled(flush.ending)
         self.accepting.reruns_settled(flush.reruns)

@@ -136,9 +136,9 @@ class _Race:
         for stage in 0, 1:
             each = [pace.slowness() for pace in self.tried(stage)]
             self._usual[stage] = statistics.median_low(each) if len(each) > 1 else overall[stage]
-        for _, lease in self._held:  # A verdict that nobody has acted on is made again.
+        for worker, lease in self._held:  # A verdict that nobody has acted on is made again.
             is_stuck = lease.progress.failing_s > IN_VAIN_S and not held_up
-            lease.late = is_stuck or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
+            lease.late = is_stuck or worker.late or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
         before, pacing.doubted_s = pacing.doubted_s, {}
         pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
         for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(held_up):

@@ -1,5 +1,7 @@
 """When a worker cuts early layers, and how those rows then return."""
 
+from msgspec.structs import replace
+
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, ScanNews, Windows, WorkerOrders
@@ -67,7 +69,7 @@ def test_only_a_large_live_scan_near_its_end_gets_a_window_for_layers_and_only_o
 
     assert early(SETTINGS, 2200) > 0
     assert early(SETTINGS, 500) == early(SETTINGS, 2200, others_wait_bytes=1e8) == 0
-    assert early(kestrel(tolerance=0), 2200) == early(settings(64, 2048, 3000), 2990) == 0
+    assert early(kestrel(tolerance=0), 2200) == early(replace(SETTINGS, rows=64), 2990) == 0
 
 
 def test_no_layers_are_cut_where_only_the_disks_are_short():

@@ -26,6 +26,8 @@ class SumsMemory:
         self._reserve: mmap.mmap | None = None
         self._reserved: list[tuple[int, int, weakref.ref[np.ndarray]]] = []
         """Where each sum in the reserve starts and ends."""
+        self._scratch: dict[mmap.mmap, int] = {}
+        """Mappings that only grow, each with the thread that had it last."""
         self._lock = threading.Lock()
 
     def reserve(self, size_bytes: int, threads: int) -> None:
@@ -48,24 +50,33 @@ class SumsMemory:
         return sums
 
     def empty(self, floats: int) -> np.ndarray:
-        return self._taken(floats)[0] if floats else np.empty(0, np.float32)
+        """For a short while. Such arrays differ much in size, and a thread gets what is in its core's cache again."""
+        return self._taken(floats, threading.get_ident())[0] if floats else np.empty(0, np.float32)
 
-    def _taken(self, floats: int) -> tuple[np.ndarray, int]:
-        """With how many of the first may not be zero."""
+    def _taken(self, floats: int, thread: int = 0) -> tuple[np.ndarray, int]:
+        """With how many of the first may not be zero. With a `thread`, it is scratch."""
         size_bytes = 4 * floats
+
+        def misfit(mapping: mmap.mmap) -> tuple[bool, bool, int]:
+            last = self._scratch.get(mapping, 0)
+            return bool(last) != bool(thread), last != thread, abs(len(mapping) - size_bytes)
+
         with self._lock:
-            if (sums := self._from_reserve(floats)) is not None:
+            if not thread and (sums := self._from_reserve(floats)) is not None:
                 return sums, floats
-            free = sorted(self._free(), key=lambda mapping: -abs(len(mapping) - size_bytes))
+            free = sorted(self._free(), key=misfit, reverse=True)
             used_bytes = min(size_bytes, len(free[-1])) if free else 0
             mapping = free.pop() if free else mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
             growth_bytes = size_bytes - used_bytes
             while free and growth_bytes > 0:
                 growth_bytes -= len(other := free.pop())
                 del self._users[other]
-            mapping.resize(size_bytes)
-            _advise(mapping, _MADV_HUGEPAGE)
-            self._users[mapping] = weakref.ref(sums := np.frombuffer(mapping, np.float32))
+                self._scratch.pop(other, None)
+            if not (self._scratch.pop(mapping, 0) and thread and used_bytes == size_bytes):
+                mapping.resize(size_bytes)
+                _advise(mapping, _MADV_HUGEPAGE)
+            self._scratch |= {mapping: thread} if thread else {}
+            self._users[mapping] = weakref.ref(sums := np.frombuffer(mapping, np.float32, floats))
         # A mapping that shrank and grew again may have old bytes up to the end of its page.
         return sums, (used_bytes + mmap.PAGESIZE) // 4
 

@@ -6,8 +6,9 @@ import hashlib
 import math
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TypeVar
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -19,16 +20,15 @@ from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.engine.sweeps import Sums
+from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.recipe import Flaws, detector_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk
 from slicefarm.worker.fetching import Pixels
-from slicefarm.worker.job import Job
+from slicefarm.worker.job import LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.witness import Witness
-
-T = TypeVar("T")
 
 _SPEED_MEMORY_S = 1.5
 _MOST_WEIGHT = 0.5
@@ -37,32 +37,67 @@ _LEAST_MEASURED_S = 0.02
 """Shorter steps measure overheads and not the cores. Sweeps, whose rows share no work, do not count either."""
 _LARGE_STEP_SAMPLES = 250_000
 """Such a step counts however quick it was. If only the unlucky ones did, the speed would sink from scan to scan."""
+_CACHED_BYTES = 1 << 21
 _FUEL = bytes(1 << 18)
 
 
+@dataclass(eq=False)
+class _Turns:
+    """Work that runs in order, on whichever thread is free."""
+
+    pool: Executor
+    _last: Future[float] | None = None
+
+    def submit(self, work: Callable[[], float]) -> asyncio.Future[float]:
+        def run() -> None:
+            try:
+                done.set_result(work())
+            except BaseException as error:
+                done.set_exception(error)
+
+        def begin(_: object = None) -> None:
+            with contextlib.suppress(RuntimeError):  # The worker is stopping.
+                self.pool.submit(run)
+
+        before, self._last = self._last, (done := Future[float]())
+        done.set_running_or_notify_cancel()
+        before.add_done_callback(begin) if before else begin()
+        return asyncio.wrap_future(done)
+
+
+@dataclass(eq=False)
+class _Piece:
+    """Rows of a job that are summed together."""
+
+    rows: range
+    threads: Threads
+    turns: _Turns
+    sums: Sums | None = None
+
+
 class Computer:
-    """All adding runs on one thread, which leads the engine's own."""
+    """A job's bundles are each added by one core. Any other job takes turns on a team of all cores."""
 
     def __init__(self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack) -> None:
         self.witness = Witness()
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
-        self._thread = stack.enter_context(ThreadPoolExecutor(1))
-        self._unpacker = stack.enter_context(ThreadPoolExecutor(1))
-        """It unpacks the next chunk meanwhile, or the engine's other cores would wait for that."""
-        self._sums: WeakKeyDictionary[Job[Pixels], Sums] = WeakKeyDictionary()
+        self._pool = stack.enter_context(ThreadPoolExecutor(cores))
+        self._team_turns = _Turns(self._pool)
+        self._pieces: WeakKeyDictionary[Job[Pixels], list[_Piece]] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
 
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         """Chunks are added in the order of these calls."""
-        job = chunk.job
-        if chunk.is_first:
-            self._sums.pop(job, None)
+        if chunk.is_first or chunk.job not in self._pieces:
+            own = [_Piece(rows, self._one_core(), _Turns(self._pool)) for rows in chunk.job.bundles]
+            self._pieces[chunk.job] = own or [_Piece(chunk.job.task.rows, self._threads, self._team_turns)]
+        pieces = self._pieces[chunk.job]
+        steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
+        job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) * pieces[0].threads.count / self._cores
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.scan.settings.updates(*work)
-        frames = self._unpacker.submit(unpack_bands, chunk.frames, range(len(job.band)), job.scan.settings)
-        elapsed_s = await self._run(lambda: self._add(chunk, frames, updates))
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
@@ -73,26 +108,25 @@ class Computer:
 
     def sectors(self, job: Job[Pixels], row: int) -> list[bytes]:
         """Those that are finished so far."""
-        return self._sums[job].sectors(row - job.task.start) if job.in_sectors and job.position else []
+        return Sums.sectors(*self._place(job, row)) if job.in_sectors and job.position else []
 
     def final_slice(self, job: Job[Pixels], row: int) -> Closed | None:
         """Any thread may call this, once the job is summed. None if the row needs another pass."""
-        self._sums[job].take_center(job.scan.settings.known_center)
-        return self._sums[job].close(row - job.task.start)
+        sums, index = self._place(job, row)
+        sums.take_center(job.scan.settings.known_center)
+        return sums.close(index)
 
     def estimate(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
-        return self._sums[job].estimate(row - job.task.start)
+        return Sums.estimate(*self._place(job, row))
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
-        return self._sums[job].flaws(row - job.task.start)
+        return Sums.flaws(*self._place(job, row))
 
     def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
         """Any thread may call this. It waits for a chunk that is being added to this sum, but for no other."""
         center, stand_ins = job.scan.settings.center, job.scan.stand_ins
-        return self._sums[job].preview(
-            row - job.task.start, stand_ins.center if center is None and stand_ins else center
-        )
+        return Sums.preview(*self._place(job, row), stand_ins.center if center is None and stand_ins else center)
 
     async def reserve(self, size_bytes: int) -> None:
         """Makes this much memory ready for sums, and half as much for buffers. Adding goes on meanwhile."""
@@ -103,27 +137,51 @@ class Computer:
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by. One measurement is noisy."""
         self._threads.memory.lend()
-        latest, before = await self._run(self._probe_samples_per_s), self.speed.samples_per_s
+        latest, before = await self._team_turns.submit(self._probe_samples_per_s), self.speed.samples_per_s
         self.speed = Speed(latest if before == math.inf else before + _MOST_WEIGHT * (latest - before), self._cap)
 
-    def _new_sum(self, job: Job[Pixels]) -> Sums:
-        slices = job.task.rows if job.scan.sweep else job.scan.whole_slices(job.task)
+    def _place(self, job: Job[Pixels], row: int) -> tuple[Sums, int]:
+        (piece,) = (piece for piece in self._pieces[job] if row in piece.rows)
+        assert piece.sums
+        return piece.sums, row - piece.rows.start
+
+    def _one_core(self) -> Threads:
+        threads = Threads(1)
+        threads.memory = self._threads.memory
+        return threads
+
+    def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
+        """One core unpacks what stays in its cache, as it goes. A team would wait for that, so it is done ahead."""
+        job, band = chunk.job, chunk.job.scan.band(_task_of(chunk.job, piece))
+        rows = range(band.start - job.band.start, band.stop - job.band.start)
+        unpack = partial(unpack_bands, rows=rows, settings=job.scan.settings)
+        if piece.threads.count > 1:
+            return self._pool.map(unpack, [chunk.frames])
+        step = max(LEAST_CHUNK_ANGLES, _CACHED_BYTES // (len(rows) * job.scan.settings.row_bytes))
+        return (unpack(chunk.frames[start : start + step]) for start in range(0, len(chunk.frames), step))
+
+    def _new_sum(self, job: Job[Pixels], piece: _Piece) -> Sums:
+        slices = piece.rows if job.scan.sweep else job.scan.whole_slices(_task_of(job, piece))
         exact = [row - job.task.start for row in job.exact_rows]
         settings = detector_of(job.settings, job.scan.origin)
-        sums = Sums(settings, slices, self._threads, job.scan.sweep, job.scan.centers_by_value, exact)
+        sums = Sums(settings, slices, piece.threads, job.scan.sweep, job.scan.centers_by_value, exact)
         if job.scan.settings.margin_rows:  # Its margins were planned into the memory that earlier sums have left.
             self._threads.memory.lend()
         return sums
 
-    def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:
+    def _add(self, chunk: ComputeChunk[Pixels], piece: _Piece, unpacked: Iterator[NDArray[np.generic]]) -> float:
         """Returns how long it took."""
-        with self.witness.busy_with(chunk.job.scan.work):
-            if chunk.job not in self._sums:
-                self._sums[chunk.job] = self._new_sum(chunk.job)
+        job = chunk.job
+        with self.witness.busy_with(job.scan.work):
+            piece.sums = piece.sums or self._new_sum(job, piece)
             began = time.monotonic()
-            self._sums[chunk.job].add(chunk.kind, frames.result())
-        if self._cap < math.inf:
-            list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
+            for frames in unpacked:
+                piece.sums.add(chunk.kind, frames)
+        if self._cap < math.inf and chunk.kind == "projections":
+            updates = job.scan.settings.updates(len(job.exact_rows or piece.rows), len(chunk.frames))
+            others = self._burners.map(_burn_until, [began + updates / self._cap] * (self._cores - 1))
+            _burn_until(began + updates / self._cap)
+            list(others)
         return time.monotonic() - began
 
     def _probe_samples_per_s(self) -> float:
@@ -146,8 +204,9 @@ class Computer:
 
         return frames.size / min(timings())
 
-    async def _run(self, work: Callable[[], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+def _task_of(job: Job[Pixels], piece: _Piece) -> Task:
+    return Task(job.task.scan_id, piece.rows.start, piece.rows.stop)
 
 
 def _burn_until(deadline: float) -> None:

@@ -30,7 +30,7 @@ _CHUNK_BYTES = 1 << 23
 """About so much is fetched and added at a time."""
 _CHUNKS_IN_STAGING = 8
 """About so many are held whether there is room or not, so those of a tall band have fewer frames."""
-_MOST_CHUNK_ANGLES = 512
+_USUAL_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 64, 512
 _LEAST_BANDS_A_STORE = 4
 """A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
 _LONGEST_STEP_S = 0.15
@@ -169,8 +169,13 @@ class Conveyor(Generic[Pixels]):
             if not job.position + job.computing and job.settings is not job.scan.settings:
                 job.choose_method()
             coming = job.order[(start := job.position + job.computing) : start + job.chunk_angles]
+            if job.bundles and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
+                continue
             if coming and coming[0][1] in job.staged and job.computable:
+                job.bundles = job.bundles if start else job.possible_bundles * self._has_a_bundle_for_each_core()
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
+                if not job.bundles:
+                    affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
                 kind, alike = next(itertools.groupby(coming[: max(1, affordable)], key=lambda frame: frame[0]))
                 ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
                 frames = [job.staged[position] for position in ready]
@@ -226,13 +231,15 @@ class Conveyor(Generic[Pixels]):
         Packing runs only a little ahead of sending, so that a row which becomes urgent has little in its way.
         """
         unsent = [self._place(each.job) for each in self.returns if not each.is_sending]
-        choices = list[tuple[tuple[bool, int, int], Job[Pixels], int]]()
+        closing = {(each.job, each.job.bundle_of(each.rows[0])) for each in self.returns if not each.slices}
+        choices = list[tuple[tuple[bool, int, bool, int], Job[Pixels], int]]()
         for job in (job for job in self.jobs.values() if job.summed):
             place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.slices
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
                 if row in awaited or (has_room and (row not in job.cutting or not self.returns)):
-                    choices.append(((row not in awaited, place, abs(2 * row - middle)), job, row))
+                    may_wait = job.in_sectors and (job, job.bundle_of(row)) in closing  # For its late corrections.
+                    choices.append(((row not in awaited, place, may_wait, abs(2 * row - middle)), job, row))
         if not choices:
             return None
         _, job, row = min(choices, key=lambda choice: choice[0])
@@ -314,6 +321,11 @@ class Conveyor(Generic[Pixels]):
     def searches(self, scan: KnownScan) -> bool:
         return self.scans.get(scan.id) is scan and scan.to_search and scan.all_rows not in self.given_up
 
+    def _has_a_bundle_for_each_core(self) -> bool:
+        """A cap on updates holds for the cores together, so it keeps them in a team."""
+        bundles = sum(len(job.possible_bundles) for job in self.jobs.values() if not job.summed)
+        return (cores := self._settings.cores or 1) == 1 or (bundles >= cores and not self._settings.gups)
+
     def _room_bytes(self) -> float:
         return self._settings.staging_mb * 1e6 - sum(
             (len(job.staged) + len(job.fetching)) * job.band_bytes for job in self.jobs.values()
@@ -362,7 +374,7 @@ class Conveyor(Generic[Pixels]):
     def _new_job(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
-        by_size = max(min(LEAST_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
+        by_size = max(min(_USUAL_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, by_size)
         inherited = [part for part in parts if part.row in task.rows]
         return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles, inherited)

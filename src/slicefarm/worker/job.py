@@ -10,6 +10,7 @@ from typing import Generic, TypeVar
 from msgspec.structs import replace
 
 from slicefarm.blobs.batches import slices_per_batch
+from slicefarm.engine.sectors.bundle import BUNDLE
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Part
@@ -22,6 +23,8 @@ Pixels = TypeVar("Pixels")
 LEAST_CHUNK_ANGLES, CHUNKS_AHEAD = 16, 3
 _LONGEST_CHUNK_WAIT_S = 1.0
 """A chunk is fetched though it is not full, once the detector has taken so long over it."""
+_CATCHING_UP = 12
+"""A busy worker may take so many times as long to make up for a wait."""
 _ROWS_A_LOT, _ROWS_A_JOIN = 8, 4
 """The rows of a lot send their sectors to the same stores. A batch of last parts waits for all its rows."""
 
@@ -63,6 +66,8 @@ class Job(Generic[Pixels]):
     """Rows that its sums have turned out not to give."""
     exact_rows: frozenset[int] = frozenset()
     """If there are any, it is summing only these, in the exact pass."""
+    bundles: Sequence[range] = ()
+    """If there are any, each of these runs of its rows is summed by itself, on one core."""
 
     def __post_init__(self) -> None:
         self.choose_method()
@@ -72,6 +77,15 @@ class Job(Generic[Pixels]):
         self.settings = self.scan.settings
         self.in_sectors = in_sectors(self.scan.settings) and not self.exact_rows
         self.order = self.scan.frame_order(self.in_sectors and not self.scan.sweep)
+
+    @property
+    def possible_bundles(self) -> list[range]:
+        """Margins would be computed again for each."""
+        rows = self.task.rows if self.in_sectors and not (self.scan.sweep or self.settings.margin_rows) else range(0)
+        return [rows[start : start + BUNDLE] for start in range(0, len(rows), BUNDLE)]
+
+    def bundle_of(self, row: int) -> int:
+        return (row - self.task.start) // BUNDLE
 
     def coming(self, count: int) -> list[int]:
         """The positions of the next frames to be added."""
@@ -162,7 +176,7 @@ class Job(Generic[Pixels]):
         """
         left_s = self.scan.left_s if self.projections or self.staged else min(self.scan.left_s, HEARTBEAT_S)
         waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
-        return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / 2)
+        return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / _CATCHING_UP)
 
     @property
     def is_behind(self) -> bool:

@@ -58,8 +58,6 @@ log = logging.getLogger(__name__)
 
 _FETCH_LANES = 3
 """For frames on the stores, and as many again for those in the archive."""
-_COMPUTE_LANES = 2
-"""One chunk waits behind the one being added, so the cores never wait for the event loop."""
 _SECTOR_LANES = 3
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
@@ -108,7 +106,7 @@ class _Worker:
         self._behind_link, self._rack = settings.zone == "nodes", settings.rack
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
-        settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
+        settings = replace(settings, cores=self._cores, staging_mb=self._memory.staging_bytes / 1e6)
         self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
         self._usage, self._news = Usage(), Bell()
         self._from_stores, self._from_archive, self._back = Path(), Path(), Path()
@@ -149,10 +147,16 @@ class _Worker:
             contained = partial(self._containing_errors, take)
             return Stage(lanes, next_step, contained, lambda step: on_threads or conveyor.holds(step.job))
 
+        def next_chunk() -> ComputeChunk[Pixels] | None:
+            """A step waits behind each that runs, so the cores never wait for the event loop."""
+            cores = sum(min(self._cores, len(chunk.job.bundles) or self._cores) for chunk in adding.running.values())
+            return conveyor.next_compute(self._computer.speed) if cores < 2 * self._cores else None
+
+        adding: Stage[Any] = of_jobs(2 * self._cores, next_chunk, self._add, on_threads=True)
         stages: list[Stage[Any]] = [
             of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic()), self._fetch),
             of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic(), from_archive=True), self._fetch),
-            of_jobs(_COMPUTE_LANES, lambda: conveyor.next_compute(self._computer.speed), self._add, on_threads=True),
+            adding,
             of_jobs(MOST_SENDS, conveyor.next_send, self._send),
             of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
             of_jobs(MOST_SENDS, lambda: conveyor.next_cut(self._cores), self._cut),

@@ -47,12 +47,13 @@ def test_a_plain_scan_has_the_bytes_of_reconstruct_in_any_order(farm):
     farm.check(scan)
 
 
-def test_an_ordinary_scan_is_summed_and_previewed_before_its_closing_flats_and_centre(farm):
+def test_an_ordinary_scan_is_summed_previewed_and_searched_before_its_closing_flats(farm):
     farm.open(scan := scan_of(**ORDINARY, center_guess=260.5))
     farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
     eventually(lambda: farm.total("updates") >= scan.updates)
     reply = eventually(lambda: farm.ask("GET", f"{scan_path(scan.name)}/previews/2"))
     assert np.corrcoef(np.load(io.BytesIO(reply.content)).ravel(), scan.reference[2].ravel())[0, 1] > 0.8
+    eventually(lambda: farm.status(scan)["center"])
     assert farm.status(scan)["final_slices"] == 0
     farm.send(scan, CLOSING)
     farm.check(scan)

@@ -3,6 +3,7 @@
 Complex numbers are pairs of real arrays here, because numpy fuses complex products on some CPUs and not on others.
 """
 
+import functools
 import math
 from itertools import count
 
@@ -14,6 +15,7 @@ Complex = tuple[np.ndarray, np.ndarray]
 _RADICES = (2, 3, 5)
 
 
+@functools.lru_cache(256)
 def fft_size(least: int) -> int:
     """The next size with no prime factor above 5."""
     return next(size for size in count(least) if pow(math.prod(_RADICES), size.bit_length(), size) == 0)

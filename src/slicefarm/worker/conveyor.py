@@ -319,7 +319,8 @@ class Conveyor(Generic[Pixels]):
         return scan
 
     def searches(self, scan: KnownScan) -> bool:
-        return self.scans.get(scan.id) is scan and scan.to_search and scan.all_rows not in self.given_up
+        is_due = scan.to_search and not scan.has_new_blanks
+        return self.scans.get(scan.id) is scan and is_due and scan.all_rows not in self.given_up
 
     def _has_a_bundle_for_each_core(self) -> bool:
         """A cap on updates holds for the cores together, so it keeps them in a team."""

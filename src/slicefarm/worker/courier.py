@@ -25,6 +25,7 @@ from slicefarm.worker.pairs import Pair, Pairs
 
 _MOST_BYTES = 1 << 22
 """A parcel takes no further row once it has so many."""
+_ENDING_S = 4.0
 _REST_S, _MOST_TRIES = 1.0, 3
 """After so many, a row whose stores are down begins again with others."""
 
@@ -84,7 +85,7 @@ class Courier:
         sendings = {job: self._sending(job) for job in jobs if job.in_sectors and not job.scan.sweep}
         for job, sending in sendings.items():
             under_way_bytes = sum(each.under_way_bytes for other, each in sendings.items() if other.scan is job.scan)
-            if under_way_bytes < job.scan.windows.early and sending.idle_at != job.position:
+            if under_way_bytes < _window_bytes(job) and sending.idle_at != job.position:
                 if parcel := self._fill(job, sending):
                     sending.under_way_bytes += parcel.size_bytes
                     job.cutting.update(parcel.sectors)
@@ -143,7 +144,7 @@ class Courier:
 
     def _fill(self, job: Job[Pixels], sending: _Sending) -> Parcel | None:
         """The rows furthest behind go first. None begins after the last frame, since pixels are fewer bytes."""
-        parcel, most_bytes = None, min(_MOST_BYTES, job.scan.windows.early / 2)
+        parcel, most_bytes = None, min(_MOST_BYTES, _window_bytes(job) / 3)
         free = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published
         for number in sorted(free, key=lambda number: (sending.rows[number].count, number)):
             row, sectors = sending.rows[number], self._sectors_of(job, number)
@@ -184,6 +185,11 @@ class Courier:
         job.cut_rows.discard(number)
         self._jobs[job].rows[number] = row = _Row()
         return row
+
+
+def _window_bytes(job: Job[Pixels]) -> float:
+    """Requests for the last frames queue behind what is under way."""
+    return job.scan.windows.early / (2 if job.scan.left_s < _ENDING_S else 1)
 
 
 def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:

@@ -172,11 +172,12 @@ class Job(Generic[Pixels]):
     def has_a_chunk(self, now_s: float) -> bool:
         """Towards the scan's end it waits ever less for a whole one, since what is left then is part of the tail.
 
-        It hardly waits for the first projections, which give the first preview.
+        It hardly waits for the first projections either, which give the first preview and set the cores going.
         """
-        left_s = self.scan.left_s if self.projections or self.staged else min(self.scan.left_s, HEARTBEAT_S)
+        to_an_end_s = min(self.scan.left_s, (self.position + len(self.staged)) / self.scan.settings.fps)
         waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
-        return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / _CATCHING_UP)
+        is_time = waited_s >= min(_LONGEST_CHUNK_WAIT_S, to_an_end_s / _CATCHING_UP)
+        return is_time or len(self.unfetched) >= self.fetch_angles
 
     @property
     def is_behind(self) -> bool:

@@ -26,7 +26,7 @@ class KnownScan:
             numbers = range(placing.first_projection, placing.first_projection + settings.angles)
             self.slots[-settings.angles :] = (slot("projections", number) for number in numbers)
         self.frames: dict[int, Record] = {}
-        self.declared, self._blanks, self._has_new_blanks = settings, set[int](), False
+        self.declared, self._blanks, self.has_new_blanks = settings, set[int](), False
         self.cursor = ("", 0)
         self.published: set[int] = set()
         self.awaited: set[int] = set()
@@ -72,13 +72,13 @@ class KnownScan:
         self.frames.update(frames)
         zeros = blank_digest((self.origin or self.settings).rows, self.settings.row_bytes)
         if blanks := {position for position, record in frames if record.digest == zeros} - self._blanks:
-            self._blanks, self._has_new_blanks = self._blanks | blanks, True
+            self._blanks, self.has_new_blanks = self._blanks | blanks, True
         is_whole = len(self.frames) == self.settings.frames
-        if not self._has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
+        if not self.has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
             return False
         before = self.settings
         self.settings = skipping_blanks(with_found_center(self.declared, before.center), self._blanks)
-        self._has_new_blanks = False
+        self.has_new_blanks = False
         return self.settings != before
 
     def owner_id(self, position: int) -> str:

@@ -34,6 +34,7 @@ _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S = 1.0
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
+_MOST_WINDOWS = 3
 _GATHERING_S = 1.5
 """A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
 
@@ -169,6 +170,8 @@ class Fleet:
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
+        self.usual_backlogs: dict[str, float] = {}
+        """By a live scan's id: the bytes that its median worker has to fetch."""
         self.meters = Meters(config)
         self.link_probe: LinkProbe | None = None
         self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
@@ -244,8 +247,14 @@ class Fleet:
         return hold_s - share * (hold_s - HEARTBEAT_S) / 3
 
     def windows_of(self, scan: Scan, worker: Worker | None = None) -> Windows:
-        """They do not bind a worker on the stores' side of the link."""
-        return Windows() if worker and not worker.report.behind_link else self.windows.get(scan.id, Windows())
+        """They do not bind a worker on the stores' side of the link. One that lags behind its team may fetch more."""
+        if worker and not worker.report.behind_link:
+            return Windows()
+        windows = self.windows.get(scan.id, Windows())
+        if not (worker and (usual_bytes := self.usual_backlogs.get(scan.id))):
+            return windows
+        lag = worker.report.waiting_bytes.get(scan.id, (0, 0))[0] / usual_bytes
+        return replace(windows, fetching=windows.fetching * min(max(1, lag), _MOST_WINDOWS))
 
     def leases_by_scan(self) -> defaultdict[str, list[tuple[Worker, Lease]]]:
         leases = defaultdict[str, list[tuple[Worker, Lease]]](list)

@@ -21,6 +21,8 @@ from slicefarm.model.segments import kind_and_number, outer_id
 _GATHER_REPAIRS_S = 0.5
 """A store that is cut off from the leader alone goes on taking frames."""
 
+_LAST_CHUNK_S = 0.12
+"""Workers hear of the frames so long before the end, and so have few to fetch after it."""
 _KEPT_REPORTS = 1000
 
 
@@ -60,8 +62,9 @@ class Frames:
             if isinstance(scan, Segment):
                 self._segments.changed(series, scan)
             self._volumes.frames_came(series, scan.unsaved.first_projection)
-        elif not scan.unsaved:
+        elif not (left := len(scan.unsaved)) or left <= scan.settings.fps * _LAST_CHUNK_S < left + len(new):
             self._leasing.wake_holders(scan)
+        if not series:
             self._leasing.grant_search(scan)
 
     def looked_for(self, scan: Scan, found: Mapping[str, Record], took_s: float, at: Iterable[Moment] = ()) -> None:

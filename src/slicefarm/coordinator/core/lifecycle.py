@@ -107,9 +107,9 @@ class Lifecycle:
         if scan.header.ended or scan.search or scan.declared.center is not None:
             return
         if isinstance(outcome, str):
-            self._fail(scan, outcome)
+            self._refuse(scan, outcome)
         elif objection := scan.objection_to(outcome):
-            self._fail(scan, objection)
+            self._refuse(scan, objection)
         else:
             self._catalog.record_search(scan, outcome)
             self._notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
@@ -140,6 +140,13 @@ class Lifecycle:
         self._catalog.delete(scan, at)
         self._restoring.scan_deleted(scan)
         self.release(scan)
+
+    def _refuse(self, scan: Scan, reason: str) -> None:
+        """One that lacks its closing flats takes those first, for a re-run."""
+        if 0 < len(scan.unsaved) <= scan.late_flats:
+            scan.failures.verdict = reason
+        else:
+            self._fail(scan, reason)
 
     def _fail(self, scan: Scan, reason: str) -> None:
         scan.header = replace(scan.header, reason=reason)

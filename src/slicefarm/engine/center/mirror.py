@@ -126,7 +126,9 @@ def _correlations(slopes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 
 
 def _totals(values: np.ndarray) -> np.ndarray:
-    return np.cumsum(np.insert(values, 0, 0, axis=-1), axis=-1)
+    totals = np.zeros((*values.shape[:-1], values.shape[-1] + 1), np.int64)
+    np.cumsum(values, axis=-1, out=totals[..., 1:])
+    return totals
 
 
 def _log(x: np.ndarray) -> np.ndarray:

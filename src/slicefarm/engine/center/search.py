@@ -28,10 +28,13 @@ from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_t
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
+from slicefarm.model.sectors import late_flats
 
 FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
 """More blocks are read only if too few rows of the first show anything."""
-READERS = 8
+FEW_BLOCKS, AGREEING = 5, 0.3
+"""So many of the first are enough, if each plainly shows the same centre, to within so many columns."""
+READERS = 3 * FEW_BLOCKS
 MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
@@ -95,16 +98,39 @@ def _search(
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * weigh)
     looks, widely = list[np.ndarray](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
     screened = sorted(probes(settings.angles, widely).union(*(choice.frames for choice in choices)))
-    read = functools.partial(_read_rows, settings, read_band, choices, screened, weighed)
+    frames = sorted({*screened, *weighed})
+    by_block, by_row = dict[int, dict[int, _Row]](), dict[int, tuple[Match | None, Match | None]]()
+
+    def read(blocks: list[int]) -> dict[int, _Row]:
+        """Only the reading is shared out. Threads that computed would mostly wait for the interpreter."""
+        while some := [block for block in blocks if block not in by_block][:FEW_BLOCKS]:
+            wanted = _exposures(settings) | {"projections": frames}
+            bands = {(kind, _rows_of(settings, block)): wanted[kind] for block in some for kind in wanted}
+            coming = {key: readers.submit(read_band, key[0], numbers, key[1]) for key, numbers in bands.items()}
+            for block in some:
+                own = _rows_of(settings, block)
+                stacks = {kind: coming.pop((kind, own)).result() for kind in wanted}
+                by_block[block] = _averaged_rows(settings, stacks, choices, screened, weighed, own)
+        return {row: own for block in blocks for row, own in by_block[block].items()}
+
+    def matches_of(row: int, own: _Row) -> tuple[Match | None, Match | None]:
+        """Of the views, and of what turns."""
+        if row not in by_row:
+            usual = match_of(own.facing, ROW_EVIDENCE)
+            by_row[row] = usual, own.facing.turning_match(*(usual.centers if usual else ()))
+        return by_row[row]
+
     with ThreadPoolExecutor(READERS) as readers:
+        if len(first) == FIRST_BLOCKS and most_directions == FEW_DIRECTIONS and not weigh:
+            few = read(some_first := _spread_over(first, FEW_BLOCKS))
+            first = some_first if _agree(settings, {row: matches_of(row, own) for row, own in few.items()}) else first
         for blocks in (first, more):
             if len(rows | by_mass) >= ENOUGH_ROWS:
                 break
-            new = {row: own for block in readers.map(read, blocks) for row, own in block.items()}
+            new = read(blocks)
             least = least_beam(own.beam for own in (seen | new).values())
             for row, own in ((row, own) for row, own in new.items() if own.beam >= least):
-                seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
-                of_turning = own.facing.turning_match(*(usual.centers if usual else ()))
+                seen[row], (usual, of_turning) = own, matches_of(row, own)
                 shift = shifts[row] = _shift(settings, row)
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
                     matches.update({row: match._replace(center=match.center - shift)} if match else {})
@@ -157,8 +183,9 @@ def _search(
 def _by_slices(settings: ScanSettings, read_band: ReadBand, search: CenterSearch) -> float | None:
     """Another centre, if that gives a plainly sharper slice of a row that agreed with the search's."""
     row = min(search.by_row, key=lambda row: (abs(search.by_row[row] - search.center), row))
-    rows = range(settings.rows)[row // BLOCK_ROWS * BLOCK_ROWS :][:BLOCK_ROWS]
-    field, frames = _field_of(settings, read_band, rows), _spread_over(range(settings.angles), MOST_PROJECTIONS)
+    rows = _rows_of(settings, row // BLOCK_ROWS)
+    stacks = {kind: read_band(kind, numbers, rows) for kind, numbers in _exposures(settings).items()}
+    field, frames = _field_of(settings, stacks, rows), _spread_over(range(settings.angles), MOST_PROJECTIONS)
     beams, own = field.beams(), row - rows.start
     near = [k for k in range(len(rows)) if k == own or (abs(k - own) <= 1 and beams[k] >= beams[own] / 2)]
     lines = []
@@ -176,10 +203,26 @@ def _shift(settings: ScanSettings, row: int) -> float:
     return (row - (settings.rows - 1) / 2) * sin / cos
 
 
-def _field_of(settings: ScanSettings, read_band: ReadBand, rows: range) -> FlatField:
+def _agree(settings: ScanSettings, rows: dict[int, tuple[Match | None, Match | None]]) -> bool:
+    matches = [(row, match) for row, both in rows.items() for match in both]
+    centers = [one.center - _shift(settings, row) for row, one in matches if one and not one.rivals]
+    return len(centers) == len(matches) and max(centers) - min(centers) <= AGREEING
+
+
+def _rows_of(settings: ScanSettings, block: int) -> range:
+    return range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
+
+
+def _exposures(settings: ScanSettings) -> dict[FrameKind, list[int]]:
+    """It does without the closing flats, and so can begin before them."""
+    counts = {"darks": settings.darks, "flats": settings.flats - late_flats(settings)}
+    return {kind: _spread_over(range(counts[kind]), most) for kind, most in MOST_EXPOSURES.items() if counts[kind]}
+
+
+def _field_of(settings: ScanSettings, stacks: dict[FrameKind, np.ndarray], rows: range) -> FlatField:
     references = no_references(len(rows), settings.columns)
     for kind in filter(settings.count, references):
-        references[kind].append(read_band(kind, _spread_over(range(settings.count(kind)), MOST_EXPOSURES[kind]), rows))
+        references[kind].append(stacks[kind])
     return flat_field(settings, *map(np.concatenate, references.values()))[0]
 
 
@@ -202,19 +245,18 @@ def view_choices(angles_deg: Sequence[float], directions: list[float], columns: 
     return [first, *(choice for choice in others if least_blur(choice, columns) <= columns / 16)]
 
 
-def _read_rows(
+def _averaged_rows(
     settings: ScanSettings,
-    read_band: ReadBand,
+    stacks: dict[FrameKind, np.ndarray],
     choices: list[Opposites],
     screened: list[int],
     weighed: list[int],
-    block: int,
+    rows: range,
 ) -> dict[int, _Row]:
     """By the middle row of each group."""
-    rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
     viewed, frames = sorted({frame for choice in choices for frame in choice.frames}), sorted({*screened, *weighed})
-    field = _field_of(settings, read_band, rows)
-    lines, spans, beams = field.logarithms(read_band("projections", frames, rows)), field.lit(), field.beams()
+    field = _field_of(settings, stacks, rows)
+    lines, spans, beams = field.logarithms(stacks["projections"]), field.lit(), field.beams()
     groups = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
         group = group[beams[group] >= SHADED * beams[group].max()]

@@ -41,7 +41,7 @@ def orders_for(
 
 
 def _searches(worker: Worker, scan: Scan) -> bool:
-    return worker.report.boot in scan.searchers and scan.settings.center is None
+    return worker.report.boot in scan.searchers and scan.settings.center is None and not scan.failures.verdict
 
 
 def _stand_ins(scan: Scan) -> StandIns | None:

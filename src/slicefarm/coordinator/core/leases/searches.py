@@ -7,8 +7,13 @@ _TIMEOUT_S = 3.0
 """Doubles with each searcher, since what holds up one may hold up all."""
 
 
+def can_be_searched(scan: Scan) -> bool:
+    """That needs no late flats."""
+    return not scan.unsaved or (len(scan.unsaved) <= scan.late_flats and scan.ready_angles == scan.settings.angles)
+
+
 def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:
-    if scan.unsaved or scan.settings.center is not None:
+    if scan.settings.center is not None or not can_be_searched(scan):
         return None
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
     asked_at_s = [at_s for boot, at_s in scan.searchers.items() if boot in able]

@@ -7,6 +7,7 @@ parts, and is shared by the scans in sectors and those that end soon enough to b
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -81,6 +82,9 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         return granted
 
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
+    fleet.usual_backlogs = {
+        scan.id: statistics.median_low(sizes) for scan in scans if scan.waits and (sizes := waiting[scan.id, 0])
+    }
     link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
     parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
     if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rates[1]:

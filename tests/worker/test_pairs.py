@@ -10,6 +10,7 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record
+from slicefarm.worker import pairs
 from slicefarm.worker.pairs import Pairs
 
 PART, PAIR = SimpleNamespace(name="layers.0.0", digest="0", blob=b""), ("a", "b")
@@ -35,6 +36,11 @@ class FakeStores:
     put_parts = join_parts
 
 
+@pytest.fixture(autouse=True)
+def _ten_times_as_quick(monkeypatch):
+    monkeypatch.setattr(pairs, "_RESTS_S", [rest_s / 10 for rest_s in pairs._RESTS_S])
+
+
 async def join(stores):
     return await Pairs(stores, Usage()).join("0a", [PART], PAIR, Priority.BULK)
 
@@ -43,16 +49,16 @@ async def join(stores):
     "trouble",
     [
         {"down": "ab"},
-        {"a": AWAY, "b": AWAY, "for_s": 2},
-        {"a": AWAY, "b": LACKING, "for_s": 2, "down": "a"},
-        {"a": AWAY, "b": AWAY, "for_s": 60, "down": "abc"},
+        {"a": AWAY, "b": AWAY, "for_s": 0.2},
+        {"a": AWAY, "b": LACKING, "for_s": 0.2, "down": "a"},
+        {"a": AWAY, "b": AWAY, "for_s": 1, "down": "abc"},
     ],
 )
 async def test_stores_that_restart_get_their_last_parts(trouble):
     assert await join(FakeStores(**trouble)) == [Record("0", PAIR)]
 
 
-@pytest.mark.parametrize(("problem", "most_s"), [(invalid("'b' is no peer."), 0.1), (LACKING, 0.1), (AWAY, 4)])
+@pytest.mark.parametrize(("problem", "most_s"), [(invalid("'b' is no peer."), 0.02), (LACKING, 0.02), (AWAY, 0.4)])
 async def test_a_slice_whose_last_part_is_refused_for_good_goes_whole(problem, most_s):
     began = time.monotonic()
     assert await join(FakeStores(a=problem, b=problem)) is None

@@ -104,7 +104,7 @@ def _search(
     def read(blocks: list[int]) -> dict[int, _Row]:
         """Only the reading is shared out. Threads that computed would mostly wait for the interpreter."""
         while some := [block for block in blocks if block not in by_block][:FEW_BLOCKS]:
-            wanted = _exposures(settings) | {"projections": frames}
+            wanted: dict[FrameKind, list[int]] = {**_exposures(settings), "projections": frames}
             bands = {(kind, _rows_of(settings, block)): wanted[kind] for block in some for kind in wanted}
             coming = {key: readers.submit(read_band, key[0], numbers, key[1]) for key, numbers in bands.items()}
             for block in some:

@@ -82,9 +82,7 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         return granted
 
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
-    fleet.usual_backlogs = {
-        scan.id: statistics.median_low(sizes) for scan in scans if scan.waits and (sizes := waiting[scan.id, 0])
-    }
+    fleet.usual_backlogs = {scan.id: statistics.median_low(waiting[scan.id, 0] or [0]) for scan in scans if scan.waits}
     link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
     parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
     if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rates[1]:

@@ -18,6 +18,7 @@ class Frame(NamedTuple):
     slot: str
     digest: str
     blob: Bytes
+    angle_deg: float | None = None
 
     @classmethod
     def of(cls, slot: str, pixels: Bytes, shape: RowShape) -> "Frame":

@@ -46,6 +46,7 @@ async def rerun(
         str | None, typer.Option(metavar="GROUP/NAME", help="Use that scan's flats and darks.")
     ] = None,
     incomplete: _Incomplete = False,
+    at_once: Annotated[bool, typer.Option("--at-once", help="With --incomplete: do not wait for it to stall.")] = False,
     as_json: Json = False,
 ) -> None:
     """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was."""
@@ -61,6 +62,7 @@ async def rerun(
         **recipe,
         row_range=chosen,
         incomplete=incomplete,
+        at_once=at_once,
         angles_deg=angles_deg,
         flats_from=flats_from,
         metadata=metadata,

@@ -50,6 +50,7 @@ from slicefarm.model.api import (
 from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.events import Event, Events
+from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot, volume_name
@@ -154,16 +155,25 @@ class AsyncClient:
         scan_name(scan.partition("/")[0], own_name)
         return await self._ask(ScanStatus, "PUT", f"{scan_path(scan)}/reruns/{quote(own_name)}", data=_json(changes))
 
-    async def put_frame(self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any]) -> None:
-        """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then."""
+    async def put_frame(
+        self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any], angle_deg: float | None = None
+    ) -> None:
+        """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then.
+
+        `angle_deg` is for the projections of a scan with `measured_angles`.
+        """
         settings, urls = (opened := self._opened(scan)).settings, opened.ingest_urls
         body = _frame_bytes(pixels, settings)
-        await self._ingest.put_pixels(urls, scan_path(scan), slot(kind, index), body, row_shape(settings))
+        await self._ingest.put_pixels(
+            urls, scan_path(scan), slot(kind, index), body, row_shape(settings), _angle(angle_deg)
+        )
 
-    async def put_bslz4_frame(self, scan: str, kind: FrameKind, index: int, chunk: bytes | memoryview) -> None:
+    async def put_bslz4_frame(
+        self, scan: str, kind: FrameKind, index: int, chunk: bytes | memoryview, angle_deg: float | None = None
+    ) -> None:
         """Like `put_frame`, for pixels that are packed as Dectris sends them, or as HDF5's bitshuffle filter does."""
         opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
-        body, headers = bytes(chunk), {"Content-Encoding": "bslz4"}
+        body, headers = bytes(chunk), {"Content-Encoding": "bslz4", **_angle(angle_deg)}
         await self._ingest.put(opened.ingest_urls, path, body, headers, opened.settings.frame_bytes)
 
     async def finish(self, scan: str, projections: int) -> ScanStatus:
@@ -506,6 +516,10 @@ def _plain(value: object) -> object:
     if isinstance(value, range):
         return list(value)
     raise invalid(f"A setting cannot be a {type(value).__name__}. Give numbers, text, lists, ranges or arrays.")
+
+
+def _angle(angle_deg: float | None) -> dict[str, str]:
+    return {} if angle_deg is None else {ANGLES_HEADER: repr(float(angle_deg))}
 
 
 def _frame_bytes(pixels: NDArray[Any], settings: ScanSettings) -> memoryview:

@@ -24,6 +24,7 @@ from slicefarm.blobs.sending import (
 from slicefarm.client.homes import IngestUrls
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
+from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.net.connections import Bytes
 from slicefarm.net.loops import wait_until_set
 from slicefarm.net.pool import KEEP_IDLE_S, Pool
@@ -66,13 +67,21 @@ class Ingest:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._last_put_at = self._wary_until = -math.inf
 
-    async def put_pixels(self, urls: Sequence[str], scan_path: str, slot: str, pixels: Bytes, shape: RowShape) -> None:
+    async def put_pixels(
+        self,
+        urls: Sequence[str],
+        scan_path: str,
+        slot: str,
+        pixels: Bytes,
+        shape: RowShape,
+        headers: Mapping[str, str] = {},
+    ) -> None:
         """They are packed here, so that fewer bytes are encrypted and sent, and the store only has to check them."""
         if len(pixels) <= _QUICKLY_PACKED_BYTES:
             frame = Frame.of(slot, pixels, shape)
         else:
             frame = await asyncio.to_thread(Frame.of, slot, pixels, shape)
-        headers = {"Content-Encoding": AS_STORED, DIGESTS_HEADER: frame.digest}
+        headers = {"Content-Encoding": AS_STORED, DIGESTS_HEADER: frame.digest, **headers}
         await self.put(urls, f"{scan_path}/{slot}", frame.blob, headers, len(pixels))
 
     async def put(
@@ -126,8 +135,8 @@ class Ingest:
         self._close_batch(key, batch)
         indexes, bodies, each = zip(*batch.bodies, strict=True)
         headers = {**each[0], SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
-        if DIGESTS_HEADER in headers:
-            headers[DIGESTS_HEADER] = ",".join(own[DIGESTS_HEADER] for own in each)
+        for name in {DIGESTS_HEADER, ANGLES_HEADER} & set[str]().union(*each):
+            headers[name] = ",".join(own.get(name, "") for own in each)
         try:
             await self._send(
                 urls, f"{key[0]}/{','.join(indexes)}", b"".join(bodies) if bodies[1:] else bodies[0], headers, is_large

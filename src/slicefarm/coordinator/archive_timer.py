@@ -15,7 +15,6 @@ from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
-from slicefarm.model.scan import slot
 
 log = logging.getLogger(__name__)
 
@@ -54,9 +53,9 @@ class ArchiveTimer:
     async def _rate(self, source: Scan) -> float:
         """All stores read at once, as for workers. Frames are drawn at random, so a cache counts for what it has."""
         settings, tier = source.declared, self._fleet.running_tier()
-        drawn = random.sample(range(settings.angles), min(settings.angles, _SAMPLED_FRAMES))
-        slots = (slot("projections", index) for index in drawn)
-        blobs = [blob_name(place, record.digest) for place in slots if (record := source.records.get(place))]
+        saved = [place for place in source.records if place.startswith("projections/")]
+        drawn = random.sample(saved, min(len(saved), _SAMPLED_FRAMES))
+        blobs = [blob_name(place, source.records[place].digest) for place in drawn]
         rows = min(settings.rows, _SAMPLED_ROWS)
         band = row_shape(settings), random.randint(0, settings.rows - rows), rows
         calls = (

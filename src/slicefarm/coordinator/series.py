@@ -71,6 +71,13 @@ class SeriesShell:
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:
         return [found for number in segments if (found := await self.segment(series, Kind.FRAMES, number))]
 
+    async def with_projections(self, scan: Scan) -> Scan:
+        """The scan, or the first segment of a series."""
+        if not isinstance(scan, Series):
+            return scan
+        tally = scan.course.projections
+        return await self.segment(scan, Kind.FRAMES, min([*tally.edges, *tally.partial], default=0)) or scan
+
     async def learn_gaps(self, scan: Scan) -> None:
         """The first of a series, if its status lists them."""
         if isinstance(scan, Series) and scan.header.phase != "active":

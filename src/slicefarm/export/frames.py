@@ -41,6 +41,8 @@ async def export_frames_async(
     recipe = await client.recipe(scan)
     if recipe.settings.is_series:
         raise invalid(f"{scan} is a series, whose frames cannot be exported as one scan. Read them with the client.")
+    if recipe.settings.measured_angles:
+        raise invalid(f"{scan} lacks some of its measured angles. Export the frames of an incomplete re-run of it.")
     origin = recipe.origin
     if origin and origin.asked.sweep:
         raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")

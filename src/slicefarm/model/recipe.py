@@ -153,6 +153,8 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     sweep: Sweep | None = None
     incomplete: bool = False
     """Allows doing without frames that never came or are lost."""
+    at_once: bool = False
+    """With `incomplete`: the sender knows that they will not come, so the scan need not have stalled."""
     deadline_s: float | None = None
     angles_deg: tuple[float, ...] | None = None
     """One for each of the original's projections, in place of its own."""
@@ -201,6 +203,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             row_range=row_range if sweep else row_range or self.row_range,
             sweep=sweep,
             incomplete=self.incomplete or later.incomplete,
+            at_once=self.at_once or later.at_once,
             deadline_s=self.deadline_s if later.deadline_s is None else later.deadline_s,
             angles_deg=self.angles_deg if later.angles_deg is None else later.angles_deg,
             flats_from=self.flats_from if later.flats_from is None else later.flats_from,

@@ -160,6 +160,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     """For a slice, its place among the scan's publications."""
     flaws: Flaws | None = None
     """For a slice. Once it is published, frames that other records of the scan name may be missing from `left_out`."""
+    angle_deg: float | None = None
+    """For a projection, if its scan has measured angles."""
 
     def counted_in(self, tally: FlawTally) -> "Record":
         """Without the frames that the tally knew of."""

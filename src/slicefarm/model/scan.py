@@ -84,6 +84,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """None becomes unset, and so is left out of answers. Clients of 0.8.0 refuse the field."""
     keep_blanks: bool | UnsetType = UNSET
     """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
+    measured_angles: bool | UnsetType = UNSET
+    """Each projection brings its angle, and the declared ones only serve for planning."""
 
     angle_start_deg: float | UnsetType = UNSET
     angle_step_deg: float | UnsetType = UNSET
@@ -99,6 +101,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def __post_init__(self) -> None:
         self._take_python_values()
+        force_setattr(self, "measured_angles", self.measured_angles or UNSET)
         force_setattr(self, "metadata", checked(self.metadata))
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)

@@ -27,6 +27,8 @@ SECTORS_FACTOR = 1.5
 
 def in_sectors(settings: ScanSettings) -> bool:
     """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
+    if settings.measured_angles:
+        return False  # Not until they have all come.
     if settings.columns // settings.bin < LEAST_COLUMNS or settings.tolerance < LEAST_TOLERANCE:
         return False
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:

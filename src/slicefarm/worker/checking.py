@@ -80,8 +80,10 @@ class Checker:
         self.rest_s = _LEAST_REST_S
 
     def staged(self, job: Job[Pixels], frames: Mapping[int, Pixels], now_s: float) -> None:
+        if job.scan.settings.measured_angles:
+            return  # Its frames stay staged until the angles are known.
         if job not in self._watches:
-            self._watches[job] = _Watch(job)
+            self._watches[job], frames = _Watch(job), {**job.staged, **frames}
         if (watch := self._watches[job]).whole:
             return
         watch.feed(frames)

@@ -111,6 +111,8 @@ class Job(Generic[Pixels]):
     @property
     def computable(self) -> bool:
         """Without a centre it can only be staged, unless it is summed in sectors."""
+        if self.scan.settings.measured_angles:
+            return False
         return self.scan.settings.center is not None or (self.in_sectors and not self.scan.sweep)
 
     @property

@@ -4,6 +4,7 @@ import functools
 import math
 
 from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.measured import as_measured
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Placing, StandIns, Windows
 from slicefarm.model.recipe import Origin, Sweep, detector_of
@@ -27,6 +28,8 @@ class KnownScan:
             self.slots[-settings.angles :] = (slot("projections", number) for number in numbers)
         self.frames: dict[int, Record] = {}
         self.declared, self._blanks, self.has_new_blanks = settings, set[int](), False
+        self.acquired = settings
+        """As declared, but with the measured angles once all have come."""
         self.cursor = ("", 0)
         self.published: set[int] = set()
         self.awaited: set[int] = set()
@@ -70,6 +73,8 @@ class KnownScan:
     def take_frames(self, frames: list[tuple[int, Record]]) -> bool:
         """Whether more frames of zeros are skipped now. That waits for the end of a run of them, to happen seldom."""
         self.frames.update(frames)
+        if self.acquired.measured_angles:
+            self._take_angles()
         zeros = blank_digest((self.origin or self.settings).rows, self.settings.row_bytes)
         if blanks := {position for position, record in frames if record.digest == zeros} - self._blanks:
             self._blanks, self.has_new_blanks = self._blanks | blanks, True
@@ -77,9 +82,15 @@ class KnownScan:
         if not self.has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
             return False
         before = self.settings
-        self.settings = skipping_blanks(with_found_center(self.declared, before.center), self._blanks)
+        self.settings = skipping_blanks(with_found_center(self.acquired, before.center), self._blanks)
         self.has_new_blanks = False
         return self.settings != before
+
+    def _take_angles(self) -> None:
+        positions = range(self.declared.position("projections", 0), self.declared.frames)
+        if len(self.frames) >= len(positions) and all(position in self.frames for position in positions):
+            self.acquired = as_measured(self.declared, map(self.frames.__getitem__, positions))
+            self.settings = skipping_blanks(with_found_center(self.acquired, self.settings.center), self._blanks)
 
     def owner_id(self, position: int) -> str:
         """Of the scan whose frame this is."""

@@ -81,7 +81,7 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
         farm.volumes.preview_requested(scan.series, scan)
 
     def is_ready(row: int) -> object:
-        return scan.published(row) or scan.header.phase != "active" or _fitting(term, scan, row, side, since_s)
+        return scan.published(row) or scan.header.ended or _fitting(term, scan, row, side, since_s)
 
     if (rows := [row for row in rows if not is_ready(row)]) and scan.can_be_sketched and not scan.previews.stand_ins:
         farm.previewing.stand_ins_found(scan, await _stand_ins(term, scan))
@@ -112,7 +112,7 @@ def _best(term: Term, scan: Scan, row: int, size: int | None) -> tuple[str, Reco
 
 
 def _why_none(term: Term, scan: Scan) -> str:
-    if scan.header.phase != "active":
+    if scan.header.ended:
         return f"the scan is {scan.state}"
     if scan.saved_projections < 2:
         return "the scan's projections have not begun to come"

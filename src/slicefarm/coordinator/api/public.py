@@ -106,7 +106,7 @@ async def _accept_rerun(
     for each in (sources := [source, lender] if lender else [source]):
         await term.look_for_frames(each)
     if source.header.in_archive and not term.farm.config.capacities:
-        await term.archive_timer.require_rate(source)
+        await term.archive_timer.require_rate(await term.series.with_projections(source))
     new = not await term.entry(name)
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.

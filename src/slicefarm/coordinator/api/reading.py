@@ -20,6 +20,7 @@ from slicefarm.coordinator.term import Term
 from slicefarm.model.api import FIRST_SLICE_HEADER, VOLUME_HEADER
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.model.records import Record, blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.server import parse, requested_scan
@@ -129,6 +130,8 @@ def redirect(
 ) -> web.Response:
     config, fleet, others = term.farm.config, term.farm.fleet, packed_with or {}
     scan_id, scan_name = scan.header.id, scan.name
+    if record.angle_deg is not None and packed_with is None:
+        headers = {**headers, ANGLES_HEADER: repr(record.angle_deg)}
     if isinstance(scan, Volume):
         (scan_id, place), scan_name = scan.stored_as(place), scan.home_name
         others = {scan.stored_as(other)[1]: record for other, record in others.items()}

@@ -97,9 +97,11 @@ class Catalog(CatalogView):
         self.restoring: dict[str, Scan] = {}
         """Stand-ins for ended scans whose lost slices are being recomputed, by id."""
         self.segments: dict[str, Scan] = {}
-        self.volumes: dict[str, Scan] = {}
+        self.volumes: dict[str, Volume] = {}
         """The active segments and the open volumes of all series, by id."""
-        self.leasable = ChainMap(self.volumes, self.restoring, self.open)
+        self.previewed: dict[str, Scan] = {}
+        """Stalled scans and volumes that a reader has lately asked a preview of, by id."""
+        self.leasable = ChainMap(self.volumes, self.restoring, self.open, self.previewed)  # type: ignore[arg-type]
         self.running = ChainMap(self.open, self.segments)
         """All that stores are adding blobs to."""
         self.errands: dict[str, str] = {
@@ -255,6 +257,7 @@ class Catalog(CatalogView):
         put, gone = self.indexes.change(entry.name, before, entry.header)
         put |= self._errand(entry.name, before) if before.is_series else {}
         self.segments.pop(scan_id, None)
+        self.previewed.pop(scan_id, None)
         self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything, ScanKeys(scan_id).spare], [entry]))
         self.open.pop(scan_id, None)
         self._idle.pop(scan_id, None)

@@ -34,6 +34,7 @@ class CatalogView:
     archive_identity: str | None
     open: Mapping[str, Scan]
     segments: Mapping[str, Scan]
+    previewed: Mapping[str, Scan]
     volumes: Mapping[str, Scan]
     errands: Mapping[str, str]
     restoring: Mapping[str, Scan]

@@ -274,7 +274,10 @@ class Farm:
     def store_orders(self, members: str = "") -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
-        order, drains = [scan.id for scan in scans], (frozenset(fleet.draining), frozenset(self.catalog.sealed))
+        order, drains = (
+            [*dict.fromkeys([*(scan.id for scan in scans), *map(outer_id, self.catalog.previewed)])],
+            (frozenset(fleet.draining), frozenset(self.catalog.sealed)),
+        )
         return StoreOrders(
             self._stores_to_avoid(),
             order,

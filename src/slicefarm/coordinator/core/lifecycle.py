@@ -74,6 +74,8 @@ class Lifecycle:
             self._segments.end_at(series, source.course.end or source.course.projections.stop)
         self._volumes.look_after(series)
         self._segments.rest(series, silence_s)
+        if self._losses.lost and all(volume.blocked for volume in series.open.values()):
+            series.failures.verdict = series.failures.verdict or self._losses.loss_to(series)
         if self._volumes.has_work(series) or self._complete_if_whole(series):
             return True
         if source and source.is_wound_up and series.id not in self._catalog.unsettled_reruns:

@@ -6,7 +6,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.notes import Topic
-from slicefarm.coordinator.core.previews import Allowance
+from slicefarm.coordinator.core.previews import KEPT_S, Allowance
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.work import Preview
 from slicefarm.model.messages.workers import StandIns
@@ -22,6 +22,10 @@ class Previewing:
 
     def time_passed(self, elapsed_s: float) -> None:
         self._allowance.time_passed(elapsed_s, self._fleet.meters.returning.rate, self._fleet.meters.link_flows()[1])
+        for scan in list(self._catalog.previewed.values()):
+            scan.time_passed(self._fleet.now_s)
+            if scan.header.phase != "stalled" or self._fleet.now_s - scan.previews.asked_s > 2 * KEPT_S:
+                del self._catalog.previewed[scan.id]
 
     def preview(self, scan: Scan, row: int, size: int, since_s: float) -> Preview | None:
         preview = scan.previews.latest(row, size, since_s)
@@ -29,6 +33,8 @@ class Previewing:
 
     def previews_requested(self, scan: Scan, rows: list[int], size: int) -> list[int]:
         """Returns the rows for which one may come soon. Those that nobody holds are spread over all workers."""
+        if rows and scan.header.phase == "stalled":
+            self._catalog.previewed[scan.id], scan.previews.asked_s = scan, self._fleet.now_s
         leases, coming = self._fleet.leases_by_scan()[scan.id] if rows else [], []
         helpers = (
             list(self._fleet.workers_in_use())

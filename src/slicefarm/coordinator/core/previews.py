@@ -44,6 +44,8 @@ class Previews:
         self._made: dict[int, tuple[Preview, float]] = {}
         """By row, with the time at which each arrived."""
         self._wanted: dict[int, _Wanted] = {}
+        self.asked_s = 0.0
+        """When one was last wanted while the scan was stalled."""
         self.stand_ins: StandIns | None = None
         """What earlier scans have to offer, once a reader has asked for a preview that may need it."""
 

@@ -10,13 +10,14 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
+from slicefarm.model.measured import as_measured
 from slicefarm.model.metadata import joined
 from slicefarm.model.old_formats import (
     undone_in_reruns,
 )
 from slicefarm.model.processing import QUANTITIES, given
 from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
-from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 
 
@@ -29,7 +30,7 @@ def plan_rerun(
     """
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
-    settings = as_chosen(source.declared, source.blanks)
+    settings = as_chosen(source.acquired, source.blanks)
     # A centre that was found with other angles or flats, or another tilt, is searched for again.
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
@@ -46,7 +47,7 @@ def plan_rerun(
     if asked.angles_deg is not None:
         if len(asked.angles_deg) != settings.angles:
             raise invalid(f"There are {len(asked.angles_deg):,} angles for the {settings.angles:,} projections.")
-        changes["angles_deg"] = asked.angles_deg
+        changes |= {"angles_deg": asked.angles_deg, "measured_angles": UNSET}
     if lender:
         settings, blanks = _with_references_of(lender, source, settings)
         missing = {kind: some for kind, some in missing.items() if kind == "projections"}
@@ -66,6 +67,9 @@ def plan_rerun(
             flats = {position for position in blanks if position < settings.position("projections", 0)}
             settings = skipping_blanks(requested, flats | (skipped & blanks), lone_too=True)
         settings = _without(settings, missing)
+    if settings.measured_angles and not settings.is_series:  # Its source lacks some of them.
+        left = sorted(set(range(source.declared.angles)).difference(missing.get("projections", ())))
+        settings = as_measured(settings, (source.records[slot("projections", index)] for index in left))
     if asked.deadline_s is not None:
         settings = replace(settings, deadline_s=asked.deadline_s)
     if sweep:
@@ -155,7 +159,7 @@ def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[
 
 def _require_lost_for_good(source: Scan, asked: Rerun) -> None:
     lack = f"{source.name!r} lacks {len(source.unsaved)} of its {source.settings.frames} frames"
-    if source.state == "acquiring":
+    if source.state == "acquiring" and not asked.at_once:
         raise Problem(409, "frames_missing", f"{lack}, and is still acquiring. Wait for them, or cancel it.")
     if not asked.incomplete:
         raise Problem(409, "frames_missing", f"{lack}. Send them, or ask for an incomplete re-run.")

@@ -34,6 +34,7 @@ class Scan(ScanRecords):
         records: Mapping[str, Record],
         origin: Origin | None = None,
     ) -> None:
+        self.failures = Failures()
         super().__init__(name, header, settings, records, origin)
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
@@ -53,7 +54,6 @@ class Scan(ScanRecords):
         self.publishers: dict[int, str] = {}
         """By row: the boot of the worker whose slice this leader published."""
         self.previews, self.parts = Previews(), Parts()
-        self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
         self.arrival = Arrival(settings.fps, len(self.unsaved))
 
@@ -98,6 +98,9 @@ class Scan(ScanRecords):
         overtaking = settings.frames - len(self.unsaved) - references - settings.fps * _DISORDER_S
         flats_last = (settings.flats_last and not late) or overtaking > 0
         return self.awaits_center or (flats_last and self.unsaved.first_position < references)
+
+    def _cannot_be_made(self, reason: str) -> None:
+        self.failures.verdict = None if self.header.ended else reason
 
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}

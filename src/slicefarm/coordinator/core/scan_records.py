@@ -13,6 +13,7 @@ from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.blanks import blank_digest
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
+from slicefarm.model.measured import as_measured
 from slicefarm.model.old_formats import (
     skipping_blanks_as,
 )
@@ -40,7 +41,8 @@ class ScanRecords:
         origin: Origin | None = None,
     ) -> None:
         self.name, self.header, self.origin = name, header, origin
-        self.declared = self._settings = settings
+        self.declared = self.acquired = self._settings = settings
+        """The second has the measured angles, once all have come."""
         self.blanks: set[int] = set()
         """The positions of its own frames of zeros."""
         self._skipping: tuple[int, str] | None = None
@@ -76,7 +78,7 @@ class ScanRecords:
     def settings(self) -> ScanSettings:
         """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
         if self.blanks and self._skipping != (len(self.blanks), self.header.engine):
-            centered = with_found_center(self.declared, self._settings.center)
+            centered = with_found_center(self.acquired, self._settings.center)
             self._settings = skipping_blanks_as(self.header.engine, centered, self.blanks)
             self._skipping = len(self.blanks), self.header.engine
         return self._settings
@@ -197,7 +199,8 @@ class ScanRecords:
 
     @property
     def awaits_center(self) -> bool:
-        return self.settings.center is None and not self.in_sectors
+        """Or its angles. No projection can be added until then."""
+        return (self.settings.center is None and not self.in_sectors) or bool(self.settings.measured_angles)
 
     @property
     def saved_projections(self) -> int:
@@ -217,12 +220,27 @@ class ScanRecords:
             ):
                 self.blanks.add(position)
             self.unsaved.strike(position)
+            if self.acquired.measured_angles and not known and len(self.records) >= self.acquired.angles:
+                self._take_angles()
             if not known and not self.unsaved:
                 self.inputs = self._inputs()
         elif not known:
             row = int(place.removeprefix("slices/"))
             self.unpublished.remove(row)
             self.publications.append(Publication(record.seq, row, record.digest))
+
+    def _take_angles(self) -> None:
+        """If all its projections have come."""
+        own, records = list(self.acquired.frame_slots())[-self.acquired.angles :], self.records
+        if self.acquired.measured_angles and all(map(records.__contains__, own)):
+            try:
+                self.acquired = as_measured(self.acquired, map(records.__getitem__, own))
+            except Problem as problem:
+                self._cannot_be_made(f"Its measured angles cannot be used: {problem} Re-run it with angles_deg.")
+            self._settings, self._skipping = with_found_center(self.acquired, self._settings.center), None
+
+    def _cannot_be_made(self, reason: str) -> None:
+        """`Scan` fails it."""
 
     def _inputs(self) -> str | None:
         return inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
@@ -239,7 +257,7 @@ class ScanRecords:
         self.use_found_center()
         for place, record in sorted(other.records.items(), key=lambda item: item[1].seq):
             if place not in self.records:
-                self.remember(place, replace(record, seq=len(self.publications) + 1) if record.seq else record)
+                self.remember(place, replace(record, seq=self.final_slices + 1) if record.seq else record)
         self.header = replace(self.header, contents={})
 
     def borrow_frames(self, source: Self, lender: Self | None = None) -> None:

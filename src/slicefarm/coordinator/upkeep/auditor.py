@@ -183,7 +183,7 @@ class Auditor:
             return True  # Deleted meanwhile.
         if not ended or not scan.agrees_with(ended):
             return False
-        if had_ended or not (scan.header.ended or ended.unpublished):
+        if had_ended or not (scan.header.ended or ended.unpublished or scan.header.is_series):
             if unarchived:
                 await self._scrubber.collect_from_stores(scan, sorted(unarchived))
                 return not unarchived.isdisjoint(await self._archived(scan.header) or ())

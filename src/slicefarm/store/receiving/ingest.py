@@ -17,6 +17,7 @@ from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
+from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
     decode_header,
 )
@@ -86,6 +87,7 @@ class Ingest:
             slots.append(settings.frame_slot(kind, index := parse(text, int, "The frame's index")))
         if len(slots) > 1 or "Content-Encoding" in request.headers:
             layout = Layout(settings, len(slots), request.headers)
+        angles = angles_in(request.headers.get(ANGLES_HEADER), settings, kind, len(slots))
         request.check_size(layout.most_bytes, layout.is_exact)
         age_s = time.time() - header.accepted_at if header.accepted_at else 0
         priority = timetable.priority(kind, index, time.monotonic(), age_s)
@@ -98,10 +100,12 @@ class Ingest:
             frames = await self._receive(request, turn, layout, slots)
             in_service.callback(frames.clear)
             digests = [frame.digest for frame in frames]
+            if angles[0] is not None:
+                frames = [frame._replace(angle_deg=angle) for frame, angle in zip(frames, angles, strict=True)]
             if request.transport.is_closing():  # Its sender gave up waiting, and sends it elsewhere.
                 raise ConnectionResetError
             if header.ended:
-                _compare(name, slots, digests, *await self._records(name, slots))
+                _compare(name, slots, digests, angles, *await self._records(name, slots))
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
@@ -111,7 +115,7 @@ class Ingest:
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
         if phase not in ("active", "stalled"):
             self._scans.pop(name, None)
-        _compare(name, slots, digests, records, phase)
+        _compare(name, slots, digests, angles, records, phase)
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return json_response(answer, 201 if saved.claim(slots) else 200)
 
@@ -210,11 +214,20 @@ class Ingest:
         return await self._read(name, slots)  # It was deleted or archived meanwhile, or has a new manifest.
 
 
-def _compare(name: str, slots: list[str], digests: list[str], records: Mapping[str, Record], phase: str) -> None:
-    for slot, digest in zip(slots, digests, strict=True):
+def _compare(
+    name: str,
+    slots: list[str],
+    digests: list[str],
+    angles: Sequence[float | None],
+    records: Mapping[str, Record],
+    phase: str,
+) -> None:
+    for slot, digest, angle_deg in zip(slots, digests, angles, strict=True):
         if slot not in records and phase != "cancelled":
             raise Problem(409, "finished", f"The series {name!r} has been finished, and ends before {slot}.")
         if slot not in records:
             raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
         if records[slot].digest != digest:
             raise Problem(409, "conflict", f"Other pixels are already saved as {slot} of {name!r}.")
+        if (saved_deg := records[slot].angle_deg) != angle_deg:
+            raise Problem(409, "conflict", f"{slot} of {name!r} is already saved, with the angle {saved_deg}.")

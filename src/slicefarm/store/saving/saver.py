@@ -92,7 +92,7 @@ class Saver:
         frames, batch.frames = batch.frames, []
         blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
         holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
-        records = {frame.slot: Record(frame.digest, holders) for frame in reversed(frames)}
+        records = {frame.slot: Record(frame.digest, holders, angle_deg=frame.angle_deg) for frame in reversed(frames)}
         for written in batch.on_written:
             written()
         return records

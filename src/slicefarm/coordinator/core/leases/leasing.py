@@ -134,7 +134,7 @@ class Leasing:
 
     def grant(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
-        scans += [volume for volume in self._catalog.volumes.values() if not volume.awaits_center]
+        scans += [volume for volume in self._catalog.volumes.values() if volume.has_center]
         for scan in (scan for scan in scans if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)

@@ -48,8 +48,8 @@ class Series(Scan):
         course: Course | None = None,
     ) -> None:
         super().__init__(name, replace(header, is_series=True), settings.first_volume, {}, origin)
-        self.declared = self.centered = settings
-        """The second has a centre that was searched for, once that is in the ledger."""
+        self.declared = self.acquired = self.centered = settings
+        """The last has a centre that was searched for, once that is in the ledger."""
         self._course = course or Course(
             Tally(SEGMENT_RECORDS, 0 if origin else settings.angles),
             Tally(volumes_a_segment(settings), settings.windowing.count),
@@ -137,6 +137,9 @@ class Series(Scan):
 
     def borrow_frames(self, source: Self, lender: Self | None = None) -> None:
         self.source, self.lender = source, lender
+
+    def _take_angles(self) -> None:
+        """Each volume takes its own."""
 
     def _inputs(self) -> str | None:
         return None

@@ -51,8 +51,9 @@ class Volume(Scan):
         return self._reads_archive
 
     @property
-    def awaits_center(self) -> bool:
-        return self.settings.center is None
+    def has_center(self) -> bool:
+        """Until then it is only searched and previewed."""
+        return self.settings.center is not None
 
     @property
     def home_id(self) -> str:
@@ -77,7 +78,8 @@ class Volume(Scan):
         if (header.phase, header.order, header.engine) != (phase, (its := self.series.header).order, its.engine):
             self.header = replace(header, phase=phase, order=its.order, engine=its.engine)
         if self.declared.center is None and settings.center is not None:
-            self.declared = self._settings = settings.volume(self.number)
+            self.declared = self.acquired = self._settings = settings.volume(self.number)
+            self._take_angles()
             self.search, self._skipping, self.feed_id = self.series.search, None, secrets.token_hex(8)
 
     def move_into(self, home: Segment) -> None:

@@ -61,7 +61,7 @@ class Volumes:
             is_passed = newest not in volume.projections and now_s - volume.silent_since_s > _PATIENCE_S
             is_quiet = series.source and series.source.header.phase != "active"
             is_cut_off = volume.number >= series.course.volumes.limit
-            waits = volume.unsaved or (volume.number and volume.awaits_center)
+            waits = volume.unsaved or (volume.number and not volume.has_center)
             if (waits and (is_passed or is_quiet)) or is_cut_off or series.failures.verdict:
                 self.close(series, volume)
         self.open_more(series)
@@ -122,12 +122,15 @@ class Volumes:
         volume = series.open[number] = series.volume(number, home)
         self._catalog.volumes[volume.id], volume.silent_since_s = volume, self._fleet.now_s
         self._feed(series, volume)
-        if self._may_lease() and not volume.awaits_center:
+        if self._may_lease() and volume.has_center:
             self._leasing.grant_standing(volume)
         return volume
 
     def preview_requested(self, series: Series, volume: Volume) -> None:
-        if series.header.phase == "active" and not series.failures.verdict and volume.unpublished:
+        if series.header.phase == "stalled" and volume.unpublished:
+            self._feed(series, volume)
+            volume.close()
+        elif series.header.phase == "active" and not series.failures.verdict and volume.unpublished:
             volume.silent_since_s = self._fleet.now_s
             is_crowded = sum(bool(each.unsaved) for each in series.open.values()) >= 2 * _MOST_GROWING
             if volume.number not in series.open and not is_crowded and len(series.open) <= _MOST_OPEN:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Header
@@ -117,6 +118,8 @@ class Losses:
 
     def loss_to(self, rerun: Scan) -> str | None:
         """Why it can never finish, if frames that it needs are lost. It waits for those that are only out of reach."""
+        if isinstance(rerun, Series):
+            return self._loss_to_volumes(rerun)
         if not rerun.origin or not any(source.name in self._lost_slots for source in rerun.sources):
             return None
         references = rerun.settings.position("projections", 0)
@@ -127,6 +130,15 @@ class Losses:
                     f"It needs {slot} of {owner.name!r}, which is lost. Put it back, or ask for an incomplete re-run."
                 )
         return None
+
+    def _loss_to_volumes(self, rerun: Series) -> str | None:
+        """It goes on for as long as it has another volume to make."""
+        losses = []
+        for volume in rerun.open.values() if rerun.origin else ():
+            lost = (slot.partition("/") for keeper in volume.keepers for slot in self._lost_slots.get(keeper.name, ()))
+            needed = (f"{kind}/{at}" for kind, _, at in lost if kind != "projections" or int(at) in volume.projections)
+            losses.append((slot := next(needed, None)) and f"Volume {volume.number} needs {slot}, which is lost.")
+        return losses[0] if losses and all(losses) else None
 
     def check_readable(self, name: str, slot: str) -> None:
         """It is still a 503, since the data may come back. Stores could only say that they lack it."""

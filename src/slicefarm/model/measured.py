@@ -1,0 +1,36 @@
+"""Angles that come with the projections. The coordinator and the workers take them in by this one rule."""
+
+from collections.abc import Iterable, Sequence
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.records import Record
+from slicefarm.model.scan import ScanSettings
+
+ANGLES_HEADER = "Slicefarm-Angles"
+_MOST_DEG, _MANY_TURNS_DEG = 1e11, 1e5
+
+
+def angles_in(header: str | None, settings: ScanSettings, kind: str, count: int) -> Sequence[float | None]:
+    """Of the frames of one request."""
+    if not (settings.measured_angles and kind == "projections"):
+        if header is not None and kind == "projections":
+            raise invalid(f"{ANGLES_HEADER} would be ignored, since the scan was declared without measured_angles.")
+        return [None] * count
+    try:
+        angles = list(map(float, (header or "").split(",")))
+    except ValueError:
+        angles = []
+    if len(angles) != count or not all(abs(angle) <= _MOST_DEG for angle in angles):
+        raise invalid(f"The scan has measured_angles, so {ANGLES_HEADER} must give {count}, in degrees.")
+    return angles
+
+
+def as_measured(planned: ScanSettings, projections: Iterable[Record]) -> ScanSettings:
+    """The scan that declares these angles. Its slices stay as wide as they were planned."""
+    angles = [record.angle_deg or 0.0 for record in projections]
+    turns_deg = 360 * (angles[0] // 360) if abs(angles[0]) > _MANY_TURNS_DEG else 0
+    measured = tuple(angle - turns_deg for angle in angles)
+    return replace(planned, angles_deg=measured, measured_angles=UNSET).as_wide_as(planned)

@@ -88,3 +88,16 @@ def test_a_scan_or_a_series_that_stalls_one_frame_short_keeps_its_previews(start
         path = f"{scan_path(name)}/previews/1"
         eventually(lambda path=path: farm.ask("GET", path).headers.get("Slicefarm-Projections") == "11")
         assert farm.status(each)["state"] == "stalled"
+
+
+def test_a_volume_that_cannot_be_made_holds_up_only_itself(farm):
+    series, angles = random_series(48, max_projections=48, measured_angles=True), rippled(48, 15)
+    angles[12:24], series.frames["projections"][24:36] = [180] * 12, 0  # The stage sticks, and then the beam is lost.
+    with Client.from_file(farm.file) as client:
+        send_measured(client, farm, series, angles, range(47))
+        farm.wait(volume(series, 1), "failed")
+        client.put_frame(series.name, "projections", 47, series.frames["projections"][47], angles[47])
+        with pytest.raises(Problem, match="Volume 1 cannot be made"):
+            client.wait(series.name)
+    assert farm.status(series)["final_volumes"] == 3
+    farm.check(declaring(volume(series, 3), angles[36:]))

@@ -80,9 +80,11 @@ class Lifecycle:
             return True
         if source and source.is_wound_up and series.id not in self._catalog.unsettled_reruns:
             lack = f"{series.volumes_left:,} of its volumes need frames that {source.name!r} never got."
-            series.failures.verdict = series.failures.verdict or lack
+            series.failures.verdict = series.failures.verdict or series.failures_told or lack
         elif source:
             self._tails.awaits_its_source(series)
+        elif not series.unsaved:
+            series.failures.verdict = series.failures.verdict or series.failures_told
         return False
 
     def _complete_if_whole(self, series: Series) -> bool:
@@ -97,6 +99,7 @@ class Lifecycle:
         if isinstance(scan, Volume) and isinstance(series := scan.series, Series) and scan.home:
             self._segments.changed(series, scan.home)
             if scan.header.ended:
+                series.failed_in_a_row = 0
                 self._volumes.close(series, scan)
                 self._changed.update([scan.id, series.latest_topic])
                 self._volumes.open_more(series)
@@ -151,6 +154,10 @@ class Lifecycle:
             self._fail(scan, reason)
 
     def _fail(self, scan: Scan, reason: str) -> None:
+        if scan.unsaved:  # Until then it takes frames, for a re-run.
+            scan.failures.verdict = reason
+            self._leasing.revoke(scan)
+            return
         scan.header = replace(scan.header, reason=reason)
         self._catalog.change_phase(scan, "failed")
         self._logbook.add("scan_failed", scan.name)

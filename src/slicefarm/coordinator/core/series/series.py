@@ -17,6 +17,7 @@ from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.recipe import Origin, Recipe
 from slicefarm.model.records import Header, Record
+from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.segments import SEGMENT_RECORDS, Kind, kind_and_number, volumes_a_segment
 
@@ -64,6 +65,10 @@ class Series(Scan):
         self.volumes: WeakValueDictionary[int, Volume] = WeakValueDictionary()
         """All that anybody holds."""
         self._recent = deque[Volume](maxlen=min(_MOST_RECENT, 2 + _RECENT_RECORDS // super().most_records))
+        self.failed: dict[int, str] = {}
+        """Why each of these volumes cannot be made. The next leader tries them again."""
+        self.failed_in_a_row = 0
+        """On workers, with no final volume between them."""
         self.look_from = 0
         """No earlier volume is ready to be opened."""
         self.has_ended_segments = False
@@ -122,6 +127,7 @@ class Series(Scan):
             self._recent.append(volume)
         if home and volume.home is not home:
             volume.move_into(home)
+        volume.failures.verdict = volume.failures.verdict or self.failed.get(number)
         volume.follow(self.centered)
         return volume
 
@@ -199,6 +205,19 @@ class Series(Scan):
         missing = {k: [i for i in range(self.settings.count(k)) if slot(k, i) in lacking] for k in FRAME_KINDS[:2]}
         missing["projections"] = list(itertools.islice(itertools.chain.from_iterable(gaps), _MOST_LISTED))
         return {kind: some for kind, some in missing.items() if some}
+
+    @property
+    def failures_told(self) -> str | None:
+        if not self.failed:
+            return None
+        first, reason = next(iter(self.failed.items()))
+        return f"Volume {first} cannot be made. {reason}" + f" Nor can {len(self.failed) - 1:,} more." * (
+            len(self.failed) > 1
+        )
+
+    def _told(self) -> tuple[Report, list[str]]:
+        (report, warnings), failures = super()._told(), self.failures_told
+        return report, [failures, *warnings] if failures and failures not in warnings else warnings
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
         volumes = self._course.volumes

@@ -74,7 +74,8 @@ class Volume(Scan):
             for each in self.publications:
                 place, stored = slot("slices", each.row), self.home.records[self.placing.slice_slot(each.row)]
                 self.remember(place, replace(self.records[place], holders=stored.holders))
-        header, phase = self.header, self.series.header.phase if self.unpublished else "complete"
+        header, phase = self.header, "failed" if self.failures.verdict else self.series.header.phase
+        phase = phase if self.unpublished else "complete"
         if (header.phase, header.order, header.engine) != (phase, (its := self.series.header).order, its.engine):
             self.header = replace(header, phase=phase, order=its.order, engine=its.engine)
         if self.declared.center is None and settings.center is not None:

@@ -21,6 +21,7 @@ from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.segments import Kind
 
 _OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS, _MOST_GROWING = 12, 192, 200_000, 4
+_MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
 _PATIENCE_S = 2.0
 """For a frame that later ones have overtaken."""
 
@@ -54,10 +55,11 @@ class Volumes:
         """On every tick."""
         now_s, newest = self._fleet.now_s, (series.source or series).course.projections.stop - 1
         for volume in list(series.open.values()):
-            volume.follow(series.centered)
             self._feed(series, volume)
+            volume.follow(series.centered)
             volume.time_passed(now_s)
-            series.failures.verdict = series.failures.verdict or volume.failures.verdict
+            if verdict := volume.failures.verdict:
+                self._give_up(series, volume, verdict)
             is_passed = newest not in volume.projections and now_s - volume.silent_since_s > _PATIENCE_S
             is_quiet = series.source and series.source.header.phase != "active"
             is_cut_off = volume.number >= series.course.volumes.limit
@@ -97,7 +99,7 @@ class Volumes:
             if (gap := saved.next_lacking(needed.start)) < needed.stop:
                 number = max(number + 1, windowing.first_from(saved.next_done(gap)))
                 number = limit if gap >= saved.limit else number
-            elif number in series.open:
+            elif number in series.open or number in series.failed:
                 number += 1
             elif self.open(series, number):
                 number, room = number + 1, room - 1
@@ -107,7 +109,7 @@ class Volumes:
         if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
             for number in windowing.volumes_with(saved.stop - 1)[:_MOST_GROWING]:
                 is_final = volumes.next_lacking(number, unseen_lack=False) != number
-                if number < limit and number not in series.open and not is_final:
+                if number < limit and number not in series.open and number not in series.failed and not is_final:
                     self.open(series, number)
 
     def open(self, series: Series, number: int) -> Volume | None:
@@ -122,15 +124,15 @@ class Volumes:
         volume = series.open[number] = series.volume(number, home)
         self._catalog.volumes[volume.id], volume.silent_since_s = volume, self._fleet.now_s
         self._feed(series, volume)
-        if self._may_lease() and volume.has_center:
+        if self._may_lease() and volume.has_center and not volume.failures.verdict:
             self._leasing.grant_standing(volume)
         return volume
 
     def preview_requested(self, series: Series, volume: Volume) -> None:
-        if series.header.phase == "stalled" and volume.unpublished:
+        if volume.header.phase == "stalled":
             self._feed(series, volume)
             volume.close()
-        elif series.header.phase == "active" and not series.failures.verdict and volume.unpublished:
+        elif volume.header.phase == "active" and not series.failures.verdict:
             volume.silent_since_s = self._fleet.now_s
             is_crowded = sum(bool(each.unsaved) for each in series.open.values()) >= 2 * _MOST_GROWING
             if volume.number not in series.open and not is_crowded and len(series.open) <= _MOST_OPEN:
@@ -148,9 +150,20 @@ class Volumes:
         for volume in list(series.volumes.values()):
             volume.follow(series.centered)
             if series.header.phase != "active":
-                self.close(series, volume)
-                self._changed.update([volume.id, *((volume.id, row) for row in volume.unpublished)])
+                self._end(series, volume)
         self.open_more(series)
+
+    def _give_up(self, series: Series, volume: Volume, verdict: str) -> None:
+        """The others go on, unless all seem to fail. Each may cost some workers their lives."""
+        series.failed[volume.number] = verdict
+        series.failed_in_a_row += not volume.settings.measured_angles  # Angles that are of no use reach no worker.
+        if series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW or len(series.failed) >= _MOST_FAILED:
+            series.failures.verdict = series.failures_told
+        self._end(series, volume)
+
+    def _end(self, series: Series, volume: Volume) -> None:
+        self.close(series, volume)
+        self._changed.update([volume.id, *((volume.id, row) for row in volume.unpublished)])
 
     def _keepers(self, series: Series, projections: range) -> list[Segment | None]:
         """The segments with any of these. None stands for one that is not in memory."""

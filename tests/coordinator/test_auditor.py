@@ -64,8 +64,9 @@ class StoresThatCannotDrop(Stores):
         self.blobs[store].update(batch.blobs)
 
     async def copy(self, store, request):
-        self.blobs[request.to].add(request.blob)
+        self.blobs[request.to].update(request.blobs)
         self.copied.set()
+        return len(request.blobs)
 
 
 async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():

@@ -40,9 +40,10 @@ class SmallDisks(SetsOfNames):
         self.held[store][request.scan_id].difference_update(request.blobs)
 
     async def copy(self, store, request):
-        if self.free_bytes(request.to) < size_of(request.blob):
+        if self.free_bytes(request.to) < sum(map(size_of, request.blobs)):
             raise Problem(503, TARGET_FAILED, "It is full.")
-        self.held[request.to][request.scan_id].add(request.blob)
+        self.held[request.to][request.scan_id].update(request.blobs)
+        return len(request.blobs)
 
     async def put_copy(self, store, scan_id, batch):
         self.held[store][scan_id].update(batch.blobs)

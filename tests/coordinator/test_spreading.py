@@ -10,7 +10,7 @@ from tests.coordinator.world import in_no_time, world_of
 
 @in_no_time
 async def test_what_a_lost_rack_had_is_made_again_in_two_others():
-    world = await world_of(stores=6, racks=3, repair_after_s=5)
+    world = await world_of(stores=6, racks=3, repair_after_s=5, ended_copies=2)
     await world.run_scans(5)
     world.stop("s0", "s3")
     await world.until(lambda: world.copies() == {2})
@@ -61,7 +61,7 @@ async def with_one_store_empty(fill, **fields):
 @pytest.mark.parametrize(("stores", "racks"), [(3, 0), (4, 2), (6, 3)])
 @in_no_time
 async def test_fills_even_out_with_no_copy_to_spare_and_no_moment_of_risk(stores, racks):
-    world = await with_one_store_empty(0.6, stores=stores, racks=racks)
+    world = await with_one_store_empty(0.6, stores=stores, racks=racks, ended_copies=2)
 
     def is_even():
         assert min(world.racks()) >= 2 and not world.farm.upkeep.repairs_pending

@@ -66,7 +66,8 @@ class SetsOfNames(Stores):
         self.blobs[store].clear()
 
     async def copy(self, store, request):
-        self.blobs[request.to].add(request.blob)
+        self.blobs[request.to].update(request.blobs)
+        return len(request.blobs)
 
     async def put_copy(self, store, scan_id, batch):
         self.blobs[store].update(batch.blobs)
@@ -300,22 +301,29 @@ async def test_archived_scans_are_unreachable_while_the_configuration_names_no_a
 
 
 @pytest.mark.parametrize(("code", "made", "shunned"), [(NO_COPY, 3, []), (TARGET_FAILED, 2, ["s1"]), ("other", 1, [])])
-async def test_a_copy_that_fails_holds_up_only_those_that_must_fail_too(code, made, shunned):
+async def test_a_copy_that_fails_holds_up_only_those_that_must_fail_too(monkeypatch, code, made, shunned):
     async def copy(store, request):
-        if request.blob == "bad":
+        if request.blobs == ["bad"]:
             raise Problem(503, code, "It failed.")
+        return 1
 
     (stores := SetsOfNames(config())).copy = copy
-    copies = [Copy("bad", "s0", "s1"), Copy("a", "s0", "s1"), Copy("b", "s0", "s2"), Copy("c", "s1", "s2")]
+    monkeypatch.setattr("slicefarm.coordinator.core.upkeep.pacing.STREAMS", 1)
+    copies = [
+        Copy("bad", "s0", "s1", size_bytes=1),
+        Copy("a", "s0", "s1"),
+        Copy("b", "s0", "s2"),
+        Copy("c", "s1", "s2"),
+    ]
     copier = Copier(stores, Stage().farm)
-    assert (await copier.take_a_round("5c", copies, streams=1), list(copier.shunned)) == (made, shunned)
+    assert (await copier.take_a_round("5c", copies), list(copier.shunned)) == (made, shunned)
 
 
 async def test_copies_that_share_a_slow_link_get_the_time_that_they_need(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.upkeep.copier._USUAL_S", 0.01)
-    (stores := SetsOfNames(config())).copy = lambda *_: asyncio.sleep(0.05)
+    (stores := SetsOfNames(config())).copy = lambda *_: asyncio.sleep(0.05, 1)
     copier = Copier(stores, Stage().farm)
-    assert any([await copier.take_a_round("5c", [Copy("a", "s0", "s1")], streams=1) for _ in range(6)])
+    assert any([await copier.take_a_round("5c", [Copy("a", "s0", "s1")]) for _ in range(6)])
 
 
 async def test_a_target_that_has_failed_is_chosen_last():
@@ -326,7 +334,8 @@ async def test_a_target_that_has_failed_is_chosen_last():
         tried.append(request.to)
         if request.to == "s1":
             raise Problem(503, TARGET_FAILED, "Read-only file system.")
-        stage.disks.blobs[request.to].add(request.blob)
+        stage.disks.blobs[request.to].update(request.blobs)
+        return len(request.blobs)
 
     stage.disks.copy = copy
     stage.disks.blobs["s1"].clear()

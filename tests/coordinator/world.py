@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from unittest.mock import patch
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, NO_COPY, TARGET_FAILED, ArchiveCheck, Listing, summary_of
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, TARGET_FAILED, ArchiveCheck, Listing, summary_of
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.coordinator.loading import Loader
@@ -39,7 +39,7 @@ def size_of(blob):
 class MemoryStores(Stores):
     def __init__(self, cluster):
         super().__init__(None, cluster, "tier")
-        self.held = {store: defaultdict(set) for store in self.members}
+        self.held = defaultdict(lambda: defaultdict(set), {store: defaultdict(set) for store in self.members})
         self.archive, self.manifests, self.tickets = defaultdict(set), {}, Counter()
         self.stopped, self.calls, self.copy_s = set(), Counter(), 0.01
         self.attended = defaultdict(lambda: dict([MemoryLedger.last_call]))
@@ -84,11 +84,11 @@ class MemoryStores(Stores):
         return [blob for blob in blobs if blob in self.held[store][scan_id]]
 
     async def copy(self, store, request):
-        await asyncio.sleep(self.copy_s)
+        await asyncio.sleep(self.copy_s * len(request.blobs))
         await self._reach(store, "copy")
-        if request.blob not in self.held[store][request.scan_id]:
-            raise Problem(503, NO_COPY, "It has none.")
-        self._take(request.to, request.scan_id, request.blob)
+        for blob in (blobs := self.held[store][request.scan_id].intersection(request.blobs)):
+            self._take(request.to, request.scan_id, blob)
+        return len(blobs)
 
     async def put_copy(self, store, scan_id, batch):
         await self._reach(store, "put_copy")
@@ -149,6 +149,7 @@ class World(Stage):
         self.ids, self.blobs, self.term, self._leading = {}, {}, None, None
         """By the scan's name. The second has all that was acknowledged or published, until the scan is deleted."""
         super().__init__(**fields)
+        self.disks.members = self.config.membership
 
     def stores_report(self):
         for store in sorted(self.disks.members.keys() - self.disks.stopped):

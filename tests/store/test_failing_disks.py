@@ -311,7 +311,7 @@ async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk,
     monkeypatch.setattr("slicefarm.store.serving.peers._READ_TIMEOUT_S", 0.01)
     answered = threading.Event()
     disk.read_whole = lambda *_, **__: answered.wait(10)
-    request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(CopyRequest("5c", NAME, "other"))))
+    request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(CopyRequest("5c", [NAME], "other"))))
     with pytest.raises(Problem, match="does not answer") as refusal:
         await PeerService(disk, None, None, None, None)._copy(request)
     answered.set()

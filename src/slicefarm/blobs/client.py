@@ -168,9 +168,9 @@ class Stores:
         """Those that it reads and finds sound, among as many of the first as it has time for."""
         return await self._call(store, "/verifications", ArchiveRequest(scan_id, blobs), list[str])
 
-    async def copy(self, store: str, request: CopyRequest) -> None:
+    async def copy(self, store: str, request: CopyRequest) -> int:
         """It gives up only on silence."""
-        await self._call(store, "/transfers", request, type(None), None)
+        return await self._call(store, "/transfers", request, int, None)
 
     async def rescue(self, store: str, request: RescueRequest) -> None:
         await self._call(store, "/rescues", request, type(None), None)

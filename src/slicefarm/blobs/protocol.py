@@ -126,10 +126,10 @@ NO_COPY, TARGET_FAILED = "no_copy", "target_failed"
 
 
 class CopyRequest(msgspec.Struct, frozen=True):
-    """If the source lacks the blob, or the target does not take it, the 503 has one of those two codes."""
+    """The answer counts those that the source had sound. If the target does not take them, the 503 has that code."""
 
     scan_id: ScanId
-    blob: BlobName
+    blobs: list[BlobName]
     to: str
 
 

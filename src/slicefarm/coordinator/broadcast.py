@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Container, Coroutine
+from collections.abc import Callable, Container, Coroutine, Iterable, Mapping
 from typing import Any, TypeVar
 
 from slicefarm.blobs.client import Stores
@@ -19,21 +19,27 @@ class Broadcast:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet, self._complaints = fleet, Complaints(log)
 
-    async def ask(self, task: str, ask: Callable[[str], Coroutine[Any, Any, T]]) -> tuple[dict[str, T], bool]:
-        """Asks every store that has not been given up on. Returns the answers, and whether all answered."""
-        asked, answers = [name for name, store in self._fleet.stores.items() if not store.lost], {}
+    async def ask(
+        self, task: str, ask: Callable[[str], Coroutine[Any, Any, T]], presumed: Mapping[str, T] = {}
+    ) -> tuple[dict[str, T], bool]:
+        """Of every store that has not been given up on. Returns the answers, and whether all answered."""
+        asked = [name for name, store in self._fleet.stores.items() if not store.lost]
+        answers = {store: presumed[store] for store in asked if store in presumed}
 
         async def ask_one(store: str) -> None:
             with self._complaints.noting(f"Store {store} did not {task}"):
                 answers[store] = await ask(store)
 
-        await asyncio.gather(*map(ask_one, asked))
+        await asyncio.gather(*(ask_one(store) for store in asked if store not in presumed))
         return answers, len(answers) == len(asked)
 
     async def list_scan(
-        self, stores: Stores, scan_id: str, but: Container[str] = ()
+        self, stores: Stores, scan_id: str, but: Container[str] = (), empty: Iterable[str] = ()
     ) -> tuple[dict[str, Listing], set[str]]:
-        """The listings, and the stores that did not answer. One that cannot read the scan's folder is in neither."""
+        """The listings, and the stores that did not answer. One that cannot read the scan's folder is in neither.
+
+        Those that are taken to be `empty` are not asked.
+        """
         silent = set[str]()
 
         async def listing(store: str) -> Listing | None:
@@ -44,5 +50,6 @@ class Broadcast:
                     silent.add(store)
                 raise
 
-        answers, _ = await self.ask("list a scan", listing)
+        presumed: dict[str, Listing | None] = dict.fromkeys(empty, Listing(set(), set(), ""))
+        answers, _ = await self.ask("list a scan", listing, presumed)
         return {store: answer for store, answer in answers.items() if answer}, silent

@@ -7,6 +7,7 @@ and before its first audit, which usually just names it. If the stores do not ta
 """
 
 import asyncio
+import contextlib
 import contextvars
 import logging
 import secrets
@@ -169,8 +170,15 @@ class ManifestWriter:
         staying = [store for store in self._term.running_tier() if store not in self._farm.catalog.draining]
         able = [store for store in staying if not self._hedger.suspects(store)]
         candidates, self._domain_of = self._hedger.best_first(staying), failure_domains(self._farm.fleet.members, able)
+        members, others = self._farm.fleet.members, self._farm.fleet.unlikely_to_hold(scan.id)
+        candidates.sort(key=lambda store: (self._hedger.suspects(store), store in others))
         async with asyncio.timeout(within_s):
             holders = await self._hedger.ask(candidates, write, len(batch.body), need=2)
+        if members.copies(ended=True) == 3 and not within_s:
+            with contextlib.suppress(Problem):  # An audit sees to it.
+                elsewhere = [store for store in candidates if members.machines([store, *holders]) == 3]
+                holders |= await self._hedger.ask(elsewhere, write, len(batch.body))
+        self._farm.fleet.note_writes(scan.id, holders)
         return Written(Record(digest, tuple(holders)), records, described)
 
     async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:

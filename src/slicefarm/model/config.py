@@ -156,6 +156,8 @@ class ClusterConfig(
     stall_after_s: Positive = 15.0
     repair_after_s: Positive = 600.0
     """How long a store may be silent before its copies of ended scans are made again. Running scans do not wait."""
+    ended_copies: Literal[2, 3] | None = None
+    """Of a scan that has ended. By default three if the tier has six machines or more, and otherwise two."""
     archive_dir: Text | None = None
     """A folder on the facility's file system that every store of the tier has mounted."""
     archive_after_s: Positive | None = None
@@ -194,7 +196,7 @@ class ClusterConfig(
 
     @functools.cached_property
     def membership(self) -> Membership:
-        return Membership(self.stores, self.coordinators, self.ledgers)
+        return Membership(self.stores, self.coordinators, self.ledgers, self.ended_copies)
 
     @property
     def nodes(self) -> list[Node]:

@@ -12,12 +12,18 @@ if TYPE_CHECKING:
     from slicefarm.model.changes import Changes
     from slicefarm.model.config import LedgerNode, Node, Placement, StoreNode
 
+_MACHINES_FOR_THREE_COPIES = 6
+
 
 class Membership(Mapping[str, "StoreNode"]):
     """The stores by name. One that has left can still be looked up, for the sake of work that began before."""
 
     def __init__(
-        self, stores: Iterable["StoreNode"], coordinators: Iterable["Node"] = (), ledgers: Iterable["LedgerNode"] = ()
+        self,
+        stores: Iterable["StoreNode"],
+        coordinators: Iterable["Node"] = (),
+        ledgers: Iterable["LedgerNode"] = (),
+        ended_copies: int | None = None,
     ) -> None:
         self._stores = {store.name: store for store in stores}
         self.coordinators, self.ledgers, self._ever = list(coordinators), list(ledgers), self._stores
@@ -25,6 +31,7 @@ class Membership(Mapping[str, "StoreNode"]):
         self.changes: Changes | None = None
         self.digest, self.relays = "", dict[str, str]()
         """Of those changes, and of the nodes that joined by them."""
+        self._ended_copies = ended_copies
         self._watchers: list[Callable[[], object]] = []
 
     def change(self, changes: "Changes | None") -> None:
@@ -77,6 +84,11 @@ class Membership(Mapping[str, "StoreNode"]):
     def machines(self, names: Iterable[str]) -> int:
         """How many these are on. A record may name a store that has left, which does not count."""
         return len({self.machine_of(name) for name in names if name in self._stores})
+
+    def copies(self, ended: bool) -> int:
+        """How many a scan should have of each frame and slice."""
+        machines = self.machines(self.in_zone("tier")) if ended else 0
+        return max(2, min(machines, self._ended_copies or 2 + (machines >= _MACHINES_FOR_THREE_COPIES)))
 
     def rack_of(self, name: str) -> str:
         """Where no racks are named, each machine is one."""

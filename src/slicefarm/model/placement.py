@@ -33,17 +33,17 @@ def place(
 ) -> list[str]:
     """The best stores for so many copies, `beside` those that have one. It returns fewer if no others will do.
 
-    No two copies share a machine, and none goes where there is no room. Each goes to the rack that has the fewest.
+    No two copies share a machine, and none goes where there is no room. They span two racks if they can.
     """
     holders, chosen = list(beside), list[str]()
     left = [offer for offer in offers if offer.room_bytes >= size_bytes]
 
-    def rank(offer: Offer) -> tuple[tuple[float, ...], int, float, float]:
+    def rank(offer: Offer) -> tuple[tuple[float, ...], bool, float, float]:
         share = (offer.load + 1) / max(1, offer.room_bytes)
-        return offer.faults, racks.count(members.rack_of(offer.store)), offer.cost, share
+        return offer.faults, racks == {members.rack_of(offer.store)}, offer.cost, share
 
     while len(chosen) < copies:
-        machines, racks = {*map(members.machine_of, holders + chosen)}, [*map(members.rack_of, holders + chosen)]
+        machines, racks = {*map(members.machine_of, holders + chosen)}, {*map(members.rack_of, holders + chosen)}
         if not (left := [offer for offer in left if members.machine_of(offer.store) not in machines]):
             break
         chosen.append(min(left, key=rank).store)

@@ -22,6 +22,7 @@ from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Windows, WorkerReport
 from slicefarm.model.placement import room_for_pairs
+from slicefarm.model.segments import outer_id
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -118,6 +119,8 @@ class Store:
     """What it held before the last one says nothing of now."""
     under_way_bytes: float = 0
     """Averaged over about `_CROWDING_S`."""
+    queued_at_s: float = -math.inf
+    """When frames or slices last had to wait there for a tenth of the time."""
     _incoming_bytes: float = 0
     _unreported_bytes: tuple[float, float] = (0, 0)
     """Of the copies that ended before its latest report came, and since. That one may have been made before them."""
@@ -128,6 +131,8 @@ class Store:
         return max(0, self.report.free_bytes - self._incoming_bytes - sum(self._unreported_bytes)) if self.report else 0
 
     def reported(self, report: StoreReport, now_s: float) -> None:
+        if self.report and report.held_back_s - self.report.held_back_s > max(HEARTBEAT_S, now_s - self.heard_s) / 10:
+            self.queued_at_s = now_s
         self.report, self.heard_s, self.silent_before_s, self.lost = report, now_s, 0, False
         self._unreported_bytes = self._unreported_bytes[1], 0
 
@@ -164,6 +169,8 @@ class Fleet:
         self.stores = _Stores(self.members)
         self.homes: dict[str, list[str]] = {}
         """By running scan or series. `Placing` keeps this. A scan with none uses all stores."""
+        self.written_to: dict[str, set[str]] = {}
+        """For the latest of those with homes, the stores that are known to have got any of it."""
         self.stores_down: list[str] = []
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
@@ -183,6 +190,14 @@ class Fleet:
             del self.stores[name]
         for name, node in self.members.items():
             self.stores.setdefault(name, Store(node, lost=self.now_s > 0)).node = node
+
+    def note_writes(self, scan_id: str, stores: Iterable[str]) -> None:
+        self.written_to.get(outer_id(scan_id), set()).update(stores)
+
+    def unlikely_to_hold(self, scan_id: str) -> set[str]:
+        """Routine audits spare these their questions. Surveys ask all stores, and repairs do."""
+        likely = self.written_to.get(outer_id(scan_id))
+        return self.stores.keys() - likely - self.draining if likely else set()
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         report = replace(report, speed=self.meters.speed_of(report))
@@ -207,6 +222,8 @@ class Fleet:
             self.meters.store_reported(None if store.lost else before, report)
         if not (before and self.is_up(report.name)):
             store.up_since_s = self.now_s
+        for scan_id in report.to_tidy:
+            self.note_writes(scan_id, [report.name])
         returned = store.lost or not before
         store.reported(report, self.now_s)
         return returned

@@ -26,14 +26,14 @@ from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
 from slicefarm.coordinator.core.upkeep.layouts import layout_of
-from slicefarm.coordinator.core.upkeep.repair import Repairs, plan_repairs, spare_manifest
+from slicefarm.coordinator.core.upkeep.repair import Repairs, holders_lacking, holders_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
+from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -98,7 +98,7 @@ class Auditor:
         plan = plan_repairs(records, listings, targets, True, draining)
         held = set[str]().union(*(listing.sound | listing.damaged for listing in listings.values()))
         copies = plan.copies or self._hand_over(header.id, held, listings, targets)
-        await self._copier.take_a_round(header.id, copies, streams=len(listings))
+        await self._copier.take_a_round(header.id, copies)
         return None
 
     def _hand_over(self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], to: Targets) -> list[Copy]:
@@ -115,7 +115,7 @@ class Auditor:
         held = set[str]().union(*(listing.sound | listing.damaged for listing in leaving))
         targets = self._targets()
         copies = self._hand_over(header.id, held, listings, targets)
-        await self._copier.take_a_round(header.id, copies, streams=len(listings))
+        await self._copier.take_a_round(header.id, copies)
 
     async def _archived(self, header: Header) -> set[str] | None:
         return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()
@@ -142,11 +142,8 @@ class Auditor:
             return True
         return False
 
-    async def _unproven(
-        self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], repairs: Repairs
-    ) -> set[str]:
+    async def _unproven(self, scan_id: str, staying: Mapping[str, set[str]]) -> set[str]:
         """A listing knows only of damage that was noticed. So the copies that stay are read first."""
-        staying = {s: (listed.sound & blobs).difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
         sound = await self._read(scan_id, {store: sorted(held) for store, held in staying.items()})
         return set[str]().union(*(held.difference(sound.get(store, ())) for store, held in staying.items()))
 
@@ -194,13 +191,22 @@ class Auditor:
         self._term.act()
         return True
 
+    async def _list(self, scan_id: str, records: Mapping[str, Record]) -> tuple[dict[str, Listing], set[str]]:
+        """All stores are asked for a repair, and before anything is missed."""
+        self._farm.fleet.note_writes(scan_id, holders_of(records))
+        if (empty := self._farm.fleet.unlikely_to_hold(scan_id)) and not self._farm.audits.awaits_repair(scan_id):
+            listings, silent = await self._broadcast.list_scan(self._stores, scan_id, empty=empty)
+            if not await asyncio.to_thread(holders_lacking, records, listings):
+                return listings, silent
+        return await self._broadcast.list_scan(self._stores, scan_id)
+
     async def _audit(self, scan: Scan, found: _Found) -> Outcome:
         began = scan.header
         if began.ended and not scan.compacted:
             await self._manifests.require_first(scan)
         await self._term.look_for_frames(scan)
         records = scan.blobs
-        listings, silent = await self._broadcast.list_scan(self._stores, scan.id)
+        listings, silent = await self._list(scan.id, records)
         is_named = MANIFEST_SLOT in records
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
@@ -219,7 +225,7 @@ class Auditor:
         absent = {blob_name(slot, records[slot].digest) for slot in (*repairs.lost, *repairs.unreachable)}
         if await self._were_sound_after_all(scan, absent, listings):
             return Outcome(again_in_s=0, at_risk=None)
-        repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records), listings, repairs))
+        repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records, listings)))
         repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings), listings, targets)
         lost, unreachable, unfound = (
             [slot for slot in slots if slot != MANIFEST_SLOT]
@@ -265,11 +271,14 @@ class Auditor:
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()
         all_dropped = await self._copier.drop(scan.id, repairs.drops, listings) and not repairs.unproven
-        gives_way = balancing and self._farm.catalog.open and not repairs.at_risk
-        copied = await self._copier.take_a_round(scan.id, repairs.copies, streams=1 if gives_way else len(listings))
+        copied = await self._copier.take_a_round(scan.id, repairs.copies)
 
         (findings := self._farm.findings).lacks_no_copy(scan.name)
-        for names, holds in ((findings.without_room, repairs.lacks_room), (findings.in_one_rack, repairs.in_one_rack)):
+        for names, holds in (
+            (findings.without_room, repairs.lacks_room),
+            (findings.in_one_rack, repairs.in_one_rack),
+            (findings.only_twice, repairs.only_twice),
+        ):
             if holds and not copied:
                 names.add(scan.name)
         if repairs.short:

@@ -23,6 +23,8 @@ from slicefarm.net.loops import Bell, run_together
 log = logging.getLogger(__name__)
 
 _AUDITS_AT_ONCE, _TINY_AUDITS_AT_ONCE, _IN_ARCHIVE_AT_ONCE = 4, 64, 2
+_STORES_FOR_AN_AUDIT = 3
+"""A scan lies on few stores, so a larger cluster is repaired by more audits at once."""
 _RETRY_AN_ERROR_S = 10.0
 
 _Work = Callable[[str, Header], Awaitable[Outcome]]
@@ -57,7 +59,9 @@ class Caretaker:
         async with asyncio.TaskGroup() as turns:
             while True:
                 for lane, (begin, work, at_once) in enumerate(lanes):
-                    while busy[lane] < at_once and (scan_id := begin(fleet.now_s)):
+                    while busy[lane] < max(at_once, (lane == 0) * len(fleet.stores) // _STORES_FOR_AN_AUDIT) and (
+                        scan_id := begin(fleet.now_s)
+                    ):
                         busy[lane] += 1
                         turns.create_task(take(lane, scan_id, work))
                 await ended.wait(IDLE_S)
@@ -81,7 +85,8 @@ class Caretaker:
         farm = self._farm
         if header.on_stores:
             may_move = farm.fleet.draining & farm.fleet.stores.keys() or farm.balancing.is_moving(header.id)
-            if header.ended and not may_move and await self.surveyor.is_whole(name, header):
+            empty = () if farm.audits.awaits_repair(header.id) else farm.fleet.unlikely_to_hold(header.id)
+            if header.ended and not may_move and await self.surveyor.is_whole(name, header, empty):
                 farm.findings.lacks_no_copy(name)
                 return Outcome()
             return await self.auditor.audit(name)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
 from slicefarm.blobs.client import Stores
@@ -17,13 +18,15 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.core.upkeep.pacing import STREAMS, batches_of, rest_s, streams_at
 from slicefarm.coordinator.core.upkeep.targets import Copy
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
 
-_COPIES_A_ROUND = 512
+_ROUND_S, _SHORT_ROUND_S = 5.0, 1.0
 _SHUN_TARGET_S = 60.0
 _USUAL_S, _USUAL_BYTES_PER_S = 5.0, 2e6
 _PATIENCE_FACTOR, _MOST_PATIENCE, _PATIENCE_KEPT = 4, 256, 0.9
@@ -34,6 +37,7 @@ class Copier:
         self._stores, self._farm, self._complaints = stores, farm, Complaints(log)
         self._broadcast = Broadcast(farm.fleet)
         self._failed_at: dict[str, float] = {}
+        self._under_way, self._ended = Counter[str](), Bell()
         self._patience = 1.0
         """How many times its usual time a copy gets. Those that share a slow link would all be cut off together."""
 
@@ -42,26 +46,37 @@ class Copier:
         """The targets that have failed lately, and when."""
         return {store: at for store, at in self._failed_at.items() if time.monotonic() - at < _SHUN_TARGET_S}
 
-    async def take_a_round(self, scan_id: str, copies: list[Copy], streams: int) -> int:
-        """Returns how many were made."""
-        waiting, copied, bad_sources, bad_targets = iter(copies[:_COPIES_A_ROUND]), 0, set[str](), set[str]()
+    async def take_a_round(self, scan_id: str, copies: list[Copy]) -> int:
+        """Returns how many were made. It ends in time for other scans to have their turns."""
+        began, copied, bad_sources, bad_targets = time.monotonic(), 0, set[str](), set[str]()
+        routes = defaultdict[tuple[str, str], deque[list[Copy]]](deque)
+        for batch in batches_of(copies):
+            routes[batch[0].source, batch[0].target].append(batch)
 
-        async def stream() -> None:
+        def is_over(source: str, target: str) -> bool:
+            round_s = _SHORT_ROUND_S if self._farm.audits.has_repairs_waiting else _ROUND_S
+            return source in bad_sources or target in bad_targets or (copied > 0 and time.monotonic() - began > round_s)
+
+        async def stream(source: str, target: str) -> None:
             nonlocal copied
-            for copy in waiting:
-                if copy.source not in bad_sources and copy.target not in bad_targets and self._fits(copy):
+            while (waiting := routes[source, target]) and not is_over(source, target):
+                if not self._is_free_for(waiting[0][0]):
+                    await self._ended.wait(_SHORT_ROUND_S)
+                elif batch := self._fitting(waiting.popleft()):
                     try:
-                        with self._farm.fleet.stores[copy.target].taking_a_copy(copy.size_bytes):
-                            await self._copy(scan_id, copy)
-                        copied += 1
+                        made = await self._copy_and_rest(scan_id, batch)
+                        copied += made
                     except Problem as problem:
-                        self._complaints.add(f"Cannot copy from {copy.source} to {copy.target}", problem)
+                        self._complaints.add(f"Cannot copy from {source} to {target}", problem)
                         if problem.code == TARGET_FAILED:
-                            bad_targets.add(copy.target)
+                            bad_targets.add(target)
                         elif problem.code != NO_COPY:
-                            bad_sources.add(copy.source)
+                            bad_sources.add(source)
+                    await asyncio.sleep(0)  # Those who have waited go first.
 
-        await asyncio.gather(*(stream() for _ in range(streams)))
+        await asyncio.gather(
+            *(stream(*route) for turn in range(STREAMS) for route in routes if turn < len(routes[route]))
+        )
         self._failed_at |= dict.fromkeys(bad_targets, time.monotonic())
         self._farm.counters["repair_copies"] += copied
         return copied
@@ -78,21 +93,41 @@ class Copier:
 
         return (await self._broadcast.ask("drop needless copies", drop))[1]
 
-    def _fits(self, copy: Copy) -> bool:
-        """Other scans' copies, or a new scan, may have taken the room since it was planned."""
-        space = self._farm.upkeep.spaces().get(copy.target)
-        return bool(space and space.room_bytes[copy.purpose] >= copy.size_bytes)
+    def _is_free_for(self, copy: Copy) -> bool:
+        ends = copy.source, copy.target
+        return all(self._under_way[store] < streams_at(store, copy.purpose, self._farm.fleet) for store in ends)
 
-    async def _copy(self, scan_id: str, copy: Copy) -> None:
-        usual_s, patience, began = _USUAL_S + copy.size_bytes / _USUAL_BYTES_PER_S, self._patience, time.monotonic()
+    def _fitting(self, batch: list[Copy]) -> list[Copy]:
+        """Other scans' copies, or a new scan, may have taken the room since they were planned."""
+        space, copy = self._farm.upkeep.spaces().get(batch[0].target), batch[0]
+        return batch[: max(0, int(space.room_bytes[copy.purpose] // max(1, copy.size_bytes)))] if space else []
+
+    async def _copy_and_rest(self, scan_id: str, batch: list[Copy]) -> int:
+        fleet, copy, began = self._farm.fleet, batch[0], time.monotonic()
+        fleet.note_writes(scan_id, [copy.target])
+        self._under_way.update(ends := [copy.source, copy.target])
+        try:
+            with fleet.stores[copy.target].taking_a_copy(len(batch) * copy.size_bytes):
+                copied = await self._copy(scan_id, batch)
+            await asyncio.sleep(rest_s(copy, time.monotonic() - began, fleet))
+            return copied
+        finally:
+            self._under_way.subtract(ends)
+            self._ended.ring()
+
+    async def _copy(self, scan_id: str, batch: list[Copy]) -> int:
+        copy, copied, patience, began = batch[0], 1, self._patience, time.monotonic()
+        usual_s = _USUAL_S + len(batch) * copy.size_bytes / _USUAL_BYTES_PER_S
         try:
             async with asyncio.timeout(patience * usual_s):
                 if copy.is_damaged:
                     await self._stores.rescue(copy.target, RescueRequest(BlobRequest(scan_id, copy.blob), copy.source))
                 else:
-                    await self._stores.copy(copy.source, CopyRequest(scan_id, copy.blob, copy.target))
+                    request = CopyRequest(scan_id, [each.blob for each in batch], copy.target)
+                    copied = await self._stores.copy(copy.source, request)
         except TimeoutError:
             self._patience = max(self._patience, min(_MOST_PATIENCE, _PATIENCE_FACTOR * patience))
             raise Problem(503, TARGET_FAILED, f"It took over {patience * usual_s:.0f} s.") from None
         needed = _PATIENCE_FACTOR * (time.monotonic() - began) / usual_s
         self._patience = min(_MOST_PATIENCE, max(1, _PATIENCE_KEPT * self._patience, needed))
+        return copied

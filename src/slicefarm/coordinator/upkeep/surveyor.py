@@ -3,14 +3,14 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import NoReturn
 
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.layouts import has_layout
 from slicefarm.coordinator.core.upkeep.planner import unknown_among
-from slicefarm.coordinator.core.upkeep.repair import holders_lacking
+from slicefarm.coordinator.core.upkeep.repair import holders_lacking, holders_of
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import ENDED_PREFIX, Header, ListName
 from slicefarm.net.complaints import Complaints
@@ -115,15 +115,16 @@ class Surveyor:
             return await self._compare(headers)
         return self._planner.scans_summarised(headers, summaries)
 
-    async def summarise(self, *headers: Header) -> tuple[dict[str, dict[str, str]], bool]:
+    async def summarise(self, *headers: Header, empty: Iterable[str] = ()) -> tuple[dict[str, dict[str, str]], bool]:
         scan_ids = [header.id for header in headers]
-        return await self._broadcast.ask("summarise scans", lambda store: self._stores.summarise(store, scan_ids))
+        presumed = dict.fromkeys(empty, dict.fromkeys(scan_ids, ""))
+        return await self._broadcast.ask("summarise scans", lambda it: self._stores.summarise(it, scan_ids), presumed)
 
-    async def is_whole(self, name: str, header: Header) -> bool:
+    async def is_whole(self, name: str, header: Header, empty: Iterable[str] = ()) -> bool:
         """Whether this ended scan is as an audit left it. Asking costs far less than another audit."""
         if not header.layout or self._planner.has_work(name, header):
             return False
-        summaries, all_told = await self.summarise(header)
+        summaries, all_told = await self.summarise(header, empty=empty)
         return all_told and has_layout(header, summaries, self._stores.members)
 
     async def look_at_running_scans(self) -> None:
@@ -133,7 +134,8 @@ class Surveyor:
             if scan.records and not self._farm.audits.is_pending(scan.id):
                 with self._complaints.noting("Cannot check a running scan's copies", Exception):
                     records = scan.records.copy()
-                    listings, failed = await self._broadcast.list_scan(self._stores, scan.id, but=silent)
+                    others = self._stores.members.keys() - holders_of(records)
+                    listings, failed = await self._broadcast.list_scan(self._stores, scan.id, but=silent | others)
                     silent |= failed
                     lacking = await asyncio.to_thread(holders_lacking, records, listings)
                     self._planner.running_scan_listed(scan, lacking, silent)

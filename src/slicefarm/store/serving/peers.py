@@ -5,10 +5,9 @@ import contextlib
 
 from aiohttp import web
 
-from slicefarm.blobs.batches import BlobBatch
+from slicefarm.blobs.batches import MOST_BLOBS, BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import (
-    NO_COPY,
     TARGET_FAILED,
     ArchiveRequest,
     BlobRequest,
@@ -84,19 +83,27 @@ class PeerService:
         return message_response(sound)
 
     async def _copy(self, request: web.Request) -> web.Response:
-        asked = await read_message(request, CopyRequest)
-        try:
-            async with asyncio.timeout(_READ_TIMEOUT_S):
-                blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob, prove=True)
-        except TimeoutError as error:
-            raise unavailable("The disk does not answer.") from error
-        except NoCopyError as error:
-            raise Problem(503, NO_COPY, f"This store has no sound copy of {asked.blob}.") from error
-        try:
-            await self._stores.put_copy(asked.to, asked.scan_id, BlobBatch.of({asked.blob: blob}), patient=True)
-        except Problem as problem:
-            raise Problem(503, TARGET_FAILED, problem.detail) from problem
-        return message_response(None)
+        asked, copied = await read_message(request, CopyRequest), 0
+        for first in range(0, len(asked.blobs), MOST_BLOBS):
+            try:
+                async with asyncio.timeout(_READ_TIMEOUT_S):
+                    batch = await asyncio.to_thread(self._read, asked.scan_id, asked.blobs[first : first + MOST_BLOBS])
+            except TimeoutError as error:
+                raise unavailable("The disk does not answer.") from error
+            try:
+                if batch:
+                    await self._stores.put_copy(asked.to, asked.scan_id, batch, patient=True)
+                    copied += len(batch.blobs)
+            except Problem as problem:
+                raise Problem(503, TARGET_FAILED, problem.detail) from problem
+        return message_response(copied)
+
+    def _read(self, scan_id: str, names: list[str]) -> BlobBatch | None:
+        blobs = {}
+        for name in names:
+            with contextlib.suppress(NoCopyError):  # The disk has reported it.
+                blobs[name] = self._disk.read_whole(scan_id, name, prove=name.startswith("slices."))
+        return BlobBatch.of(blobs) if blobs else None
 
     async def _give_remains(self, request: web.Request) -> web.Response:
         asked = await read_message(request, BlobRequest)

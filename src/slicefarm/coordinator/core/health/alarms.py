@@ -61,6 +61,10 @@ _WARNINGS = {
         "Some data may be on one machine only, while copies are checked and made again.",
         "Stop no store until that is done.",
     ),
+    "no_room_for_third_copies": (
+        "Data of {scan} has only two copies, since no other machine has a running store under 90% full.",
+        "Delete or archive scans, or add stores. To do without third copies, set ended_copies = 2.",
+    ),
     "store_full": ("Under a tenth of the space is free on {store}.", "Delete or archive scans, or add stores."),
     "archiving_held_up": (
         "Archiving is held up. {names}",

@@ -68,6 +68,7 @@ def judge(farm: Farm, leader: str) -> Health:
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
         "no_room_for_repairs": sorted(farm.findings.without_room),
+        "no_room_for_third_copies": sorted(farm.findings.only_twice),
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.upkeep.archive_troubles.values())[:1],
         "deletions_held_up": list(islice(farm.findings.kept_in_archive.values(), 1)),

@@ -71,6 +71,10 @@ class Audits:
         waiting = len(self._queues[True, False]) + len(self._queues[True, True])
         return waiting + sum(turn.repair for turn in self._running.values()) + (self.survey_due or self.surveying)
 
+    @property
+    def has_repairs_waiting(self) -> bool:
+        return bool(self._queues[True, False] or self._queues[True, True])
+
     def is_pending(self, scan_id: str) -> bool:
         return scan_id in self._waiting or scan_id in self._running
 

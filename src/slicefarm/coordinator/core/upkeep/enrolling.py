@@ -82,7 +82,8 @@ class Enrolling:
             config = ClusterConfig(**msgspec.structs.asdict(self._config) | msgspec.structs.asdict(nodes))
         except ValueError as error:
             raise invalid(f"{error}.") from error
-        if mistakes := mistakes_in(config):
+        known = set(mistakes_in(self._config))
+        if mistakes := [mistake for mistake in mistakes_in(config) if mistake not in known]:
             raise invalid(" ".join(mistakes))
         self._catalog.changes = changes
         self._catalog.writes.append(Write({MEMBERS_KEY: msgspec.msgpack.encode(changes)}))

@@ -9,6 +9,8 @@ class Findings:
     """The names of scans with data on one machine, for whose second copy no store has room."""
     in_one_rack: set[str] = field(default_factory=set)
     """Those with data in one rack, because no other takes a copy."""
+    only_twice: set[str] = field(default_factory=set)
+    """Those that should have a third copy, which no store takes."""
     kept_in_archive: dict[str, str] = field(default_factory=dict)
     """Why a deleted scan is not erased there, by its id."""
     unconfirmed: dict[str, set[str]] = field(default_factory=dict)
@@ -31,3 +33,4 @@ class Findings:
     def lacks_no_copy(self, name: str) -> None:
         self.without_room.discard(name)
         self.in_one_rack.discard(name)
+        self.only_twice.discard(name)

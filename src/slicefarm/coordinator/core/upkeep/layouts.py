@@ -14,7 +14,7 @@ def layout_of(summaries: Mapping[str, str], stores: Membership, ended: bool) -> 
         if summary:
             where = filter(None, (name, stores.machine_of(name), stores[name].zone, stores[name].rack))
             facts.append(f"{'@'.join(where)}={summary}")
-    return summary_of(facts + ["one rack"] * (len(racks) == 1))[:16]
+    return summary_of(facts + ["one rack"] * (len(racks) == 1) + ["three copies"] * (stores.copies(ended) == 3))[:16]
 
 
 def has_layout(header: Header, answers: Mapping[str, Mapping[str, str]], stores: Membership) -> bool:

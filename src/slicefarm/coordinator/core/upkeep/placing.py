@@ -23,6 +23,7 @@ _BUSY_SHARE = 0.5
 _FRAMES_WITHIN_S, _SLICES_WITHIN_S = 10.0, 5.0
 """A file is sent, and a re-run fetched, faster than any declared rate. Slices may all come after the last frame."""
 _STORE_CORE_BYTES_PER_S = 150e6
+_SCANS_REMEMBERED = 1000
 
 
 @dataclass
@@ -67,7 +68,9 @@ class Placing:
             if has_room and len(homes) >= max(2, demand / _BUSY_SHARE):
                 break
             homes += [name for name in pair if name not in homes]
-        fleet.homes[scan_id] = homes
+        fleet.homes[scan_id], fleet.written_to[scan_id] = homes, fleet.written_to.pop(scan_id, set()).union(homes)
+        if len(fleet.written_to) > _SCANS_REMEMBERED:
+            del fleet.written_to[next(iter(fleet.written_to))]
         return homes
 
     def _ranked(self, scan_id: str, usable: set[str]) -> list[list[str]]:

@@ -1,9 +1,10 @@
-"""What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
+"""What to copy and what to drop, so that every record of a scan has its sound copies and nothing else remains."""
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
+from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.room import EVEN, MUCH_FULLER, Purpose
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
@@ -34,6 +35,8 @@ class Repairs:
     """Those of them whose holders all answered. A silent store may have a copy that no record names yet."""
     in_one_rack: bool = False
     """Another rack answers, but takes no copy just now."""
+    only_twice: bool = False
+    """No store takes a third copy just now."""
     unproven: bool = False
     """Some of the plan was put off."""
 
@@ -41,12 +44,16 @@ class Repairs:
     def whole(self) -> bool:
         """After the drops, nothing is left to do."""
         lacks_copies = self.short or self.waiting or self.lost or self.unreachable or self.in_one_rack
-        return not (self.copies or lacks_copies or self.unproven)
+        return not (self.copies or lacks_copies or self.only_twice or self.unproven)
 
-    def relied_on(self, records: Mapping[str, Record]) -> set[str]:
-        """The blobs that lose a copy, and the slices that get a new holder, whose copy any worker could have made."""
-        adopted = {blob_name(slot, records[slot].digest) for slot in self.holders if slot.startswith("slices/")}
-        return adopted.union(*self.drops.values())
+    def relied_on(self, records: Mapping[str, Record], listings: Mapping[str, Listing]) -> dict[str, set[str]]:
+        """By store, what stays of blobs that lose a copy. Also a slice's new copy, which any worker could have made."""
+        dropped = set[str]().union(*self.drops.values())
+        staying = {store: (it.sound & dropped).difference(self.drops.get(store, ())) for store, it in listings.items()}
+        for slot, holders in self.holders.items():
+            for store in {*holders} - {*records[slot].holders} if slot.startswith("slices/") else ():
+                staying[store].add(blob_name(slot, records[slot].digest))
+        return staying
 
     def only_damaged(self, listings: Mapping[str, Listing]) -> set[str]:
         """The blobs that stay although they have no sound copy. A running scan's torn write has no record either."""
@@ -59,6 +66,10 @@ class Repairs:
         self.holders = {slot: holders for slot, holders in self.holders.items() if slot not in slots}
         for dropped in self.drops.values():
             dropped[:] = [blob for blob in dropped if blob_slot(blob) not in slots]
+
+
+def holders_of(records: Mapping[str, Record]) -> set[str]:
+    return set[str]().union(*{record.holders for record in records.values()})
 
 
 def holders_lacking(records: Mapping[str, Record], listings: Mapping[str, Listing]) -> set[str]:
@@ -115,7 +126,7 @@ def plan_repairs(
     for store, blobs in held.items():
         for blob in sorted(blobs):
             is_wanted = blob == wanted.get(slot := blob_slot(blob))
-            if len(kept := keepers.get(slot, [])) == 2:
+            if len(kept := keepers.get(slot, [])) >= 2:
                 needless = not is_wanted or store not in kept
             else:
                 needless = (ended and not is_wanted) or (blob in moved and store in draining)
@@ -141,6 +152,7 @@ class _Plan:
     def __post_init__(self) -> None:
         self.repairs, self.moves, self.members = Repairs(), list[Copy](), self.targets.members
         self._silent, self._tier = self.members.keys() - self.listings.keys(), set(self.members.in_zone("tier"))
+        self._wanted = self.members.copies(self.ended)
         self._machines_in_use = self.members.machines(self.targets.spaces.keys() & self.listings)
         self._racks_listed = self.members.racks(self._tier.intersection(self.listings))
 
@@ -155,7 +167,9 @@ class _Plan:
             by_holders[record.holders].append(blob_name(slot, record.digest))
         for holders, blobs in by_holders.items():
             staying = [store for store in holders if store in self.listings and not self._must_leave(store)]
-            if self.balancing or len(holders) != 2 or self.members.racks(staying) != 2:
+            if self.balancing or not (
+                len(holders) == self.members.machines(staying) == self._wanted and self.members.racks(staying) > 1
+            ):
                 odd.update(blobs)
             for store in holders:
                 expected[store].update(blobs)
@@ -164,24 +178,46 @@ class _Plan:
         return set(map(blob_slot, odd))
 
     def keep(self, slot: str, record: Record, found: list[str]) -> list[str]:
-        """Chooses up to two of the stores that have a sound copy, and plans any further one."""
-        repairs, blob = self.repairs, blob_name(slot, record.digest)
-        if not (kept := place(self.members, 2, [self._as_keeper(store, record) for store in found])):
+        """Chooses among the stores that have a sound copy, and plans any further one."""
+        repairs, blob, moves = self.repairs, blob_name(slot, record.digest), len(self.moves)
+        if not (kept := place(self.members, self._wanted, [self._as_keeper(store, record) for store in found])):
             self._miss(slot, record)
             return kept
-        if not set(kept) <= set(record.holders):
-            repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
+        awaited = [store for store in record.holders if store in self._silent and store in self.awaited]
         staying = [store for store in kept if not self._must_leave(store)]
         if len(kept) == 1:
-            self._restore(blob, kept[0], staying, self._silent.intersection(repairs.holders.get(slot, record.holders)))
+            self._restore(blob, kept[0], staying, self._silent.intersection(self._holders(kept, awaited, record)))
         elif len(staying) < 2:  # Slices that are on their way to the tier had their room there from admission.
             purpose = Purpose.MOVE if self._tier.issuperset(kept) else Purpose.REPLACE
             repairs.short += not self._move(self.targets.next_copy(blob, kept[0], staying, self.listings, purpose))
-        elif self._tier.issuperset(kept) and self.members.racks(kept) == 1 < self._racks_listed:
-            self._spread(blob, kept)
-        elif self.balancing and len(found) == 2 and slot != MANIFEST_SLOT and self.targets.spaces.keys() >= {*kept}:
+        elif awaited and len(kept) == len(staying) < self._wanted:
+            repairs.waiting += 1
+        elif self._tier.issuperset(staying) and self.members.racks(staying) == 1 < self._racks_listed:
+            kept = kept if self._spread(blob, staying) else staying
+        elif len(staying) < self._wanted:
+            kept = kept if self._add_a_third(blob, staying) else staying
+        elif (
+            self.balancing
+            and len(found) == len(kept)
+            and slot != MANIFEST_SLOT
+            and self.targets.spaces.keys() >= {*kept}
+        ):
             self._even_out(blob, kept)
+        holders, is_settled = self._holders(kept, awaited, record), len(kept) > 1 and len(self.moves) == moves
+        if not {*kept} <= {*record.holders} or (is_settled and {*holders} != {*record.holders}):
+            repairs.holders[slot] = holders
         return kept
+
+    def _holders(self, kept: list[str], awaited: list[str], record: Record) -> tuple[str, ...]:
+        """A record names at least two, so that a lone copy's partner is still looked for."""
+        named = min(self._wanted, len(kept) + len(awaited))
+        return tuple(dict.fromkeys([*kept, *awaited, *record.holders]))[: max(2, named)]
+
+    def _add_a_third(self, blob: str, staying: list[str]) -> bool:
+        source = sorted(staying)[len(self.moves) // MOST_BLOBS % 2]
+        is_planned = self._move(self.targets.next_copy(blob, source, staying, self.listings, Purpose.MOVE))
+        self.repairs.only_twice |= not is_planned
+        return is_planned
 
     def has_moved(self, blob: str, found: list[str]) -> bool:
         staying = place(self.members, 2, [Offer(store) for store in found if store not in self.draining])
@@ -220,30 +256,30 @@ class _Plan:
             self.repairs.short += 1
             self.repairs.lacks_room |= self._machines_in_use > 1
 
-    def _spread(self, blob: str, kept: list[str]) -> None:
+    def _spread(self, blob: str, kept: list[str]) -> bool:
         def is_in_another_rack(store: str) -> bool:
             return self.members.racks([store, *kept]) == 2
 
         if self._move(self.targets.next_copy(blob, kept[0], kept, self.listings, Purpose.MOVE, is_in_another_rack)):
             self.repairs.at_risk = True
-        else:
-            self.repairs.in_one_rack = True
+            return True
+        self.repairs.in_one_rack = True
+        return False
 
     def _even_out(self, blob: str, kept: list[str]) -> None:
-        """The fuller keeper is relieved if it can be, and otherwise the other. The copies stay in as many racks."""
+        """The fullest keeper is relieved if it can be, and otherwise the next. The copies stay in two racks."""
         fill_of, racks = self.targets.fill_of, self.members.racks
 
-        def relieve(leaving: str, staying: str) -> bool:
+        def relieve(leaving: str) -> bool:
             def will_do(store: str) -> bool:
-                return fill_of(store) < fill_of(leaving) - EVEN and racks([store, staying]) == racks(kept)
+                return fill_of(store) < fill_of(leaving) - EVEN and racks([store, *staying]) >= min(2, racks(kept))
 
-            if copy := self.targets.next_copy(blob, leaving, [staying], self.listings, Purpose.MOVE, will_do):
+            staying = [store for store in kept if store != leaving]
+            if copy := self.targets.next_copy(blob, leaving, staying, self.listings, Purpose.MOVE, will_do):
                 self.targets.will_leave(leaving, copy.size_bytes)
             return self._move(copy)
 
-        emptier, fuller = sorted(kept, key=fill_of)
-        if not relieve(fuller, emptier):
-            relieve(emptier, fuller)
+        any(map(relieve, sorted(kept, key=fill_of, reverse=True)))
 
     def _move(self, copy: Copy | None) -> bool:
         if copy:

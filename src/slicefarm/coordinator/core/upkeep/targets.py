@@ -1,7 +1,7 @@
 """Finding stores for the new copies of one scan. Each copy is charged against its target's room."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import Listing
@@ -9,6 +9,9 @@ from slicefarm.coordinator.core.upkeep.room import Purpose, Space
 from slicefarm.model.membership import Membership
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import blob_slot
+
+_RUN_BYTES, _RUN_SHARE = 256e6, 0.01
+"""Blobs that lie together get one target, up to so many bytes and such a share of its room."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +36,7 @@ class Targets:
     """These come last, and among them the one that failed last."""
     _planned: Counter[str] = field(default_factory=Counter)
     _planned_bytes: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    _runs: dict[frozenset[str], tuple[list[str], float]] = field(default_factory=dict)
 
     def fill_of(self, store: str) -> float:
         """Once the plan is carried out."""
@@ -51,18 +55,19 @@ class Targets:
         purpose: Purpose = Purpose.REPLACE,
         will_do: Callable[[str], bool] = lambda _: True,
     ) -> Copy | None:
-        offers = (
-            Offer(
-                store,
-                faults=(self.shunned.get(store, 0),),
-                room_bytes=space.room_bytes[purpose] - self._planned_bytes[store],
-                load=self._planned[store] + len(listings[store].sound),
-            )
-            for store, space in self.spaces.items()
-            if store in listings and will_do(store)
-        )
-        size_bytes = self.size_of(blob_slot(blob))
-        for target in place(self.members, 1, offers, size_bytes, beside=staying):
+        def offers(stores: Iterable[str]) -> Iterator[Offer]:
+            for store in filter(will_do, filter(listings.__contains__, stores)):
+                room_bytes = self.spaces[store].room_bytes[purpose] - self._planned_bytes[store]
+                load = self._planned[store] + len(listings[store].sound)
+                yield Offer(store, (self.shunned.get(store, 0),), room_bytes=room_bytes, load=load)
+
+        size_bytes, key = self.size_of(blob_slot(blob)), frozenset(staying)
+        run, left_bytes = self._runs.get(key, ([], 0))
+        if left_bytes <= 0 or not place(self.members, 1, offers(run), size_bytes, beside=staying):
+            run = place(self.members, 1, offers(self.spaces), size_bytes, beside=staying)
+            left_bytes = min([_RUN_BYTES, *(_RUN_SHARE * offer.room_bytes for offer in offers(run))])
+        self._runs[key] = run, left_bytes - size_bytes
+        for target in run:
             self._planned[target] += 1
             self._planned_bytes[target] += size_bytes
             return Copy(blob, source, target, size_bytes, purpose)

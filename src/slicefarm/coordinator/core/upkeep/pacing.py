@@ -1,0 +1,43 @@
+"""How the copies of upkeep share requests, and how much of a store's time they get."""
+
+from collections import defaultdict
+
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.upkeep.room import Purpose
+from slicefarm.coordinator.core.upkeep.targets import Copy
+
+_BATCH_BYTES, _BATCH_BLOBS = 16e6, 512
+STREAMS = 4
+_SHARE_BESIDE_SCANS, _SHARE_BESIDE_A_QUEUE, _QUEUE_REMEMBERED_S = 0.7, 0.1, 1.0
+
+
+def batches_of(copies: list[Copy]) -> list[list[Copy]]:
+    """Each is one request. They keep the order of their first copies."""
+    batches, gathering = list[list[Copy]](), defaultdict[object, list[Copy]](list)
+    for copy in copies:
+        batch = gathering[key := (copy.source, copy.target, copy.purpose, copy.size_bytes, copy.is_damaged)]
+        if not batch:
+            batches.append(batch)
+        batch.append(copy)
+        if copy.is_damaged or len(batch) == _BATCH_BLOBS or (len(batch) + 1) * copy.size_bytes > _BATCH_BYTES:
+            del gathering[key]
+    return batches
+
+
+def streams_at(store: str, purpose: Purpose, fleet: Fleet) -> int:
+    """How many requests it may take part in at once. Beside a scan, a repair need not wait for a mere move."""
+    return 1 + (purpose is not Purpose.MOVE) if _serves_a_scan(store, fleet) else STREAMS
+
+
+def rest_s(copy: Copy, took_s: float, fleet: Fleet) -> float:
+    """After a request. It takes longer the less time scans leave, so this goes by what is spare."""
+
+    def share(store: str) -> float:
+        has_a_queue = fleet.now_s - fleet.stores[store].queued_at_s < _QUEUE_REMEMBERED_S
+        return (_SHARE_BESIDE_A_QUEUE if has_a_queue else _SHARE_BESIDE_SCANS) if _serves_a_scan(store, fleet) else 1
+
+    return min(took_s * (1 / min(share(copy.source), share(copy.target)) - 1), 2 * _QUEUE_REMEMBERED_S)
+
+
+def _serves_a_scan(store: str, fleet: Fleet) -> bool:
+    return any(store in homes or not homes for homes in fleet.homes.values())

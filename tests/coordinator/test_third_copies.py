@@ -1,0 +1,89 @@
+"""On six machines, ended scans have three copies."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.model.changes import Nodes
+from tests.coordinator.stage import config
+from tests.coordinator.world import in_no_time, world_of
+
+
+def join(world, count, racks=0):
+    stores = config(len(world.disks.members) + count, racks).stores[-count:]
+    stores = [replace(store, data_dir=store.name) for store in stores]
+    world.farm.enrolling.joining_requested(Nodes(stores=stores), world.farm.roll_call)
+
+
+@pytest.mark.parametrize("racks", [0, 2, 3])
+@in_no_time
+async def test_ended_scans_outlast_any_two_disks(racks):
+    world = await world_of(stores=6, racks=racks)
+    await world.run_scans(2)
+    for pair in itertools.combinations(list(world.disks.members), 2):
+        await world.come_to_rest()
+        assert world.copies() == {3} and min(world.racks()) >= 2
+        assert not (world.farm.losses.lost or world.farm.losses.unreachable)
+        for store in pair:
+            world.start(store, empty=True)
+        await world.take_over()
+
+
+@pytest.mark.parametrize(("stores", "setting", "copies"), [(5, None, 2), (6, 2, 2), (3, 3, 3)])
+@in_no_time
+async def test_the_number_of_copies_follows_the_machines_unless_it_is_set(stores, setting, copies):
+    world = await world_of(stores=stores, ended_copies=setting)
+    await world.run_scans(1)
+    await world.come_to_rest()
+    assert world.copies() == {copies}
+
+
+@in_no_time
+async def test_a_reboot_copies_nothing_and_a_longer_silence_is_made_up_for_until_it_ends():
+    world = await world_of(stores=6, racks=3, repair_after_s=30)
+    await world.run_scans(4)
+    await world.come_to_rest()
+    made = world.disks.calls["copy"]
+    world.stop("s0")
+    await world.come_to_rest()
+    assert world.disks.calls["copy"] == made
+    await world.until(lambda: world.copies() == {3})
+    world.start("s0")
+    await world.come_to_rest()
+    assert world.copies() == {3}
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+@in_no_time
+async def test_a_store_leaves_a_cluster_that_has_no_room_for_third_copies(is_down):
+    world = await world_of(stores=7)
+    await world.run_scans(3)
+    await world.come_to_rest()
+    free_bytes = world.disks.free_bytes
+    world.disks.free_bytes = lambda _: 1
+    world.stop(*["s0"] * is_down)
+    await world.come_to_rest()
+    await world.drain("s0")
+    await world.until(lambda: world.is_drained("s0"))
+    world.farm.enrolling.leaving_requested("s0", world.farm.roll_call)
+    await world.come_to_rest()
+    assert world.copies(but=["s0"]) == {2, 3}
+    assert "no_room_for_third_copies" in [alarm.code for alarm in judge(world.farm, "c").alarms]
+    world.disks.free_bytes = free_bytes
+    await world.until(lambda: world.copies(but=["s0"]) == {3})
+
+
+@pytest.mark.parametrize(("stores", "added", "racks"), [(3, 1, 0), (5, 1, 0), (6, 3, 3), (8, 4, 2)])
+@in_no_time
+async def test_data_evens_out_to_within_ten_points_after_stores_join(stores, added, racks):
+    world = await world_of(stores=stores, racks=racks)
+    while min(world.fills()) < 0.3:
+        await world.send(world.open(angles=60))
+    await world.come_to_rest()
+    join(world, added, racks)
+    await world.until(lambda: max(world.fills()) - min(world.fills()) < 0.1, within_s=300)
+    await world.come_to_rest()
+    assert max(world.fills()) - min(world.fills()) < 0.1
+    assert world.copies() == {3 if stores + added >= 6 else 2} and min(world.racks()) >= 2

@@ -23,7 +23,7 @@ from checker.judge.shares import SHARE_RULES
 from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
 from checker.lab.layout import Layout
-from checker.lab.plan import KINDS, draw_plan
+from checker.lab.plan import AT_A_FACILITY, KINDS, draw_plan
 from checker.lab.scarcity import GUPS_BESIDE_MEMORY, short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
@@ -71,8 +71,9 @@ def campaign(
     out: Out = RESULTS,
 ) -> None:
     """Run a cluster on this machine under seeded faults, once for each seed."""
-    for kind in kinds.split(","):
-        if reason := why_impossible(kind) if kind in KINDS else f"the kinds are {', '.join(KINDS)}":
+    unknown = f"the kinds are {', '.join(KINDS)}, or else only {', '.join(AT_A_FACILITY)}"
+    for kind in () if AT_A_FACILITY.keys() >= {*kinds.split(",")} else kinds.split(","):
+        if reason := why_impossible(kind) if kind in KINDS else unknown:
             raise typer.BadParameter(f"Leave out {kind!r}: {reason}.", param_hint="--kinds")
     tally = run_campaign(range(first_seed, first_seed + runs), kinds.split(","), out, jobs, ledger.is_etcd)
     typer.echo(tally)
@@ -168,7 +169,7 @@ def lab(
     """One run of a campaign, which starts it in namespaces of its own."""
     plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
     with _recording(out) as history:
-        (out / "plan.txt").write_text(pprint.pformat([plan, *plan.in_parts], width=160))
+        (out / "plan.txt").write_text(pprint.pformat([plan, *plan.in_parts, *plan.at_a_facility], width=160))
         asyncio.run(run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history))
 
 

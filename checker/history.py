@@ -180,6 +180,7 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
     is_undescribed: bool = False
     """It is the pack or index of a folder with no blob, whose index marks bytes that nothing describes."""
     store: str = ""
+    rack: str | None = None
 
 
 class Archived(msgspec.Struct, frozen=True):
@@ -197,6 +198,8 @@ class Audit(Entry, frozen=True, kw_only=True):
     at_s: float
     copies: list[Copy]
     archive: list[Archived] = []
+    ended_copies: int = 2
+    """How many the cluster promises of a scan that has ended."""
 
 
 class Remains(Entry, frozen=True, kw_only=True):

@@ -14,12 +14,14 @@ import msgspec
 from checker.history import Audit, Call, Declared, Drained, Fault, History, Remains, Restart
 from checker.judge.copies import UNSEEN, archive_matches, no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
-from checker.lab.faults import Saboteur
+from checker.lab.facility import Facility
+from checker.lab.faults import WARM_UP_S, Saboteur
 from checker.lab.plan import Plan, Sequel, Step
 from checker.lab.sequel import SequelRun
 from checker.workload.client import Access, Client, connect
 from checker.workload.groups import Groups
 from checker.workload.mix import Workload
+from checker.workload.readers import read_everything
 from checker.workload.scans import references
 
 RUN_WITHIN_S = 280
@@ -29,6 +31,9 @@ Faults = Callable[[], Awaitable[None]]
 
 
 async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) -> None:
+    if plan.at_a_facility:
+        await _run_at_a_facility(plan, cluster, history)
+        return
     if plan.sequel and plan.sequel.kind == "foreign":
         await asyncio.wait_for(_shelve_a_trial(cluster, seed), RUN_WITHIN_S)
     async with asyncio.timeout(RUN_WITHIN_S) as limit, cluster.running(history) as client, asyncio.TaskGroup() as group:
@@ -65,6 +70,27 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
             history.add(await _drained(cluster, client, store.node.name))
             history.add(await settled_audit(cluster, client))
         supervisor.cancel()
+
+
+async def _run_at_a_facility(plan: Plan, cluster: Cluster, history: History) -> None:
+    """Each step has a workload of its own. After it the disks are audited, and the scans before it are read again."""
+    async with cluster.running(history) as client, asyncio.TaskGroup() as group:
+        supervisor = group.create_task(cluster.supervise(history))
+        facility = Facility(Saboteur(cluster, client, plan), cluster, client)
+        workloads = [Workload(client, ~plan.at_a_facility[0].seed)]
+        await workloads[0].run(lambda: asyncio.sleep(WARM_UP_S))
+        audit = await settled_audit(cluster, client)
+        for step in plan.at_a_facility:
+            async with asyncio.timeout(RUN_WITHIN_S):
+                await facility.wait_until_ready()
+                workloads.append(Workload(client, step.seed, group=f"step-{len(workloads)}"))
+                faults = group.create_task(facility.take(step, audit))
+                await workloads[-1].run(functools.partial(asyncio.shield, faults))
+                await asyncio.gather(*(read_everything(client, scan) for scan in workloads[-2].scans))
+                await cluster.wait_for_repair(client, damaged={}, tidy=True)
+                history.add(audit := await settled_audit(cluster, client))
+        supervisor.cancel()
+    history.entries += await references([maker for each in workloads for maker in each.reference_makers()], at_once=3)
 
 
 async def _shelve_a_trial(cluster: Cluster, seed: int) -> None:
@@ -139,7 +165,12 @@ async def settled_audit(cluster: Cluster, client: Client) -> Audit:
     scans = [scan for scan in history.all(Declared) if not scan.hoarded]
     deadline_s = history.now_s() + REPAIR_WITHIN_S
     while True:
-        audit = Audit(at_s=history.now_s(), copies=cluster.copies(), archive=cluster.archived())
+        audit = Audit(
+            at_s=history.now_s(),
+            copies=cluster.copies(),
+            archive=cluster.archived(),
+            ended_copies=2 + cluster.layout.in_racks,
+        )
         trial = History(
             [*(each for each in history.entries if isinstance(each, Declared | Call | Fault | Restart)), audit]
         )

@@ -13,7 +13,7 @@ from slicefarm.model.scan import FRAME_KINDS
 UNSEEN = "unseen"
 """The kind of a fault that stands for any that someone else injects."""
 _HIDE_THE_ARCHIVE = ("unmount", "power", "last_copy")
-_LASTING = ("empty", "old", "flip", "foreign", "bad_sector", "flip_lines")
+_LASTING = ("empty", "old", "flip", "foreign", "bad_sector", "flip_lines", "lost_rack", "two_disks")
 _CUTS = ("partition", "one_way", "pair", "unheard")
 _CUT_ONE_LINK = ("pair", "cut_then_kill")
 """With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
@@ -26,9 +26,12 @@ def two_copies(history: History) -> Iterator[str]:
         if not repair.done:
             yield f"repair had not finished between {repair.start_s:.1f} and {repair.end_s:.1f}: {repair.obstacle}"
     for audit in history.all(Audit):
+        due = _copies_due(audit)
         for (folder, blob), copies in _by_blob(audit).items():
             if len({copy.machine for copy in copies}) < 2:
                 yield f"{folder}/{blob} is on one machine at {audit.at_s:.1f}: {copies}"
+            elif len({it.machine for it in copies}) < due[folder] or len({it.rack or it.machine for it in copies}) < 2:
+                yield f"{folder}/{blob} is in one rack, or lacks its third copy, at {audit.at_s:.1f}: {copies}"
             elif len({(copy.file, copy.is_its_slice or copy.content) for copy in copies}) > 1:
                 yield f"the copies of {folder}/{blob} differ at {audit.at_s:.1f}: {copies}"
         for blobs in filter(None, _expected(history, audit) - _held(audit)):
@@ -39,8 +42,9 @@ def no_orphans(history: History) -> Iterator[str]:
     hurt = {node for fault in history.all(Fault) if fault.kind not in _LEAVE_A_DISK_ALONE for node in fault.nodes}
     hurt |= {restart.node for restart in history.all(Restart)}
     for audit in history.all(Audit):
+        due = _copies_due(audit)
         for (folder, blob), copies in _by_blob(audit).items():
-            if len(copies) > 2:
+            if len(copies) > due[folder]:
                 yield f"{folder}/{blob} has {len(copies)} copies at {audit.at_s:.1f}: {copies}"
         for blobs in _held(audit) - _expected(history, audit):
             yield f"a folder with {_summary(blobs)} matches no scan at {audit.at_s:.1f}"
@@ -114,6 +118,12 @@ def _hide_both_copies(faults: list[Fault], holders: list[str]) -> bool:
     left = set(holders).difference(hit, *(fault.unheard for fault in faults if fault.kind not in _CUT_ONE_LINK))
     links = [fault.unheard for fault in faults if fault.kind in _CUT_ONE_LINK and left & set(fault.unheard)]
     return len(set(holders)) >= 2 and not left.difference(*links) and len(links) >= len(left)
+
+
+def _copies_due(audit: Audit) -> dict[str, int]:
+    """By folder. A scan has a manifest once it has ended."""
+    ended = (copy.folder for copy in audit.copies if _slot(copy.file) == MANIFEST_SLOT)
+    return defaultdict(lambda: 2, dict.fromkeys(ended, audit.ended_copies))
 
 
 def _slot(file: str) -> str:

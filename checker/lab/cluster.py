@@ -132,9 +132,11 @@ class Cluster:
         self.archive.data_dir.mkdir()
         call("sync", "--file-system", self.archive.root)
         self.processes, self.config_file = [], logs / "config.toml"
+        self.grown_file = logs / "grown.toml"
+        """It also lists the spare nodes."""
         for node in nodes:
             command = [*self.network.enter(node.machine), *SLICEFARM, node.role]
-            command += ["--config", str(self.config_file), "--name", node.name]
+            command += ["--config", str(self.grown_file if node.is_spare else self.config_file), "--name", node.name]
             hosts = [p.disk for p in self.role("ledger") if layout.one_disk and p.node.machine == node.machine]
             if hosts and node.role == "store":
                 disk = Folder(hosts[0].root / node.name)
@@ -143,8 +145,13 @@ class Cluster:
                 disk = (Volume if private and node.role != "worker" else Folder)(scratch / node.name)
             clock = Clock(scratch / f"{node.name}.clock")
             self.processes.append(Process(node, command, disk, clock, logs / f"{node.name}.log"))
-        self.config_file.write_bytes(msgspec.toml.encode(self._config()))
-        self.access = msgspec.convert(operator_access(load_config(self.config_file)), Access, from_attributes=True)
+        self.grown_file.write_bytes(msgspec.toml.encode(config := self._config()))
+        self.spares: list[Process] = [process for process in self.processes if process.node.is_spare]
+        for spare in self.spares:
+            self.processes.remove(spare)
+            config[f"{spare.node.role}s"].pop()
+        self.config_file.write_bytes(msgspec.toml.encode(config))
+        self.access = msgspec.convert(operator_access(load_config(self.grown_file)), Access, from_attributes=True)
 
     def role(self, role: str) -> list[Process]:
         return [process for process in self.processes if process.node.role == role]
@@ -163,7 +170,7 @@ class Cluster:
                     await self._begin_archive()
                 yield client
         finally:
-            for process in self.processes:
+            for process in self.processes + self.spares:
                 process.kill()
 
     async def _begin_archive(self) -> None:
@@ -220,6 +227,7 @@ class Cluster:
                 is_its_slice(copy.name, content),
                 is_undescribed(copy),
                 store.node.name,
+                store.node.rack,
             )
             for store in self.role("store")
             if store.node.name != without
@@ -253,6 +261,7 @@ class Cluster:
             node, port = process.node, FIRST_PORT + index * PORTS_PER_NODE
             host, data_dir = self.network.address(node.machine), str(process.disk.data_dir)
             entry = {"name": node.name, "host": host, "port": port, "data_dir": data_dir}
+            entry |= {"rack": node.rack} if node.rack else {}
             if node.role == "store":
                 entry |= {"machine": node.machine, "zone": node.zone}
             if node.role == "ledger" and layout.etcd:

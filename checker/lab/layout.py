@@ -1,6 +1,6 @@
 """Which node runs on which machine."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from slicefarm.model.config import Placement
@@ -14,6 +14,9 @@ class Node:
     role: Role
     machine: str
     zone: Placement = "tier"
+    rack: str | None = None
+    is_spare: bool = False
+    """The others' file does not list it, and it runs only once it joins."""
 
 
 @dataclass(frozen=True)
@@ -31,8 +34,17 @@ class Layout:
     ledger_dead_after_s: float = 60.0
     tls: bool = False
     """On loopback too. Machines with addresses of their own always use it."""
+    in_racks: bool = field(default=False, repr=False)
+    """A facility: seven stores in three racks, and two spare nodes. Left out of the text, which seeds other choices."""
 
     def nodes(self) -> list[Node]:
+        if self.in_racks:
+            sizes: dict[Role, int] = {"ledger": 3, "coordinator": 3, "store": 7, "worker": self.workers}
+            return [
+                Node(f"{role}-{index}", role, f"{role}-{index}", rack=f"rack-{index % 3}", is_spare=index == size)
+                for role, size in sizes.items()
+                for index in range(size + (role in ("coordinator", "store")))
+            ]
         counts: dict[Role, int] = {"ledger": 3 if self.etcd else 1, "coordinator": 2 if self.etcd else 1, "store": 3}
         nodes = [
             Node(f"{role}-{index}", role, f"tier-{index}" if self.shared else f"{role}-{index}")

@@ -34,6 +34,13 @@ CLAIMS = ("can_lose", "ready")
 IN_PARTS = {f"{kind}_in_parts": kind for kind in ("kill", "pause", "empty", "partition", "power")}
 """After the sequel, each hits a wide scan of its own once some of its sectors are on the stores."""
 KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback", *SEQUELS, *CLAIMS, *IN_PARTS]
+AT_A_FACILITY: dict[str, tuple[Role, ...]] = {
+    "lost_rack": ("store",),
+    "two_disks": ("store",),
+    "join": ("store", "coordinator"),
+    "leave": ("store", "coordinator"),
+}
+"""They need a larger cluster, so they have runs of their own, in which they come one after the other."""
 CUTS = ("partition", "one_way", "pair")
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
@@ -77,11 +84,25 @@ class Plan:
     sequel: Sequel | None = None
     in_parts: list[Step] = field(default_factory=list, repr=False)
     """Left out of the plan's text, which seeds other choices."""
+    at_a_facility: list[Step] = field(default_factory=list, repr=False)
 
 
 def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
+    if AT_A_FACILITY.keys() >= {*kinds} > set():
+        return _draw_at_a_facility(seed, kinds)
     plan = _draw_to_the_sequel(seed, [kind for kind in kinds if kind not in IN_PARTS], etcd)
     return replace(plan, in_parts=_draw_in_parts(seed, kinds, plan.layout))
+
+
+def _draw_at_a_facility(seed: int, kinds: list[str]) -> Plan:
+    rng = random.Random(f"facility {seed}")
+    layout = Layout(in_racks=True, gups=rng.choice([None, 0.02, 0.02]), task_rows=rng.choice([None, 4, 16]))
+    steps = [
+        Step(kind, role, rng.uniform(0, 3), rng.uniform(1, 6), rng.getrandbits(32))
+        for kind in kinds
+        for role in AT_A_FACILITY[kind]
+    ]
+    return Plan(layout, [], rollback=False, at_a_facility=rng.sample(steps, len(steps)))
 
 
 def _draw_in_parts(seed: int, kinds: list[str], layout: Layout) -> list[Step]:

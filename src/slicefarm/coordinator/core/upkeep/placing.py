@@ -94,6 +94,7 @@ class Placing:
     def _demand_of(self, scan: Scan) -> float:
         settings, meters, cores = scan.settings, self._fleet.meters, min(self._fleet.store_cores(), default=1)
         fps = 0 if scan.origin else max(settings.fps, settings.frames / _FRAMES_WITHIN_S)
-        bytes_per_s = fps * settings.frame_bytes + settings.slices * settings.packed_slice_bytes / _SLICES_WITHIN_S
+        volumes_per_s = fps / scan.declared.windowing.stride * scan.declared.is_series + 1 / _SLICES_WITHIN_S
+        bytes_per_s = fps * settings.frame_bytes + volumes_per_s * settings.slices * settings.packed_slice_bytes
         store_bytes_per_s = min(meters.disk.rate, cores * meters.store_cores.rate * _STORE_CORE_BYTES_PER_S)
         return 2 * bytes_per_s / store_bytes_per_s + serving_s(fps, 0, 0) / meters.store_cores.rate

@@ -97,12 +97,12 @@ class Computer:
         steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
         job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) * pieces[0].threads.count / self._cores
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
-        updates = job.scan.settings.updates(*work)
+        updates = job.as_summed.updates(*work)
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
         if (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
-            expected_s = self.speed.adding_s(job.scan.settings, *work)
+            expected_s = self.speed.adding_s(job.as_summed, *work)
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
@@ -178,7 +178,7 @@ class Computer:
             for frames in unpacked:
                 piece.sums.add(chunk.kind, frames)
         if self._cap < math.inf and chunk.kind == "projections":
-            updates = job.scan.settings.updates(len(job.exact_rows or piece.rows), len(chunk.frames))
+            updates = job.as_summed.updates(len(job.exact_rows or piece.rows), len(chunk.frames))
             others = self._burners.map(_burn_until, [began + updates / self._cap] * (self._cores - 1))
             _burn_until(began + updates / self._cap)
             list(others)

@@ -17,7 +17,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import is_corrected_late, with_found_center
+from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
@@ -173,7 +173,7 @@ class Conveyor(Generic[Pixels]):
                 continue
             if coming and coming[0][1] in job.staged and job.computable:
                 job.bundles = job.bundles if start else job.possible_bundles * self._has_a_bundle_for_each_core()
-                affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
+                affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
                 if not job.bundles:
                     affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
                 kind, alike = next(itertools.groupby(coming[: max(1, affordable)], key=lambda frame: frame[0]))
@@ -187,7 +187,7 @@ class Conveyor(Generic[Pixels]):
         job, count = chunk.job, len(chunk.frames)
         added = {position: job.staged.pop(position) for position in job.coming(count)}
         job.computing, job.position = job.computing - count, job.position + count
-        if job.in_sectors and is_corrected_late(job.scan.settings):
+        if is_corrected_late(job.settings) and not job.exact_rows:
             job.kept |= added
 
     def cannot_close(self, batch: Return[Pixels], rows: list[int]) -> None:
@@ -281,6 +281,7 @@ class Conveyor(Generic[Pixels]):
             return None
         for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 3):
             jobs = [job for job in self._computable(scan) if not (job.in_sectors or job.exact_rows or scan.sweep)]
+            jobs = [job for job in jobs if not late_flats(job.settings)]
             layer_bytes = FIRST_LAYER * scan.settings.packed_slice_bytes
             bytes_per_s = min(_CUTTING_PACE * scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
             uncut = sum(len(job.task.rows) - len(job.cut_rows) for job in jobs)

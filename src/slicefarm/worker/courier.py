@@ -18,7 +18,7 @@ from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import slot
-from slicefarm.model.sectors import SECTORS_FACTOR, as_summed
+from slicefarm.model.sectors import SECTORS_FACTOR
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
 from slicefarm.worker.pairs import Pair, Pairs
@@ -193,4 +193,4 @@ def _window_bytes(job: Job[Pixels]) -> float:
 
 
 def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:
-    return pack_sectors(slot(KIND, row), sectors, as_summed(job.settings).slice_columns, base)
+    return pack_sectors(slot(KIND, row), sectors, job.as_summed.slice_columns, base)

@@ -15,7 +15,7 @@ from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import FRAME_PACKING
-from slicefarm.model.sectors import in_sectors
+from slicefarm.model.sectors import as_summed, in_sectors
 from slicefarm.worker.known_scan import KnownScan
 
 Pixels = TypeVar("Pixels")
@@ -76,7 +76,8 @@ class Job(Generic[Pixels]):
         """By what is known now. Once a frame is added, the choice stays."""
         self.settings = self.scan.settings
         self.in_sectors = in_sectors(self.scan.settings) and not self.exact_rows
-        self.order = self.scan.frame_order(self.in_sectors and not self.scan.sweep)
+        self.as_summed = self.settings if self.exact_rows else as_summed(self.settings)
+        self.order = self.scan.frame_order(not (self.exact_rows or self.scan.sweep))
 
     @property
     def possible_bundles(self) -> list[range]:

@@ -195,7 +195,7 @@ class ScanRecords:
 
     @property
     def late_flats(self) -> int:
-        return late_flats(self.settings) if self.in_sectors else 0
+        return 0 if self.origin and self.origin.asked.sweep else late_flats(self.settings)
 
     @property
     def awaits_center(self) -> bool:

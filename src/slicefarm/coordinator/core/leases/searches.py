@@ -9,7 +9,10 @@ _TIMEOUT_S = 3.0
 
 def can_be_searched(scan: Scan) -> bool:
     """That needs no late flats."""
-    return not scan.unsaved or (len(scan.unsaved) <= scan.late_flats and scan.ready_angles == scan.settings.angles)
+    if not 0 < len(scan.unsaved) <= (scan.settings.closing_flats or 0):
+        return not scan.unsaved
+    has_references = scan.unsaved.first_position >= scan.settings.position("projections", 0) - scan.late_flats
+    return has_references and scan.saved_projections == scan.settings.angles
 
 
 def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:

@@ -251,10 +251,27 @@ def test_only_a_fetch_from_the_archive_is_said_to_hang(from_archive):
     assert job.progress_at(107).hanging_s == 1 * from_archive
 
 
-def test_a_scans_paces_are_reported_once_more_after_its_last_task():
-    conveyor, nothing = summed("a"), WorkerOrders("term", [], [], [])
-    conveyor.scans["a"].returning_pace.add(16, took_s=0.032)
-    conveyor.orders_received(nothing)
-    assert conveyor.paces() == {"a": (0, 0.002)}
-    conveyor.orders_received(nothing)
-    assert not conveyor.paces()
+def wide_conveyor(cores, *tasks, **recipe):
+    conveyor, wide = Conveyor(WorkerSettings(cores=cores, chunk_angles=4)), settings(64, 1024, 200, **recipe)
+    news = ScanNews("a", wide, [(position, Record("d", ())) for position in range(wide.frames)], 0, [], [], [])
+    conveyor.orders_received(WorkerOrders("term", [Task("a", *rows) for rows in tasks], [news], []))
+    fetch_all(conveyor)
+    return conveyor
+
+
+@pytest.mark.parametrize(
+    ("cores", "recipe", "bundles"),
+    [(2, {}, [range(3, 19), range(19, 30)]), (3, {}, []), (2, {"tilt_deg": 0.1}, []), (2, {"tolerance": 0}, [])],
+)
+def test_a_job_is_split_only_if_every_core_gets_a_bundle_and_no_margin_is_repeated(cores, recipe, bundles):
+    assert wide_conveyor(cores, (3, 30), **recipe).next_compute(Speed(1e12)).job.bundles == bundles
+
+
+def test_a_job_of_one_bundle_leaves_the_other_cores_to_later_jobs():
+    conveyor = wide_conveyor(2, (0, 16), (16, 32))
+    assert [chunk.job.task.start for chunk in iter(lambda: conveyor.next_compute(Speed(1e12)), None)] == [0, 0, 16, 16]
+
+
+def test_cores_close_different_bundles():
+    compute_all(conveyor := wide_conveyor(4, (0, 64)))
+    assert {conveyor.next_return(9).rows[0] // 16 for _ in range(4)} == {0, 1, 2, 3}

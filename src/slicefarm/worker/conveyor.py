@@ -89,8 +89,6 @@ class Conveyor(Generic[Pixels]):
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
-        self._last_paces: dict[str, tuple[float, float]] = {}
-        """Of the scans that the latest orders took away."""
         self.returns: list[Return[Pixels]] = []
         self.term = ""
         self.given_up: set[Task] = set()
@@ -115,7 +113,6 @@ class Conveyor(Generic[Pixels]):
                     scans[scan.id] = scan
             except Exception as error:
                 failed |= dict.fromkeys(own, error)
-        self._last_paces = {scan.id: scan.paces for scan in self.scans.values() if scan.id not in scans}
         self.scans = scans
         self._keep_only({task: jobs[task] for task in tasks if task in jobs})
         return failed
@@ -307,10 +304,6 @@ class Conveyor(Generic[Pixels]):
             returning += slices * job.scan.settings.packed_slice_bytes
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting
-
-    def paces(self) -> dict[str, tuple[float, float]]:
-        """By scan. A quick worker returns all its slices between two reports, so a scan is told of once more."""
-        return self._last_paces | {scan.id: scan.paces for scan in self.scans.values()}
 
     def next_search(self) -> KnownScan | None:
         """Scans take turns, in case one's frames cannot be had."""

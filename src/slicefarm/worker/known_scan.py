@@ -12,7 +12,6 @@ from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import late_flats, with_found_center
 from slicefarm.model.segments import frame_home
-from slicefarm.worker.paces import Pace
 
 
 class KnownScan:
@@ -41,15 +40,10 @@ class KnownScan:
         self.to_search, self.search_tries = False, 0
         self.centers_by_value: tuple[float, ...] = ()
         self.from_archive, self.windows = False, Windows()
-        self.fetching_pace, self.returning_pace = Pace(), Pace()
 
     @property
     def sweep(self) -> Sweep | None:
         return self.origin.asked.sweep if self.origin else None
-
-    @property
-    def paces(self) -> tuple[float, float]:
-        return self.fetching_pace.each_s, self.returning_pace.each_s
 
     @property
     def all_rows(self) -> Task:

@@ -45,7 +45,6 @@ from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.own_test import OwnTest
-from slicefarm.worker.paces import Path
 from slicefarm.worker.pairs import Pairs
 from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
@@ -109,7 +108,6 @@ class _Worker:
         settings = replace(settings, cores=self._cores, staging_mb=self._memory.staging_bytes / 1e6)
         self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
         self._usage, self._news = Usage(), Bell()
-        self._from_stores, self._from_archive, self._back = Path(), Path(), Path()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
@@ -203,12 +201,7 @@ class _Worker:
             self._news.ring()
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
-        job, path = chunk.job, self._from_archive if chunk.job.scan.from_archive else self._from_stores
-        pace = job.scan.fetching_pace
-        with path.timing(time.monotonic) as took_s, pace.awaiting(len(chunk.positions) * job.band_bytes, took_s):
-            frames = await self._fetcher.fetch(job.scan, job.band, chunk.positions)
-            if frames:
-                pace.add(len(frames) * job.band_bytes, took_s())
+        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions)
         self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, time.monotonic())
         if len(frames) < len(chunk.positions):
@@ -254,9 +247,7 @@ class _Worker:
         while not records:
             began_s = time.monotonic()
             try:
-                with self._back.timing(time.monotonic) as took_s, scan.returning_pace.awaiting(len(batch.rows), took_s):
-                    records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
-                    scan.returning_pace.add(len(records), took_s())
+                records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(RETRY_S)
@@ -368,7 +359,6 @@ class _Worker:
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
-            paces=conveyor.paces(),
             parts=parts,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},

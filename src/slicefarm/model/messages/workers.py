@@ -67,8 +67,6 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Repeated until a report with them is answered."""
     waiting_bytes: dict[str, tuple[float, float]] = {}
     """By scan: about how much is ready to be fetched, and to be returned, with what is on its way."""
-    paces: dict[str, tuple[float, float]] = {}
-    """By scan: the seconds of its path that fetching a byte of pixels and returning a slice lately took, or else 0."""
     parts: list[Part] = []
     """Those sent since its last report, or all of them for a new leader."""
     leaving: bool = False

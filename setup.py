@@ -8,7 +8,7 @@ from setuptools import Extension, setup
 def native(package: str) -> Extension:
     folder = Path("src/slicefarm", package, "native")
     return Extension(
-        f"slicefarm.{package}._native",
+        f"slicefarm.{package.replace('/', '.')}._native",
         sources=sorted(map(str, folder.glob("*.c"))),
         depends=sorted(map(str, folder.glob("*.h"))),
         # The bytes of a slice depend on the compiler fusing and reordering nothing by itself.
@@ -27,6 +27,6 @@ def native(package: str) -> Extension:
 
 
 setup(
-    ext_modules=[native("engine"), native("blobs"), native("net"), native("store")],
+    ext_modules=[native("engine"), native("blobs"), native("net"), native("store/viewing"), native("store")],
     options={"bdist_wheel": {"py_limited_api": "cp311"}},
 )

@@ -162,7 +162,7 @@ def test_the_commands_issue_list_and_revoke(farm, tmp_path):
         _, revoked, kept = slicefarm("tokens", group, *operator).stdout.splitlines()
         assert revoked.split()[:2] == [group, first.split(".")[2]]
         assert revoked.strip().endswith("Zoë's laptop")
-        assert (kept.split()[-1], first in revoked) == ("-", False)
+        assert (kept.split()[-3:], first in revoked) == (["-", "-", "full"], False)
         succeeds("revoke", group, "--all", *operator)
         with pytest.raises(Problem, match="was revoked"):
             other.scans()

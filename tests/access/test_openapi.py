@@ -14,11 +14,13 @@ import pytest
 
 from slicefarm.access.routes import token_routes
 from slicefarm.coordinator.api import public
+from slicefarm.coordinator.api.looking import Looking
 from slicefarm.coordinator.api.openapi.operations import ERRORS
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 from slicefarm.store.receiving.ingest import Ingest
 from slicefarm.store.serving.readers import ReaderService
+from slicefarm.store.viewing.service import ViewService
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_series import random_series
@@ -86,9 +88,12 @@ class Witness:
 def test_it_is_valid_and_has_exactly_the_public_routes(document):
     openapi_spec_validator.validate(document, cls=openapi_spec_validator.OpenAPIV31SpecValidator)
     routes = [*token_routes(Mock(), Mock(), Mock()), *Ingest.routes(Mock()), *ReaderService.routes(Mock())]
+    routes += [*Looking.routes(Mock()), ViewService.routes(Mock())[0]]
     served = [(route.method, route.path) for route in routes] + [(method, path) for method, path, _ in public.ROUTES]
     served += [("GET", "/metrics"), ("GET", "/v1/openapi.json")]
-    assert set(operations(document)) == {(method, re.sub(r":[^}]*", "", path)) for method, path in served}
+    assert set(operations(document)) == {
+        (method, re.sub(r":[^}]*", "", path).replace("zarr{", "zarr/{")) for method, path in served
+    }
 
 
 def test_the_limits_that_it_states_are_the_servers(document):
@@ -137,8 +142,10 @@ def _use_a_series(farm):
         "/overview",
         "/publications",
         "/layers",
+        "/region?z=0:1",
     ):
         farm.get(f"{scan_path(series.name)}/volumes/latest{path}")
+    farm.ask("POST", f"{scan_path(series.name)}/volumes/0/links", json={})
 
 
 def _use_scans(farm):
@@ -163,8 +170,11 @@ def _use_scans(farm):
         "/layers?after=0",
         "/overview?size=4",
         "/slices/99",
+        "/zarr/.zattrs",
+        "/region?z=1:5&y=:&x=2:&bin=2&bits=8&grey_range=0:1",
     ):
         farm.ask("GET", done + path)
+    farm.http.get(farm.ask("POST", f"{done}/links", json={"expires_s": 600}).json()["zarr"] + "/.zgroup")
     for path in ("/v1/scans?match=o&limit=5&skip=0", "/v1/scans/g", "/v1/scans/g/none", f"{done}/other/0"):
         farm.ask("GET", path)
     farm.ask("POST", f"{part}/archive")

@@ -1,31 +1,35 @@
 """Who gets past the door of a coordinator or a store.
 
 / and /page/...        anyone
-/links/...             whoever has the link, for as long as the token that asked for it is in force
-/v1/scans/GROUP...     that group, and the operator
+/links/, /looks/,      whoever has the link, for as long as the token that asked for it is in force
+/volumes/
+/v1/scans/GROUP...     that group, and the operator. A read-only token may only get, and make links
 /v1/scans, /v1/whoami  any group, and the operator. Their handlers go by `request[GROUP]`
 /v1/events             the same
 other /v1/, /metrics   the operator
+/metrics               also a token for that alone
 all else               nodes, by their roles
 """
 
 import re
+import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import Holder, seal, unseal
+from slicefarm.access.tokens import Holder, Scope, seal, unseal
 from slicefarm.model.credentials import Keys, LinkKey
 from slicefarm.model.errors import Problem
+from slicefarm.model.looking import signed_text
 from slicefarm.net.handshake import Handshake
 from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token, is_public, matches, unauthorized
 
 GUARD = web.RequestKey["Guard"]("guard")
 HOLDER = web.RequestKey[Holder | None]("holder")
 _FOR_EVERY_GROUP = ("/v1/scans", "/v1/events", "/v1/whoami", "/v1/openapi.json")
-_SIGNED_LINK = re.compile(r"(?P<start>/links/(?P<link>[^/]+)/)[^/?]+")
+_SIGNED_LINK = re.compile(r"(?P<start>(?<!/)/(?P<kind>links|looks|volumes)/(?P<link>[^/]+)/)[^/?]+")
 
 
 class Guard:
@@ -46,11 +50,10 @@ class Guard:
         request[GUARD], request[HOLDER], request[GROUP] = self, holder, holder.group if holder else None
         if not holder:
             return await handler(request)
-        if not request.match_info.http_exception:  # A sender's liveness probe has no route, and must not wait.
-            await self._require_in_force(holder)
-        if "signature" not in request.match_info and not _reaches(holder.group, request):
-            detail = f"This token reaches only the scans of group {holder.group!r}. Only the operator's reaches more."
-            raise Problem(403, "forbidden", detail)
+        # A sender's liveness probe has no route, and must not wait.
+        scope = "full" if request.match_info.http_exception else await self._scope_of(holder)
+        if "signature" not in request.match_info and (refusal := _refusal(holder.group, scope, request)):
+            raise Problem(403, "forbidden", refusal)
         request[BIND] = lambda url: self._bound(url, holder)
         request[RECHECK] = lambda: self._require_in_force(holder)
         try:
@@ -69,8 +72,8 @@ class Guard:
         """None for those whom nothing limits where they are asking. Raises 401 for strangers."""
         path = request.path
         if "signature" in request.match_info:
-            link, signature = request.match_info["link"], request.match_info["signature"]
-            if matches(signature, self._links.sign(link)):
+            link = signed_text(path.split("/")[1], request.match_info["link"])
+            if matches(signature := request.match_info["signature"], self._links.sign(link)):
                 return None
             holder = unseal(self._links, signature, f"link {link}")
         elif path.startswith("/v1/") or path == "/metrics":
@@ -91,16 +94,33 @@ class Guard:
         return holder
 
     async def _require_in_force(self, holder: Holder) -> None:
-        if not await self._register.in_force(holder):
-            raise unauthorized(
-                f"Token {holder.id} of group {holder.group!r} was revoked. Ask the operator for another."
-            )
+        await self._scope_of(holder)
+
+    async def _scope_of(self, holder: Holder) -> Scope:
+        record = await self._register.in_force(holder)
+        if not record or (record.expires_at and time.time() >= record.expires_at):
+            fate = "has expired" if record else "was revoked"
+            raise unauthorized(f"Token {holder.id} of group {holder.group!r} {fate}. Ask the operator for another.")
+        return record.scope
 
     def _bound(self, location: str, holder: Holder) -> str:
         """Signs a link anew, so that it ends with the holder's token."""
-        return _SIGNED_LINK.sub(
-            lambda found: found["start"] + seal(self._links, holder, f"link {found['link']}"), location
-        )
+
+        def signed(found: re.Match[str]) -> str:
+            return found["start"] + seal(self._links, holder, f"link {signed_text(found['kind'], found['link'])}")
+
+        return _SIGNED_LINK.sub(signed, location)
+
+
+def _refusal(group: str, scope: Scope, request: web.Request) -> str | None:
+    if scope == "metrics":
+        return None if request.path == "/metrics" else "This token reaches only /metrics."
+    if not _reaches(group, request):
+        return f"This token reaches only the scans of group {group!r}. Only the operator's reaches more."
+    if scope == "read" and request.method not in ("GET", "HEAD"):
+        resource = request.match_info.route.resource  # The path will not do, since a re-run can be named `links`.
+        return None if resource and resource.canonical.endswith("/links") else "This token is read-only."
+    return None
 
 
 def _reaches(group: str, request: web.Request) -> bool:

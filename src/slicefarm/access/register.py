@@ -15,7 +15,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import asdict, replace
 
-from slicefarm.access.tokens import TOKENS_PREFIX, TRUST_S, Holder, TokenRecord
+from slicefarm.access.tokens import TOKENS_PREFIX, TRUST_S, Holder, Scope, TokenRecord
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.errors import Problem, unavailable
@@ -36,7 +36,7 @@ class _Issue(msgspec.Struct):
 @dataclass
 class _Reading:
     asked_at: float = -math.inf
-    in_force: bool = False
+    in_force: TokenRecord | None = None
     renewal: asyncio.Task[Problem | None] | None = None
 
 
@@ -46,8 +46,8 @@ class Register:
         self._readings: dict[Holder, _Reading] = {}
         """Only of tokens that the cluster made, so strangers cannot fill it."""
 
-    async def in_force(self, holder: Holder) -> bool:
-        """Raises a 503 if that cannot be known."""
+    async def in_force(self, holder: Holder) -> TokenRecord | None:
+        """Its record, unless it was revoked. Raises a 503 if that cannot be known."""
         reading, now = self._readings.setdefault(holder, _Reading()), time.monotonic()
         if now - reading.asked_at > _RENEW_AFTER_S:
             self._renewal(holder, reading)
@@ -58,9 +58,12 @@ class Register:
                 raise unavailable(f"Cannot tell whether the token was revoked. {failure}")
         return reading.in_force
 
-    async def issue(self, holder: Holder, label: str) -> tuple[TokenRecord, Holder]:
+    async def issue(
+        self, holder: Holder, label: str, scope: Scope = "full", expires_s: float | None = None
+    ) -> tuple[TokenRecord, Holder]:
         """The lasting record of that group and id, and its holder. That has another salt if it was issued before."""
-        record, loss = TokenRecord(holder.group, holder.id, label, time.time()), await self._loss()
+        now, loss = time.time(), await self._loss()
+        record = TokenRecord(holder.group, holder.id, label, now, None, scope, expires_s and now + expires_s)
         put = {holder.key: msgspec.msgpack.encode(asdict(record) | asdict(_Issue(loss, holder.salt)))}
         found = (await self._ledger.transact(expect={holder.key: None}, put=put, read=[holder.key])).values
         return _decode(found[holder.key], loss), holder_in(found[holder.key])
@@ -97,7 +100,7 @@ class Register:
             except Problem as problem:
                 return problem
             reading.asked_at = asked_at
-            reading.in_force = record is not None and record.revoked_at is None and issued == holder
+            reading.in_force = record if record and record.revoked_at is None and issued == holder else None
             return None
 
         if reading.renewal is None or reading.renewal.done():

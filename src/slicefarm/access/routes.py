@@ -24,11 +24,12 @@ def token_routes(credentials: Credentials, register: Register, ledger: Ledger) -
     async def put_token(request: web.Request) -> web.Response:
         fresh = _requested_holder(request)._replace(salt=secrets.token_hex(8))
         asked = await read_json(request, TokenRequest) if request.get(BODY) else TokenRequest()
-        record, holder = await register.issue(fresh, asked.label)
+        record, holder = await register.issue(fresh, asked.label, asked.scope, asked.expires_s)
         if record.revoked_at is not None:
             raise Problem(410, "revoked", f"Token {holder.id!r} was revoked, and its id cannot be used again.")
-        if record.label != asked.label:
-            raise Problem(409, "conflict", f"Token {holder.id!r} exists with another label. Choose another id.")
+        lasts_s = (record.expires_at or record.issued_at) - record.issued_at
+        if (record.label, record.scope) != (asked.label, asked.scope) or abs(lasts_s - (asked.expires_s or 0)) > 1e-4:
+            raise Problem(409, "conflict", f"Token {holder.id!r} exists with other settings. Choose another id.")
         await publish(ledger, credentials, holder)
         if new := holder == fresh:
             _log_change("issued", holder)

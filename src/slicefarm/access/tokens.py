@@ -6,7 +6,7 @@ whether it is still in force. The ledger never holds the text.
 
 import base64
 import hmac
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -18,6 +18,8 @@ TOKENS_PREFIX = "tokens/"
 _SIGNATURE_DIGITS = 64
 
 TokenId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,39}\Z")]
+Scope = Literal["full", "read", "metrics"]
+"""All that a group may do; only reading its scans; or only `/metrics`."""
 
 
 class Holder(NamedTuple):
@@ -36,6 +38,8 @@ class Holder(NamedTuple):
 class TokenRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     label: Annotated[str, msgspec.Meta(max_length=200)] = ""
     """Whom it is for."""
+    scope: Scope = "full"
+    expires_s: Annotated[float, msgspec.Meta(gt=0, le=1e10)] | None = None
 
 
 class TokenRecord(msgspec.Struct, frozen=True):
@@ -45,6 +49,9 @@ class TokenRecord(msgspec.Struct, frozen=True):
     issued_at: float
     """Unix time, for people. Nothing is decided by it."""
     revoked_at: float | None = None
+    scope: Scope = "full"
+    expires_at: float | None = None
+    """Unix time. Each node goes by its own clock."""
 
 
 class IssuedToken(TokenRecord, frozen=True, kw_only=True):

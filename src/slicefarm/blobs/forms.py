@@ -45,6 +45,10 @@ class Form(abc.ABC):
     def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
         """The `.npy` file, piece by piece."""
 
+    def step(self, blocks: Blocks) -> float:
+        """Of which each pixel is a whole multiple. It is 0 if they are not rounded."""
+        return 0
+
     def base(self, head: memoryview) -> str | None:
         """Of the part whose first block begins so. It is empty for a slice's first part, and None for no part."""
         return None
@@ -84,6 +88,9 @@ class _Layers(Form):
     def shape(self, blocks: Blocks) -> tuple[int, int]:
         return Strip.parse(blocks.at(0), self._is_old).shape
 
+    def step(self, blocks: Blocks) -> float:
+        return Strip.parse(blocks.at(blocks.length - 1), self._is_old).prediction[0]
+
     def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
         list(self._strips(blocks, image, base))
 
@@ -120,6 +127,9 @@ class _Sectors(Form):
 
     def shape(self, blocks: Blocks) -> tuple[int, int]:
         return (codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).columns,) * 2
+
+    def step(self, blocks: Blocks) -> float:
+        return codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).step
 
     def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
         if self.base(blocks.at(0)):

@@ -1,6 +1,7 @@
 """Making a slice or a preview smaller, for someone who only looks at it."""
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,3 +12,15 @@ def reduced(image: NDArray[np.float32], size: int) -> NDArray[np.float32]:
     """Means of square blocks, the smallest that leave at most `size` pixels a side. Edge blocks may be cut short."""
     factor = math.ceil(max(image.shape) / size)
     return image if factor == 1 else np.asarray(Image.fromarray(image).reduce(factor))
+
+
+def step(grey: tuple[float, float], levels: np.dtype[Any]) -> float:
+    """The attenuation of one grey level."""
+    return (grey[1] - grey[0]) / int(np.iinfo(levels).max)
+
+
+def to_levels(image: NDArray[np.float32], grey: tuple[float, float], dtype: np.dtype[Any]) -> NDArray[Any]:
+    levels = np.clip(image, *grey)
+    levels -= grey[0]
+    levels *= 1 / step(grey, dtype)
+    return np.minimum(np.rint(levels, out=levels), np.iinfo(dtype).max, out=levels).astype(dtype)

@@ -7,7 +7,7 @@ import numpy as np
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.forms import BASE_BYTES, BLOSC_MAGIC, FORMS, SECTORS_MAGIC, STRIPS_MAGIC
+from slicefarm.blobs.forms import BASE_BYTES, BLOSC_MAGIC, FORMS, SECTORS_MAGIC, STRIPS_MAGIC, Blocks, Form
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, pack_strips
 from slicefarm.model.records import blob_name, digest_of
 
@@ -50,17 +50,27 @@ def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "
 
     If `out` holds the parts up to the one whose digest is `base`, the blob may have only those after it.
     """
-    read_at = blob_format.in_memory(blob)
-    index = blob_format.read_index(name, read_at)
-    if not (form := FORMS.get(index.magic)):
-        raise blob_format.DamagedError(f"{name} is no slice")
-    blocks = blob_format.blocks_of(name, read_at, index)
+    form, blocks = _opened(name, blob)
     with blob_format.decoding(name):
         shape = form.shape(blocks)
     image = _room(shape, out)
     with blob_format.decoding(name):
         form.unpack(blocks, image, base)
     return image
+
+
+def describe_slice(name: str, blob: Bytes) -> tuple[tuple[int, int], float]:
+    """Its shape, and the step that its pixels are rounded to. Raises `DamagedError`."""
+    form, blocks = _opened(name, blob)
+    with blob_format.decoding(name):
+        return form.shape(blocks), form.step(blocks)
+
+
+def _opened(name: str, blob: Bytes) -> tuple[Form, Blocks]:
+    index = blob_format.read_index(name, read_at := blob_format.in_memory(blob))
+    if not (form := FORMS.get(index.magic)):
+        raise blob_format.DamagedError(f"{name} is no slice")
+    return form, blob_format.blocks_of(name, read_at, index)
 
 
 def _room(shape: tuple[int, int], out: Image | None) -> Image:

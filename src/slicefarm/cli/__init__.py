@@ -19,7 +19,7 @@ app = typer.Typer(
 )
 _PANELS: dict[str, list[Any]] = {
     "Starting and sending": [scans.demo, nodes.up, scans.simulate, scans.submit, watch.watch, scans.reconstruct],
-    "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export],
+    "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export, access.link],
     "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, upkeep.archive],
     "Upgrading": [upgrades.versions, upgrades.finalize],
     "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from slicefarm.cli.connecting import connected
+from slicefarm.cli.connecting import Scan, connected
+from slicefarm.cli.durations import seconds_in
 from slicefarm.cli.nodes import ConfigFile
 from slicefarm.cli.reports import aligned, local_time, printable
 from slicefarm.model.config import load_config
@@ -17,6 +18,7 @@ from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.net.keys import for_role
 
 if TYPE_CHECKING:
+    from slicefarm.access.tokens import Scope
     from slicefarm.client import AsyncClient
 
 Group = Annotated[str, typer.Argument(metavar="GROUP", help="The first part of its scans' names.")]
@@ -25,16 +27,23 @@ Group = Annotated[str, typer.Argument(metavar="GROUP", help="The first part of i
 @connected
 async def token(
     client: "AsyncClient",
-    group: Group,
+    group: Annotated[str | None, typer.Argument(metavar="GROUP", help="The first part of its scans' names.")] = None,
+    read_only: Annotated[bool, typer.Option("--read-only", help="It can read scans, but change nothing.")] = False,
+    metrics: Annotated[bool, typer.Option("--metrics", help="It reaches only /metrics, and needs no group.")] = False,
+    expires: Annotated[str | None, typer.Option(metavar="TIME", help="It ends after this, such as 12h or 7d.")] = None,
     label: Annotated[str, typer.Option(help="Whom it is for, to be shown by `slicefarm tokens`.")] = "",
     out: Annotated[Path | None, typer.Option(metavar="FILE", help="Also write a cluster.json for the group.")] = None,
 ) -> None:
     """Print a new token that reaches this group's scans and no others."""
+    if group is None and not metrics:
+        raise invalid("Name the group, as in `slicefarm token g01`.")
     if out and exists(out):  # It could be the operator's own.
         raise invalid(f"{out} exists already. Remove it, or choose another name.")
     if out and not is_dir(out.parent):
         raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
-    issued = await client.issue_token(group, label)
+    scope: Scope = "metrics" if metrics else "read" if read_only else "full"
+    expires_s = None if expires is None else seconds_in(expires)
+    issued = await client.issue_token("metrics" if group is None else group, label, scope, expires_s)
     typer.echo(issued.token)
     if out:
         access = msgspec.structs.replace(client.access, token=issued.token)
@@ -47,10 +56,10 @@ async def tokens(
     group: Annotated[str | None, typer.Argument(metavar="[GROUP]", help="Default: every group.")] = None,
 ) -> None:
     """List the tokens that were issued, by id. The tokens themselves are kept nowhere."""
-    rows = [["Group", "Id", "Issued", "Revoked", "Label"]]
+    rows = [["Group", "Id", "Issued", "Revoked", "Expires", "Scope", "Label"]]
     for each in await client.tokens(group):
-        times = (local_time(at, "%F %R") or "-" for at in (each.issued_at, each.revoked_at))
-        rows.append([each.group, each.id, *times, printable(each.label)])
+        times = (local_time(at, "%F %R") or "-" for at in (each.issued_at, each.revoked_at, each.expires_at))
+        rows.append([each.group, each.id, *times, each.scope, printable(each.label)])
     typer.echo("\n".join(aligned(rows)))
 
 
@@ -74,6 +83,20 @@ async def revoke(
         raise invalid(f"Group {group!r} has no token {unknown[0]!r}, so none was revoked.")
     await asyncio.gather(*(client.revoke_token(group, each) for each in chosen))
     typer.echo(f"Revoked, of group {group}: {', '.join(chosen)}")
+
+
+@connected
+async def link(
+    client: "AsyncClient",
+    scan: Scan,
+    expires: Annotated[str, typer.Option(metavar="TIME", help="It ends after this, such as 30m or 7d.")] = "24h",
+    bits: Annotated[int, typer.Option(metavar="8|16|32", help="32 is float. Fewer bits travel sooner.")] = 32,
+    grey_range: Annotated[
+        tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="What the levels of 8 or 16 bits span.")
+    ] = None,
+) -> None:
+    """Print a URL that opens this volume as OME-Zarr, in Neuroglancer, napari or zarr. It needs no token."""
+    typer.echo(await client.link(scan, seconds_in(expires), bits, grey_range))
 
 
 def certificates(

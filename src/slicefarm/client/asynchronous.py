@@ -1,6 +1,7 @@
 """The client for asyncio programs."""
 
 import asyncio
+import builtins
 import contextlib
 import functools
 import math
@@ -20,7 +21,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
+from slicefarm.access.tokens import TRUST_S, IssuedToken, Scope, TokenList, TokenRecord, TokenRequest
 from slicefarm.blobs.bands import row_shape
 from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.blobs.strips import npy_image
@@ -30,6 +31,7 @@ from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.homes import IngestUrls
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
+from slicefarm.client.regions import range_text, read_box, volume_shape
 from slicefarm.client.retries import Retrier
 from slicefarm.client.tasks import all_of
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
@@ -50,12 +52,13 @@ from slicefarm.model.api import (
 from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.events import Event, Events
+from slicefarm.model.looking import Box, Grey, Links, box_in, grey_of
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot, volume_name
 from slicefarm.model.versions import Versions
-from slicefarm.net.connections import Bytes
+from slicefarm.net.connections import PROCESSING, Bytes
 from slicefarm.net.pool import Answer, Pool
 from slicefarm.net.tls import trusting
 
@@ -66,6 +69,7 @@ T = TypeVar("T")
 PATIENCE_S = 60.0
 _OVERVIEW_STREAMS = 8
 _VOLUME = re.compile(r"([^/]+/[^/]+)(/volumes/(?:[0-9]+|latest))")
+_ALL = slice(None)
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
 
@@ -299,6 +303,39 @@ class AsyncClient:
         await all_of(fill(left) for _ in range(_OVERVIEW_STREAMS))
         return series
 
+    async def region(
+        self,
+        scan: str,
+        z: builtins.slice = _ALL,
+        y: builtins.slice = _ALL,
+        x: builtins.slice = _ALL,
+        bin: int = 1,
+        bits: int = 32,
+        grey_range: tuple[float, float] | None = None,
+    ) -> NDArray[Any]:
+        """That part of the volume as (z, y, x), with the means of cubes of `bin` a side. Raises 409 `not_final`.
+
+        With 8 or 16 `bits`, `grey_range` has the values of the lowest and the highest level.
+        """
+        grey, ranges, status = grey_of(bits, grey_range), [*map(range_text, (z, y, x))], await self.status(scan)
+        return await self.box(status.name, box_in(volume_shape(status), ranges, bin, status.is_sweep), grey)
+
+    async def box(self, scan: str, box: Box, grey: Grey | None = None) -> NDArray[Any]:
+        """Like `region`, for a box that is known to lie in the volume."""
+
+        async def get(query: str) -> Bytes:
+            path = f"{scan_path(scan)}/region?{query}"
+            return (await self._bulk.ask("GET", path, headers={"Connection": PROCESSING})).body
+
+        return await read_box(get, box, grey)
+
+    async def link(
+        self, scan: str, expires_s: float = 86400, bits: int = 32, grey_range: tuple[float, float] | None = None
+    ) -> str:
+        """The URL of the volume as OME-Zarr. Whoever has it can read this volume, until it expires."""
+        asked = _json({"expires_s": expires_s, "bits": bits, "grey_range": grey_range})
+        return (await self._ask(Links, "POST", f"{scan_path(scan)}/links", data=asked)).zarr
+
     async def slice_columns(self, scan: str, status: ScanStatus, check: Callable[[ScanStatus], None]) -> int:
         """Waits for it if the scan is a full turn whose centre is not found yet. `check` may raise to give up."""
         while status.slice_columns is None:
@@ -436,10 +473,12 @@ class AsyncClient:
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")
 
-    async def issue_token(self, group: str, label: str = "") -> IssuedToken:
+    async def issue_token(
+        self, group: str, label: str = "", scope: Scope = "full", expires_s: float | None = None
+    ) -> IssuedToken:
         """The id is chosen here, so that a repeat after silence cannot make a second token."""
         path = f"{_tokens_path(group)}/{secrets.token_hex(5)}"
-        return await self._ask(IssuedToken, "PUT", path, data=_json(TokenRequest(label)))
+        return await self._ask(IssuedToken, "PUT", path, data=_json(TokenRequest(label, scope, expires_s)))
 
     async def tokens(self, group: str | None = None) -> list[TokenRecord]:
         return (await self._ask(TokenList, "GET", "/v1/tokens" if group is None else _tokens_path(group))).tokens

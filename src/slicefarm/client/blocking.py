@@ -11,10 +11,14 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import uvloop
+from numpy.typing import NDArray
 
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, AsyncClient
+from slicefarm.client.regions import LazyVolume, volume_shape
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.looking import Box, box_in, dtype_of, grey_of
+from slicefarm.model.scan import volume_name
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -94,6 +98,8 @@ class Client:
     volume = blocking(AsyncClient.volume)
     volumes = blocking(AsyncClient.volumes)
     finish = blocking(AsyncClient.finish)
+    region = blocking(AsyncClient.region)
+    link = blocking(AsyncClient.link)
     preview = blocking(AsyncClient.preview)
     overview = blocking(AsyncClient.overview)
     publications = blocking(AsyncClient.publications)
@@ -113,6 +119,25 @@ class Client:
     issue_token = blocking(AsyncClient.issue_token)
     tokens = blocking(AsyncClient.tokens)
     revoke_token = blocking(AsyncClient.revoke_token)
+
+    def array(
+        self, scan: str, bin: int = 1, bits: int = 32, grey_range: tuple[float, float] | None = None
+    ) -> LazyVolume:
+        """The volume as a (z, y, x) array that reads only what is indexed. A series is (t, z, y, x).
+
+        The options are those of `region`.
+        """
+        grey, status = grey_of(bits, grey_range), self.status(scan)
+        whole = box_in(volume_shape(status), ":::", bin, status.is_sweep)
+
+        def read(*place: Any) -> NDArray[Any]:
+            *volume, z, y, x = place
+            box = Box((z.start * bin, y.start * bin, x.start * bin), (len(z), len(y), len(x)), whole.bins)
+            return self._run(self._client.box(volume_name(scan, *volume) if volume else status.name, box, grey))
+
+        return LazyVolume(
+            whole.shape if status.volumes is None else (status.volumes, *whole.shape), dtype_of(grey), read
+        )
 
     def run(self, work: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
         """Runs code that is written for `AsyncClient`."""

@@ -14,7 +14,7 @@ from slicefarm import engine
 from slicefarm import web as web_page
 from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
-from slicefarm.coordinator.api import internal, openapi, public
+from slicefarm.coordinator.api import internal, looking, openapi, public
 from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import TermHandler, wait_s
@@ -84,6 +84,7 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
+            *looking.Looking(self._config, self._public(looking.give_guide)).routes(),
             web.get(RPC_PATH, self._serve_node),
             web.get(STANDBY_PATH + RPC_PATH, functools.partial(serve_standby, self.turns)),
             self._roll_caller.route(),

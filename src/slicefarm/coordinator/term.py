@@ -79,6 +79,8 @@ class Term:
         self._next_write = asyncio.Event()
         self._being_written: Sequence[Write] = []
         self._waiters, self._last_event = Waiters(), 0
+        self.began_at, self.viewed_at = loaded_at, dict[str, float]()
+        """When a store was last told that each scan is there, for its viewers."""
         self._sought: set[str] = set()
         self._finding: asyncio.Task[list[Entry] | Problem] | None = None
         self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}

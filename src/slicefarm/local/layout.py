@@ -40,10 +40,8 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
     coordinators = [Node(**place(name)) for name in numbered("coordinator", plan.coordinators)]
     homes = _store_homes(plan)
     store_cores = plan.store_cores or max(1, len(os.sched_getaffinity(0)) // len(homes))
-    stores = [
-        StoreNode(**place(name), machine=machine, zone=zone, disk_share=1 / len(homes), cores=store_cores)
-        for name, (machine, zone) in homes.items()
-    ]
+    shared: dict[str, Any] = {"disk_share": 1 / len(homes), "cores": store_cores, "view_cache_mb": plan.view_cache_mb}
+    stores = [StoreNode(**place(name), machine=machine, zone=zone, **shared) for name, (machine, zone) in homes.items()]
     relayed = [*ledgers, *coordinators, *stores] if plan.link_mb_s else []
     config = ClusterConfig(
         secret=previous.secret if previous else secrets.token_hex(32),

@@ -41,6 +41,7 @@ class LocalPlan:
     """Where it leaves cores, memory or gups open, they follow from the fields above and the machine."""
     store_cores: int | None = None
     """Defaults to an even share of the machine's."""
+    view_cache_mb: float | None = None
     capacities: Capacities | None = None
     task_rows: int | None = None
     stall_after_s: float | None = None

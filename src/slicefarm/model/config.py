@@ -76,6 +76,8 @@ class StoreNode(Node, frozen=True, kw_only=True):
     """The part of its file system that this store may count on, where several stores share one."""
     cores: Count | None = None
     """Defaults to all that it may run on, up to 16."""
+    view_cache_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """For decoded slices that viewers look at. Defaults to a quarter of the memory, shared among a host's stores."""
 
 
 class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -9,7 +9,7 @@ Role = Literal["coordinator", "ledger", "store", "worker"]
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "layers", "joins", "previews", "noise"},
     ("worker", "coordinator"): {"rpc"},
-    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains"},
+    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains", "pieces", "places"},
     ("store", "coordinator"): {"rpc"},
     ("store", "ledger"): {"rpc"},
     ("ledger", "ledger"): {"greetings", "status", "seats", "copy"},
@@ -17,7 +17,7 @@ _ROUTES: dict[tuple[Role, Role], set[str]] = {
 """By caller and server, the first parts of the paths."""
 GREETING = "/greetings"
 """A request or a call that asks for nothing but an answer."""
-_CALLS_OF_STORES = {"/stores"}
+_CALLS_OF_STORES = {"/stores", "/locations"}
 """All other calls to a coordinator are those of workers."""
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import re
 import socket
 import time
 from collections import defaultdict
@@ -223,5 +224,4 @@ def no_answer(peer: object, cause: Exception) -> Problem:
 
 def _shown(url: str) -> str:
     """A signed link is as good as its picture, so no message quotes one."""
-    server, links, _ = url.partition("/links/")
-    return server + links
+    return "".join(re.split("(/links/|/looks/)", url, maxsplit=1)[:2])

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -43,6 +44,8 @@ from slicefarm.store.serving.bands import BAND_THREADS, BandService
 from slicefarm.store.serving.deletions import Deletions
 from slicefarm.store.serving.peers import PeerService
 from slicefarm.store.serving.readers import READER_THREADS, Previews, ReaderService
+from slicefarm.store.viewing.process import fork_viewing
+from slicefarm.store.viewing.service import ViewService
 
 _WRITER_THREADS = _MOST_CORES = 16
 _TIER_GREETS_EVERY_S, _MOST_GREETINGS_PER_S = 2.0, 4
@@ -53,19 +56,19 @@ def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
     """No loop or thread may be running yet. Returns what this process must run."""
     keep_freed_memory()
     node = node_named([*config.membership.values()], name)
-    return _own(config, node)
+    return _own(config, node, fork_viewing(config, node, cores_of(node)))
 
 
-async def _own(config: ClusterConfig, node: StoreNode) -> None:
+async def _own(config: ClusterConfig, node: StoreNode, viewing: socket.socket) -> None:
     with claim_folder(Path(node.data_dir)):
-        await _serve(config, node)
+        await _serve(config, node, viewing)
 
 
 def cores_of(node: StoreNode) -> int:
     return node.cores or min(_MOST_CORES, len(os.sched_getaffinity(0)))
 
 
-async def _serve(config: ClusterConfig, node: StoreNode) -> None:
+async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket) -> None:
     outbox, previews = Outbox(node.name), Previews()
     places = LedgerPlaces(config.ledgers, node, config.membership)
     archive = FolderArchive(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
@@ -106,6 +109,7 @@ async def _serve(config: ClusterConfig, node: StoreNode) -> None:
                 *parts.routes(),
                 *bands,
                 *readers.routes(),
+                *ViewService(viewing, config.membership, disk, intake.gate.step).routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk, places, ledger.require_served).routes() if archive else ()),
                 web.get("/metrics", intake.meter.report),

@@ -4,7 +4,9 @@ import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from slicefarm.coordinator.api.looking import locate
 from slicefarm.coordinator.term import Term
+from slicefarm.model.looking import Locate
 from slicefarm.model.messages.probes import Probed
 from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.work import Preview, Result, Searched
@@ -76,6 +78,7 @@ async def hear_probe(term: Term, answer: tuple[str, str, Probed]) -> None:
 
 CALLS: dict[str, tuple[type, Callable[[Term, Any], Awaitable[object]]]] = {
     "/stores": (StoreReport, hear_store),
+    "/locations": (Locate, locate),
     "/workers": (WorkerReport, hear_worker),
     "/results": (list[Result], hear_results),
     "/searches": (Searched, hear_search),

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.api.listing import list_scans
+from slicefarm.coordinator.api.looking import outlast_viewers
 from slicefarm.coordinator.api.members import get_members, join, leave
 from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
@@ -176,6 +177,7 @@ async def delete_scan(term: Term, request: web.Request) -> web.Response:
     scan = term.farm.catalog.in_memory(term.farm.catalog.header(name).id)
     assert entry
     term.farm.lifecycle.scan_deleted(scan or entry, term.ledger.last_call)
+    await outlast_viewers(term, name)
     return json_response({"state": "deleted"})
 
 

@@ -10,6 +10,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.looking import name_a_volume
 from slicefarm.net.server import parse, requested_scan
 
 MAX_WAIT_S = 300.0
@@ -22,14 +23,19 @@ _Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 async def scan_of(term: Term, request: web.Request) -> Scan:
     """The scan, or the volume of it that the path names. Ask again after every wait, since it may be deleted."""
-    scan = await term.scan(requested_scan(request))
-    if (asked := request.match_info.get("volume")) is None:
+    asked = request.match_info.get("volume")
+    return await scan_or_volume(term, requested_scan(request), asked, wait_s(request) if asked == "latest" else 0)
+
+
+async def scan_or_volume(term: Term, name: str, asked: str | None, patience_s: float = 0) -> Scan:
+    scan = await term.scan(name)
+    if asked is None:
         return scan
     if not isinstance(scan, Series):
         raise invalid(f"{scan.name!r} is no series. Leave volumes/{asked[:20]} out of the path.")
     volumes = scan.course.volumes
     if asked == "latest":
-        await term.until(scan.latest_topic, lambda: volumes.stop or scan.header.ended, wait_s(request))
+        await term.until(scan.latest_topic, lambda: volumes.stop or scan.header.ended, patience_s)
         term.farm.catalog.header(scan.name)
         if not volumes.stop:
             raise Problem(409, "not_final", f"No volume is final: the series is {scan.state}.")
@@ -44,7 +50,7 @@ async def volume_of(term: Term, request: web.Request) -> Scan:
     if not isinstance(scan := await scan_of(term, request), Series):
         return scan
     if scan.course.volumes.limit != 1:
-        raise invalid(f"{scan.name!r} is a series. Name a volume, as in {scan.name}/volumes/0 or /volumes/latest.")
+        raise name_a_volume(scan.name)
     return await term.series.volume(scan, 0)
 
 

@@ -22,6 +22,7 @@ from slicefarm.model.api import (
 from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.events import Events
 from slicefarm.model.health import Health, Retirement
+from slicefarm.model.looking import MAX_BIN, LinkRequest, Links
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
@@ -101,6 +102,11 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "wait": (Annotated[float, Meta(ge=0)], f"Seconds to hold the answer until it is ready. Cut to {MAX_WAIT_S:g}"),
     "dry_run": (bool, "Gives the answer that the scan would get now, with `expected_tail_s`, and creates nothing"),
     "size": (Annotated[int, Meta(ge=1)], "Reduces the picture to at most this many pixels a side"),
+    "key": (str, "Such as `.zattrs`, or a chunk's `0/1/2/3`"),
+    **dict.fromkeys("zyx", (str, "A range as in Python, such as `10:50`. The default is all")),
+    "bin": (Annotated[int, Meta(ge=1, le=MAX_BIN)], "Gives the means of cubes of this many voxels a side"),
+    "bits": (Annotated[int, Meta(ge=8, le=32)], "32 is float. 8 and 16 need `grey_range`"),
+    "grey_range": (str, "`LOW:HIGH`, the values of the lowest and the highest level"),
     "after": (_Natural, "The last `seq` that is already known"),
     "match": (str, "A part of the name, in any case"),
     "limit": (Annotated[int, Meta(ge=0, le=MAX_LISTED_SCANS)], "How many scans to list"),
@@ -126,6 +132,7 @@ ANY_REQUEST_CAN_GET = f"unauthorized forbidden not_found invalid request_entity_
 _S, _GONE = "/v1/scans/{group}/{name}", "unknown_scan deleted"
 _FRAME, _TOKEN, _DRAINING = _S + "/{kind}/{index}", "/v1/tokens/{group}/{id}", "/v1/cluster/draining/{node}"
 _PAGING = "match limit skip"
+_ZARR = "A file of the volume as multiscale OME-Zarr"
 
 OPERATIONS = [
     Operation(
@@ -209,6 +216,35 @@ OPERATIONS = [
         "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
     ),
     Operation("get_layers", f"GET {_S}/layers", "Early layers of slices, never final", PartLinks, _GONE, query="after"),
+    Operation(
+        "get_region",
+        f"GET {_S}/region",
+        "A part of the volume, as a .npy file of (z, y, x)",
+        bytes,
+        f"{_GONE} not_final",
+        query="z y x bin bits grey_range",
+        redirects=True,
+    ),
+    Operation("get_zarr", f"GET {_S}/zarr/{{key}}", _ZARR, bytes, f"{_GONE} not_final", redirects=True),
+    Operation(
+        "make_link", f"POST {_S}/links", "A URL of the volume as OME-Zarr", Links, _GONE, LinkRequest, creates=True
+    ),
+    Operation(
+        "open_link",
+        "GET /volumes/{link}/{signature}/volume.zarr/{key}",
+        f"{_ZARR}. It needs no token",
+        bytes,
+        f"{_GONE} not_final",
+        redirects=True,
+    ),
+    Operation(
+        "follow_look",
+        "GET /looks/{link}/{signature}",
+        "Where a request for a region or a chunk is redirected. It needs no token",
+        bytes,
+        f"{_GONE} not_final",
+        at=("stores",),
+    ),
     Operation("get_recipe", f"GET {_S}/recipe", "What the slices were made from", Recipe, _GONE),
     Operation("get_report", f"GET {_S}/report", "What the frames themselves show, so far", Report, _GONE),
     Operation(
@@ -284,15 +320,15 @@ OPERATIONS = [
     Operation("metrics", "GET /metrics", "For the operator: Prometheus text", str, at=("coordinators", "stores")),
     Operation("describe", "GET /v1/openapi.json", "This description", dict[str, Any]),
 ]
-_OF_VOLUMES = ("status", "recipe", "slice", "packed", "preview", "overview", "publications", "layers")
+_OF_VOLUMES = ("status", "recipe", "slice", "packed", "preview", "overview", "publications", "layers", "region", "link")
 OPERATIONS += [
     replace(
         each,
-        name=each.name.replace("get_", "get_volume_"),
+        name=each.name.replace("_", "_volume_", 1),
         request=each.request.replace(_S, _S + "/volumes/{volume}"),
         summary=f"Of one volume of a series: {each.summary[0].lower()}{each.summary[1:]}",
         errors=f"{each.errors} not_final",
     )
     for each in OPERATIONS
-    if each.name.removeprefix("get_") in _OF_VOLUMES
+    if each.name.partition("_")[2] in _OF_VOLUMES and _S in each.request
 ]

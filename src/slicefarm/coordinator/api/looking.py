@@ -1,0 +1,207 @@
+"""Zarr, regions and links: telling viewers a volume's shape, and sending them to a store for its voxels.
+
+Any coordinator does that, by a *guide* from the leader. For chunks it keeps the guide for a second. That is safe,
+since the store finds out for itself what is final, and whether the scan is still there.
+"""
+
+import asyncio
+import random
+import time
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from slicefarm.blobs.protocol import ALSO_AT_HEADER
+from slicefarm.coordinator.api.requests import scan_of, scan_or_volume
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.term import Term
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem, unavailable, unknown_scan
+from slicefarm.model.looking import (
+    LEASE_S,
+    Held,
+    LinkRequest,
+    Links,
+    Locate,
+    Located,
+    Look,
+    Shared,
+    first_store,
+    grey_of,
+    name_a_volume,
+    region_in,
+    width_unknown,
+)
+from slicefarm.model.pyramid import Pyramid, is_chunk
+from slicefarm.model.records import blob_name
+from slicefarm.model.scan import slot, volume_name
+from slicefarm.model.segments import outer_id
+from slicefarm.net.server import (
+    BODY,
+    ROLE,
+    SCAN_PATH,
+    bound_link,
+    json_response,
+    message_response,
+    read_json,
+    requested_scan,
+)
+
+_GUIDE_S = 1.0
+_CLOCK_SLACK = 1.01
+_MOST_KEPT = 1024
+
+
+class _Guide(msgspec.Struct, frozen=True):
+    scan: str
+    scan_id: str
+    pyramid: Pyramid | None
+    stores: list[str | None]
+    """The URLs of the tier's stores, with None for each that is down."""
+    endpoint: str
+    """The coordinator that links should name. It is a standby if there is one."""
+
+    @property
+    def shaped(self) -> Pyramid:
+        if not self.pyramid:
+            raise width_unknown(self.scan)
+        return self.pyramid
+
+
+async def give_guide(term: Term, request: web.Request) -> web.Response:
+    shared = _shared_in(request)
+    scan, farm = await (_named(term, shared.scan) if shared else scan_of(term, request)), term.farm
+    series = scan if isinstance(scan, Series) else None
+    settings, pyramid = series.centered.volume(0) if series else scan.settings, None
+    if settings.knows_slice_columns:
+        size, middle = settings.pixel_size_um or 1.0, (settings.bin - 1) / 2
+        first_row = scan.origin.first_row // settings.bin * settings.bin if scan.origin else 0
+        pyramid = Pyramid(
+            title="INCOMPLETE " * (settings.lost_frames > 0) + scan.name,
+            shape=(settings.slices, settings.slice_columns, settings.slice_columns),
+            volumes=series.course.volumes.limit if series else None,
+            declared_volumes=scan.declared.windowing.count,
+            is_sweep=bool(scan.origin and scan.origin.asked.sweep),
+            voxel_size=size * settings.bin,
+            first_voxel=(size * (first_row + middle), size * middle, size * middle),
+            is_in_um=bool(settings.pixel_size_um),
+        )
+    members, leader = farm.fleet.members, term.fence.coordinator
+    stores = [
+        farm.config.url(members[name], "tier") if farm.fleet.is_up(name) else None for name in members.in_zone("tier")
+    ]
+    standbys = {*farm.roll_call.coordinators} - {leader}
+    endpoint = random.choice([node.url for node in farm.config.coordinators if node.name in (standbys or {leader})])
+    return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, endpoint))
+
+
+async def locate(term: Term, asked: Locate) -> Located:
+    try:
+        scan, fleet = await _named(term, asked.scan), term.farm.fleet
+        if outer_id(scan.id) != asked.scan_id:
+            raise unknown_scan(asked.scan)
+    except Problem:
+        await term.settle()
+        raise
+    if len(term.viewed_at) > _MOST_KEPT:
+        term.viewed_at = {name: at for name, at in term.viewed_at.items() if time.monotonic() - at < 2 * LEASE_S}
+    term.viewed_at["/".join(asked.scan.split("/")[:2])] = time.monotonic()
+    known = asked.known if asked.term == term.fence.term else 0
+    slices = [_held(scan, each.row) for each in scan.publications[known:]]
+    down = {name for name in fleet.stores if not fleet.is_up(name)}
+    answer = Located(term.fence.term, known, slices, [*fleet.members.in_zone("tier")], down, scan.state)
+    if known < scan.settings.slices or not term.vouches_for(asked.scan_id, ()):
+        await term.settle()
+    return answer
+
+
+async def outlast_viewers(term: Term, name: str) -> None:
+    """Returns once no store can still be going by this leader's word, or an earlier one's, that the scan is there."""
+    term.act()
+    await asyncio.sleep(term.viewed_at.get(name, term.began_at) + LEASE_S * _CLOCK_SLACK - time.monotonic())
+
+
+class Looking:
+    def __init__(self, config: ClusterConfig, ask_leader: Handler) -> None:
+        """`ask_leader` has the leader answer a request with `give_guide`."""
+        self._key, self._ask_leader = Credentials(config.secret).links, ask_leader
+        self._guides: dict[str, tuple[float, _Guide]] = {}
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(SCAN_PATH + "/zarr/{key:.*}", self._handle),
+            web.get(SCAN_PATH + "/region", self._handle),
+            web.post(SCAN_PATH + "/links", self._handle),
+            web.get(SCAN_PATH + "/volumes/{volume}/region", self._handle),
+            web.post(SCAN_PATH + "/volumes/{volume}/links", self._handle),
+            web.get("/volumes/{link}/{signature}/volume.zarr{key:(?:/.*)?}", self._handle),
+        ]
+
+    async def _handle(self, request: web.Request) -> web.StreamResponse:
+        if ROLE in request:  # A standby has passed it on, and wants only the guide.
+            return await self._ask_leader(request)
+        shared, key = _shared_in(request), request.match_info.get("key")
+        key = key and key.removeprefix("/")
+        name, now = shared.scan if shared else requested_scan(request), time.monotonic()
+        asked_at, guide = self._guides.get(name, (0, None))
+        if not (guide and key and is_chunk(key) and guide.pyramid and now - asked_at < _GUIDE_S):
+            answer = await self._ask_leader(request)
+            if answer.status != 200:
+                self._guides.pop(name, None)
+                return answer
+            assert isinstance(answer, web.Response) and isinstance(answer.body, bytes)
+            if len(self._guides) > _MOST_KEPT:
+                self._guides.clear()
+            guide = msgspec.msgpack.decode(answer.body, type=_Guide)
+            self._guides[guide.scan] = now, guide
+        if shared and shared.scan_id != guide.scan_id:
+            raise unknown_scan(name)
+        if request.method == "POST":
+            return await self._link(request, guide)
+        if key is not None:
+            return self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
+        box, grey = region_in(guide.shaped.shape, request.query, guide.shaped.is_sweep)
+        if guide.shaped.volumes not in (None, 1):
+            raise name_a_volume(name)
+        name = volume_name(name, 0) if guide.shaped.volumes else guide.scan
+        return self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None), random.getrandbits(16))
+
+    async def _link(self, request: web.Request, guide: _Guide) -> web.Response:
+        asked = await read_json(request, LinkRequest) if request.get(BODY) else LinkRequest()
+        expires_at = time.time() + asked.expires_s
+        shared = Shared(guide.scan, guide.scan_id, grey_of(asked.bits, asked.grey_range), expires_at)
+        url = f"{guide.endpoint}{shared.path('volumes', self._key)}/volume.zarr"
+        return json_response(Links(bound_link(request, url), expires_at), 201)
+
+    def _zarr(self, guide: _Guide, key: str, shared: Shared) -> web.Response:
+        if not is_chunk(key):
+            return web.Response(body=msgspec.json.encode(guide.shaped.document(key, shared.grey)))
+        volume, box, chunk = guide.shaped.chunk(key)
+        name = guide.scan if volume is None else volume_name(guide.scan, volume)
+        look = Look(name, guide.scan_id, shared.grey, shared.expires_at, box, chunk)
+        return self._redirect(guide, look, 0 if box.bins[0] == 1 else random.getrandbits(16))
+
+    def _redirect(self, guide: _Guide, look: Look, shift: int) -> web.Response:
+        """A box of many rows is spread over all stores, so a `shift` lets any of them gather it."""
+        first = (first_store(look.scan_id, look.box.start[0], len(guide.stores)) + shift) % len(guide.stores)
+        if not (urls := [url for url in guide.stores[first:] + guide.stores[:first] if url]):
+            raise unavailable("No store of the tier was heard from just now.")
+        headers = {"Location": urls[0] + look.path("looks", self._key), ALSO_AT_HEADER: " ".join(urls[1:3])}
+        return web.Response(status=307, headers=headers)
+
+
+async def _named(term: Term, name: str) -> Scan:
+    group, own, *volume = name.split("/")
+    return await scan_or_volume(term, f"{group}/{own}", volume[-1] if volume else None)
+
+
+def _held(scan: Scan, row: int) -> Held:
+    record, (folder, place) = scan.records[slot("slices", row)], scan.stored_as(slot("slices", row))
+    return Held(row, folder, blob_name(place, record.digest), record.holders)
+
+
+def _shared_in(request: web.Request) -> Shared | None:
+    return Shared.from_text(request.match_info["link"], time.time()) if "link" in request.match_info else None

@@ -1,0 +1,181 @@
+"""Putting a box together from the pieces of the stores that hold its rows."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numcodecs import blosc
+from numpy.typing import NDArray
+
+from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.pictures import to_levels
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, Box, Held, Locate, Located, Look, dtype_of, first_store
+from slicefarm.net.tasks import all_of
+from slicefarm.store.viewing.pieces import Piece, planes_of, room_for
+
+_MOST_VOLUMES = 256
+_ASK_GAP_S = 0.05
+"""However many viewers wait for a volume, the leader is asked about it no more often."""
+_LEADER_S = 4.0
+_SMALL_VOXELS = 2 * CHUNK_SIDE**3
+_LARGE_AT_ONCE = 8
+
+
+@dataclass
+class _Volume:
+    scan: str
+    scan_id: str
+    slices: dict[int, Held] = field(default_factory=dict)
+    """The published ones, by row."""
+    told: Located = Located("", 0, [], [], set(), "")  # noqa: RUF009
+    asked_at: float = -math.inf
+    """When the leader was asked for what it last `told`."""
+    asking: asyncio.Task[Problem | None] | None = None
+    doubts_holders: bool = False
+    ahead: asyncio.Task[None] | None = None
+    _choices: dict[tuple[int, tuple[str, ...]], list[str]] = field(default_factory=dict)
+
+    def hear(self, told: Located, asked_at: float) -> None:
+        if told.slices or not told.known:
+            self.slices = (self.slices if told.known else {}) | {each.row: each for each in told.slices}
+        self.told, self.asked_at, self._choices = told, asked_at, {}
+
+    def shares(self, rows: Iterable[int], failed: Mapping[str, str] = {}) -> dict[str, list[Held]]:
+        """Every store deals the rows out alike, so each is decoded in one place. `failed` has each store's reason."""
+        shares: dict[str, list[Held]] = {}
+        for each in map(self.slices.__getitem__, rows):
+            if not (store := next((name for name in self._in_order(each) if name not in failed), None)):
+                why = "".join(f" {name}: {detail}" for name, detail in failed.items())
+                raise unavailable(f"No store that holds slice {each.row} of {self.scan!r} can give it just now.{why}")
+            shares.setdefault(store, []).append(each)
+        return shares
+
+    def _in_order(self, held: Held) -> list[str]:
+        if (key := (held.row // CHUNK_SIDE, held.holders)) not in self._choices:
+            first = first_store(self.scan_id, held.row, len(tier := self.told.stores))
+            ring = [name for name in (*tier[first:], *tier[:first], *held.holders) if name not in self.told.down]
+            self._choices[key] = [name for name in ring if name in held.holders] if held.holders else ring[:2]
+        return self._choices[key]
+
+
+class Gatherer:
+    def __init__(
+        self, locate: Callable[[Locate], Awaitable[Located]], ask: Callable[[str, Piece], Coroutine[Any, Any, Bytes]]
+    ) -> None:
+        self._locate, self._ask = locate, ask
+        self._volumes: OrderedDict[tuple[str, str], _Volume] = OrderedDict()
+        self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
+
+    async def gather(self, look: Look, band: Box) -> Bytes:
+        """The bytes of one band of the box, if the whole box is final and in reach."""
+        key = look.scan, look.scan_id
+        self._volumes[key] = volume = self._volumes.pop(key, None) or _Volume(*key)
+        if len(self._volumes) > _MOST_VOLUMES:
+            self._volumes.popitem(last=False)
+        await self._require_final(volume, look.box.rows)
+        if band.start == look.box.start and band != look.box:
+            volume.shares(look.box.rows)
+        if volume.told.state == "complete" and not volume.ahead:
+            volume.ahead = asyncio.create_task(self._decode_ahead(volume))
+        if band.voxels <= _SMALL_VOXELS:
+            answer = _finished(look, await self._sums(volume, band))
+        else:
+            async with self._large:
+                answer = await asyncio.to_thread(_finished, look, await self._sums(volume, band))
+        await self._hear_since(volume, time.monotonic() - LEASE_S)
+        return answer
+
+    async def _require_final(self, volume: _Volume, rows: range) -> None:
+        if (came_at := time.monotonic()) - volume.asked_at > LEASE_S / 2:
+            self._asking(volume)
+        await self._hear_since(volume, came_at - LEASE_S)
+        if not all(map(volume.slices.__contains__, rows)):
+            await self._hear_since(volume, came_at)
+            if (row := next((row for row in rows if row not in volume.slices), None)) is not None:
+                raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {volume.told.state}.")
+
+    async def _sums(self, volume: _Volume, box: Box) -> NDArray[Any]:
+        out = room_for(box, box.shape[0])
+
+        async def add(store: str, slices: list[Held], failed: dict[str, str]) -> None:
+            try:
+                piece = np.frombuffer(await self._ask(store, Piece(box, slices)), out.dtype).reshape(-1, *box.shape[1:])
+            except Problem as problem:
+                if problem.status != 503:
+                    raise
+                # One damaged copy does not count against the store's others, whose twins may be damaged too.
+                rows = {each.row for each in slices}
+                bad = rows.intersection(problem.extra.get("rows", rows)) or rows
+                volume.doubts_holders = True
+                await all_of([deal(bad, failed | {store: problem.detail}), deal(rows - bad, failed)])
+                return
+            if box.bins[0] == 1:
+                out[list(planes_of(box, slices))] = piece
+            else:
+                out[list(planes_of(box, slices))] += piece
+
+        async def deal(rows: Iterable[int], failed: dict[str, str]) -> None:
+            await all_of(add(*share, failed) for share in volume.shares(sorted(rows), failed).items())
+
+        slices = volume.slices
+        try:
+            await deal(box.rows, {})
+        except Problem:  # Repair or archiving may have moved the copies.
+            volume.doubts_holders = True
+            await self._hear_since(volume, time.monotonic())
+            await self._require_final(volume, box.rows)
+            if all(volume.slices[row] == slices.get(row) for row in box.rows):
+                raise
+            return await self._sums(volume, box)
+        return out
+
+    async def _decode_ahead(self, volume: _Volume) -> None:
+        """Whoever has looked at some of a volume will probably look at more."""
+        with contextlib.suppress(Problem):
+            shares = volume.shares(sorted(volume.slices))
+            await all_of(self._ask(store, Piece(None, slices)) for store, slices in shares.items())
+
+    async def _hear_since(self, volume: _Volume, since: float) -> None:
+        while volume.asked_at < since:
+            if problem := await asyncio.shield(self._asking(volume)):
+                raise Problem(problem.status, problem.code, problem.detail)
+
+    def _asking(self, volume: _Volume) -> asyncio.Task[Problem | None]:
+        async def ask() -> Problem | None:
+            await asyncio.sleep(volume.asked_at + _ASK_GAP_S - time.monotonic())
+            asked_at = time.monotonic()
+            if is_afresh := volume.doubts_holders or asked_at - volume.asked_at > _LEADER_S:  # Repair moves copies.
+                volume.doubts_holders, volume.ahead = False, None
+            asked = Locate(volume.scan, volume.scan_id, volume.told.term, 0 if is_afresh else len(volume.slices))
+            try:
+                async with asyncio.timeout(_LEADER_S):
+                    volume.hear(await self._locate(asked), asked_at)
+            except TimeoutError:
+                return unavailable("No coordinator says where the slices are just now.")
+            except Problem as problem:
+                return problem
+            return None
+
+        if not volume.asking or volume.asking.done():
+            volume.asking = asyncio.create_task(ask())
+        return volume.asking
+
+
+def _finished(look: Look, sums: NDArray[Any]) -> Bytes:
+    deep, wide = look.box.bins
+    voxels = sums if deep == wide == 1 else (sums / (deep * wide * wide)).astype(np.float32)
+    if grey := look.grey:
+        voxels = to_levels(voxels, (grey.low, grey.high), np.dtype(dtype_of(grey)))
+    if not look.chunk:
+        return voxels.data.cast("B")
+    if voxels.shape != look.chunk:  # A chunk at the edge is sent whole.
+        voxels = np.pad(voxels, [(0, whole - size) for whole, size in zip(look.chunk, voxels.shape, strict=True)])
+    packed: bytes = blosc.compress(voxels, b"lz4", 5, blosc.SHUFFLE)
+    return packed

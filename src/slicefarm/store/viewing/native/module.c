@@ -1,0 +1,90 @@
+/* The Python face of the loops over planes, typed in _native.pyi. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+
+/* Fewer pixels are read sooner than the GIL comes back. */
+enum { MAX_SIDE = 1 << 15, MANY_PIXELS = 1 << 16 };
+
+typedef struct {
+    const void *values;
+    Py_ssize_t side;
+    float step;
+    int base;
+} Plane;
+
+typedef struct {
+    Py_ssize_t y, x, height, width, bin;
+} Window;
+
+INLINE uint32_t bits_of(float value) { return (union { float value; uint32_t bits; }){value}.bits; }
+INLINE float float_of(uint32_t bits) { return (union { uint32_t bits; float value; }){bits}.value; }
+INLINE int32_t nearest(float value) { return bits_of(value + 0x1.8p23f) - bits_of(0x1.8p23f); }
+
+#define TARGET
+#define NAMED(name) name##_portable
+#include "planes.h"
+
+#ifdef __x86_64__
+#define TARGET __attribute__((target("avx2")))
+#define NAMED(name) name##_avx2
+#include "planes.h"
+#define TARGET __attribute__((target("avx512bw")))
+#define NAMED(name) name##_avx512
+#include "planes.h"
+#define WIDEST(name) \
+    (__builtin_cpu_supports("avx512bw") ? name##_avx512 : __builtin_cpu_supports("avx2") ? name##_avx2 : name##_portable)
+#else
+#define WIDEST(name) name##_portable
+#endif
+
+static PyObject *pack(PyObject *module, PyObject *arguments) {
+    Py_buffer pixels, plane;
+    float step;
+    int32_t base = 0;
+    bool fits = false;
+    if (!PyArg_ParseTuple(arguments, "y*fw*", &pixels, &step, &plane)) return NULL;
+    if (step > 0 && plane.len >= pixels.len / 2) {
+        Py_BEGIN_ALLOW_THREADS
+        fits = WIDEST(pack)(pixels.buf, pixels.len / sizeof(float), step, plane.buf, &base);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&pixels), PyBuffer_Release(&plane);
+    return fits ? PyLong_FromLong(base) : Py_NewRef(Py_None);
+}
+
+static bool is_within(Py_ssize_t first, Py_ssize_t count, Py_ssize_t bin, Py_ssize_t side) {
+    return 0 <= first && first <= side && 0 <= count && 0 <= bin && count <= (side - first) / (bin ? bin : 1);
+}
+
+static PyObject *take(PyObject *module, PyObject *arguments) {
+    Py_buffer values, out;
+    Plane p;
+    Window w;
+    if (!PyArg_ParseTuple(arguments, "y*(nfi)(nnnnn)w*", &values, &p.side, &p.step, &p.base, &w.y, &w.x, &w.height, &w.width,
+                          &w.bin, &out))
+        return NULL;
+    p.values = values.buf;
+    PyObject *result = NULL;
+    if (p.side <= MAX_SIDE && is_within(w.y, w.height, w.bin, p.side) && is_within(w.x, w.width, w.bin, p.side) &&
+        values.len >= p.side * p.side * (p.step ? 2 : 4) && out.len == w.height * w.width * (w.bin ? 8 : 4)) {
+        PyThreadState *state = w.height * w.width * (w.bin ? w.bin * w.bin : 1) >= MANY_PIXELS ? PyEval_SaveThread() : NULL;
+        const bool sound = WIDEST(take)(&p, &w, out.buf);
+        if (state) PyEval_RestoreThread(state);
+        result = PyBool_FromLong(sound);
+    } else {
+        PyErr_SetString(PyExc_ValueError, "The window does not fit");
+    }
+    PyBuffer_Release(&values), PyBuffer_Release(&out);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"pack", pack, METH_VARARGS}, {"take", take, METH_VARARGS}, {NULL}};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "slicefarm.store.viewing._native", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }

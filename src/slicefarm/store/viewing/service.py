@@ -1,0 +1,112 @@
+"""The store's own side: it lets viewers and other stores in, and passes their requests to its viewing process."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+from aiohttp import web
+
+from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.protocol import Priority
+from slicefarm.blobs.strips import npy_header
+from slicefarm.model.errors import Problem
+from slicefarm.model.looking import Held, Look, dtype_of
+from slicefarm.model.membership import Membership
+from slicefarm.net.allowance import Allowance
+from slicefarm.net.front import Pieces, Streamed
+from slicefarm.net.pool import Pool
+from slicefarm.net.server import charged_to, message_response, read_message, require_still_in_force
+from slicefarm.store.keeping.disk import Disk
+
+_BAND_VOXELS, _BANDS_AT_ONCE = 1 << 20, 3
+"""A region is made while it is sent, so it takes little memory, however large it is."""
+_TIMEOUT_S = 120.0
+
+
+class ViewService:
+    def __init__(
+        self,
+        channel: socket.socket,
+        members: Membership,
+        disk: Disk,
+        step: Callable[[Priority], contextlib.AbstractAsyncContextManager[object]],
+    ) -> None:
+        self._channel, self._members, self._disk, self._step = channel, members, disk, step
+        self._pool, self._allowance = Pool(lambda _: "", dial=self._dial), Allowance()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/looks/{link}/{signature}", self._look),
+            web.post("/pieces", self._piece),
+            web.post("/places", self._places),
+        ]
+
+    async def _look(self, request: web.Request) -> web.StreamResponse:
+        look = Look.from_text(request.match_info["link"], time.time())
+        size_bytes = 4 * min(look.box.voxels, (_BANDS_AT_ONCE + 1) * _BAND_VOXELS)
+        response = Streamed(headers={"Content-Type": "application/octet-stream"})
+        with self._allowance.holding(charged_to(request), size_bytes) as hold:
+            try:
+                async with self._allowance.giving_way(hold):
+                    await self._stream(request, response, look)
+            except (Problem, OSError):
+                if not response.prepared:
+                    raise
+                response.force_close()  # The viewer gets too few bytes, never wrong ones.
+                if request.transport:
+                    request.transport.abort()
+        return response
+
+    async def _stream(self, request: web.Request, response: web.StreamResponse, look: Look) -> None:
+        messages = (msgspec.msgpack.encode((look, band)) for band in look.box.bands(_BAND_VOXELS))
+        asking = (asyncio.create_task(self._ask("/bands", message, Priority.NEW_READ)) for message in messages)
+        under_way, dtype = deque(itertools.islice(asking, _BANDS_AT_ONCE)), dtype_of(look.grey)
+        try:
+            while under_way:
+                body = await under_way.popleft()
+                under_way.extend(itertools.islice(asking, 1))
+                await require_still_in_force(request)
+                if not response.prepared:
+                    head = b"" if look.chunk else npy_header(look.box.shape).replace(b"<f4", dtype.encode())
+                    response.content_length = len(head) + look.box.voxels * int(dtype[-1]) if head else len(body)
+                    await response.prepare(request)
+                    if request.method == "HEAD":
+                        return
+                    if head:
+                        await response.write(head)
+                await response.write(body)
+        finally:
+            for task in under_way:
+                task.cancel()
+            await asyncio.gather(*under_way, return_exceptions=True)
+
+    async def _piece(self, request: web.Request) -> web.StreamResponse:
+        return Pieces(await self._ask("/pieces", await request.read(), Priority.READING))
+
+    async def _places(self, request: web.Request) -> web.Response:
+        def find() -> list[tuple[str, int, int]]:
+            found = (self._disk.used_pack(each.folder).places([each.blob]) for each in slices)
+            return [(path, offset, size) for path, ((_, offset, size),) in found]
+
+        slices = await read_message(request, list[Held])
+        return message_response(await asyncio.to_thread(find))
+
+    async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:
+        async with self._step(priority):  # While scans lack CPU, viewers wait here.
+            pass
+        server = f"//viewing-{self._members.digest}"  # A change takes a new connection, which tells of it.
+        return await self._pool.request("POST", server, path, message, timeout_s=_TIMEOUT_S)
+
+    def _dial(self, _: str) -> socket.socket:
+        near, far = socket.socketpair()
+        with far, contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(near)
+            far.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+            socket.send_fds(self._channel, [msgspec.msgpack.encode(self._members.changes)], [far.fileno()])
+            on_failure.pop_all()
+        return near

@@ -79,14 +79,25 @@ static PyObject *is_sound(PyObject *module, PyObject *arguments) {
     return PyBool_FromLong(sound);
 }
 
-static bool unpack_band(Shape shape, const Py_buffer *band, size_t skipped, size_t rows, uint8_t *pixels) {
-    const uint8_t *packed = band->buf, *end = packed + band->len;
-    for (size_t row = 0; row < skipped + rows; row++) {
-        const size_t size = row_size(shape, packed, end - packed);
-        if (!size) return false;
-        if (row >= skipped)
-            unpack_row(shape, packed, end, pixels + (row - skipped) * shape.columns * shape.pixel_bytes);
-        packed += size;
+/* It skips rows in several bands by turns, since each row's size is a miss of the cache. */
+static bool unpack_bands(Shape shape, const Py_buffer *bands, size_t count, size_t skipped, size_t rows, uint8_t *pixels) {
+    enum { AT_ONCE = 16 };
+    for (size_t some; (some = count < AT_ONCE ? count : AT_ONCE); count -= some, bands += some) {
+        size_t at[AT_ONCE] = {0}, size;
+        for (size_t row = 0; row < skipped; row++)
+            for (size_t i = 0; i < some; i++) {
+                const uint8_t *packed = (const uint8_t *)bands[i].buf + at[i];
+                if (!(size = row_size(shape, packed, bands[i].len - at[i]))) return false;
+                __builtin_prefetch(packed + size);
+                at[i] += size;
+            }
+        for (size_t i = 0; i < some; i++) {
+            const uint8_t *packed = (const uint8_t *)bands[i].buf + at[i], *end = packed + (bands[i].len - at[i]);
+            for (size_t row = 0; row < rows; row++, packed += size, pixels += shape.columns * shape.pixel_bytes) {
+                if (!(size = row_size(shape, packed, end - packed))) return false;
+                unpack_row(shape, packed, end, pixels);
+            }
+        }
     }
     return true;
 }
@@ -108,8 +119,7 @@ static PyObject *unpack(PyObject *module, PyObject *arguments) {
     }
     if (fine) {
         PyThreadState *state = leave_python(pixels.len);
-        for (size_t i = 0; fine && i < count; i++)
-            fine = unpack_band(shape, &bands[i], skipped, rows, (uint8_t *)pixels.buf + i * band_bytes);
+        fine = unpack_bands(shape, bands, count, skipped, rows, pixels.buf);
         enter_python(state);
         require(fine, "A band lacks those rows");
     }

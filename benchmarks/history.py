@@ -91,7 +91,7 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
             header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS), layout=layout)
             for store in _HOLDERS:
                 (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
-                (folder / batch.label).write_bytes(batch.body)
+                (folder / batch.label).write_bytes(b"".join(batch.body))
                 for original in originals:
                     (folder / original.name).hardlink_to(original)
         header = replace(header, summary=replace(status, name=name, archive=header.archive))

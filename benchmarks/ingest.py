@@ -24,6 +24,7 @@ from yarl import URL
 from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.shift.detectors import offer_scan
 from benchmarks.shift.http import connected, sleep_until
+from benchmarks.shift.slow_cores import stores_on_few_cores
 from benchmarks.shift.slow_disk import stores_on_a_slow_disk
 from benchmarks.usage import LocalNodes
 from slicefarm.client.access import load_access
@@ -48,6 +49,7 @@ class Load:
     stores: int = flag(3, "stores in the tier")
     store_cores: int = flag(4, "that each store is held to")
     disk_mb_s: float = flag(0.0, "what all stores' disks take together, if limited; it needs root")
+    all_cores: float = flag(0.0, "what all stores get together, if limited; it needs root")
     data_in: Path = flag(Path("/dev/shm"), "where to keep the data meanwhile", Path)
 
 
@@ -154,6 +156,8 @@ def _measure(flags: argparse.Namespace) -> Figures:
         cluster = stack.enter_context(local_cluster(Path(name) / "farm", plan))
         _hold_stores(cluster, load.store_cores)
         scans = uvloop.run(_open(cluster, load))
+        if load.all_cores:  # Only now, so that admission is not what is measured.
+            stack.enter_context(stores_on_few_cores(cluster, load.all_cores))
         start, before = CommonStart(len(scans)), LocalNodes(cluster).cpu_s()
         sent = run_in_children([functools.partial(_send, cluster, load, scan, start) for scan in scans])
         return Figures(sent, {role: cpu_s - before[role] for role, cpu_s in LocalNodes(cluster).cpu_s().items()})

@@ -16,7 +16,7 @@ def is_its_slice(name: str, content: bytes) -> bool:
     if not name.startswith("slices."):
         return False
     try:
-        np.save(file := io.BytesIO(), unpack_slice(name, BlobBatch.checked(name, content).body))
+        np.save(file := io.BytesIO(), unpack_slice(name, BlobBatch.checked(name, content).blobs[name]))
     except DamagedError:
         return False
     return name.endswith(f".{digest(file.getvalue())}")

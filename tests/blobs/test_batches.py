@@ -12,11 +12,11 @@ NAMES, BATCH = list(BLOBS), BlobBatch.of(BLOBS)
 
 
 def test_a_batch_arrives_as_its_blobs():
-    assert BlobBatch.checked(BATCH.label, BATCH.body).blobs == BATCH.blobs
+    assert BlobBatch.checked(BATCH.label, b"".join(BATCH.body)).blobs == BATCH.blobs
 
 
 def test_a_body_that_is_cut_padded_or_changed_anywhere_is_refused():
-    body = BATCH.body
+    body = b"".join(BATCH.body)
     flipped = (body[:at] + bytes([body[at] ^ 1]) + body[at + 1 :] for at in range(len(body)))
     for wrong in [*flipped, *(body[:length] for length in range(len(body))), body + b"\0"]:
         with pytest.raises(DamagedError):
@@ -26,4 +26,4 @@ def test_a_body_that_is_cut_padded_or_changed_anywhere_is_refused():
 @pytest.mark.parametrize("names", [NAMES[::-1], NAMES[:2], [*NAMES[:3], *NAMES[:2:-1]], [*NAMES, "slices.3.abc"]])
 def test_a_label_for_other_blobs_is_refused(names):
     with pytest.raises(DamagedError):
-        BlobBatch.checked(",".join(names), BATCH.body)
+        BlobBatch.checked(",".join(names), b"".join(BATCH.body))

@@ -15,7 +15,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.accepting import accepting
 from slicefarm.net.certificates import authority_pem
-from slicefarm.net.connections import IDLE_S, TICK_S, Connection, Connections
+from slicefarm.net.connections import _SWEEP_S, IDLE_S, TICK_S, Connection, Connections
 from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
 from slicefarm.net.openssl import answering
@@ -198,13 +198,16 @@ async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
         connection.allow(timeout_s)
         connection.look_at_upload = functools.partial(looks.append, connection)
     reading = asyncio.create_task(idle.read_some())
-    for ticks in int((IDLE_S - 1) / TICK_S), int(61 / TICK_S):
+    for sweeps in IDLE_S // _SWEEP_S, 1:
         await asyncio.sleep(0)
         assert not reading.done()
-        for _ in range(ticks):
-            among._timer.cancel()
-            among._tick()
-    among._timer.cancel()
-    assert looks.count(idle) < looks.count(busy) / 100
+        for _ in range(sweeps):
+            for _ in range(int(_SWEEP_S / TICK_S)):
+                among._ticking.cancel()
+                among._tick()
+            among._sweeping.cancel()
+            among._sweep()
+    among._ticking.cancel(), among._sweeping.cancel()
+    assert looks.count(idle) < looks.count(busy) / 50
     with pytest.raises(TimeoutError):
         await reading

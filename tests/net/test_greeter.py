@@ -26,12 +26,12 @@ async def test_a_peer_is_out_of_reach_only_while_greetings_keep_failing_and_it_i
         await asyncio.wait_for(asked.get(), 20)
         return outcome
 
-    async def rest(_):
+    async def rest(*_):
         rests.put_nowait(None)
         await wakes.get()
 
     monkeypatch.setattr("slicefarm.net.greeter.time", Mock(monotonic=clock))
-    monkeypatch.setattr(asyncio, "sleep", rest)
+    monkeypatch.setattr("slicefarm.net.greeter.Bell", lambda: Mock(wait=rest))
     greeter = Greeter(["s0"], greet, is_down)
     greeting = asyncio.create_task(greeter.keep_greeting(Membership([]), lambda: ["s0"], every_s=0.5))
     await asked.get()
@@ -42,4 +42,19 @@ async def test_a_peer_is_out_of_reach_only_while_greetings_keep_failing_and_it_i
     assert [await is_reached_after(0.4) for _ in range(3)] == [True, True, False] and not greeter.answering
     is_down.side_effect = [True, True, False]
     assert await is_reached_after(1)
+    greeting.cancel()
+
+
+async def test_a_peer_that_was_down_is_greeted_as_soon_as_it_is_back_however_seldom_greetings_are():
+    is_down, asked = Mock(return_value=False), asyncio.Queue()
+    greeter = Greeter(["s0"], asked.put, is_down)
+    greeting = asyncio.create_task(greeter.keep_greeting(Membership([]), lambda: ["s0"], every_s=3600))
+    await asked.get()
+    assert greeter.answering == {"s0"}
+    is_down.return_value = True
+    assert not greeter.answering
+    await asyncio.sleep(0.05)
+    is_down.return_value = False
+    await asyncio.wait_for(asked.get(), 1)
+    assert greeter.answering == {"s0"}
     greeting.cancel()

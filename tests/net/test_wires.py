@@ -159,7 +159,8 @@ async def pair(tls, threads=True):
 
 @pytest.mark.parametrize("threads", [False, True])
 @pytest.mark.parametrize("tls", [False, True])
-async def test_pieces_of_any_sizes_cross_both_ways_at_once_whether_or_not_a_thread_is_free(tls, threads):
+async def test_pieces_of_any_sizes_cross_both_ways_at_once_whether_or_not_a_thread_is_free(tls, threads, monkeypatch):
+    monkeypatch.setattr("slicefarm.net.wires.is_calm", lambda: False)
     rng = random.Random(0)
     pieces = [rng.randbytes(rng.choice([0, 1, 700, 700, 16_383, 16_384, 16_385])) for _ in range(1500)]
     whole = b"".join(pieces := [*pieces, rng.randbytes(3 << 20), b""])
@@ -171,7 +172,8 @@ async def test_pieces_of_any_sizes_cross_both_ways_at_once_whether_or_not_a_thre
 
 @pytest.mark.parametrize("tls", [False, True])
 @pytest.mark.parametrize("is_sending", [False, True])
-async def test_a_wire_that_is_cut_while_a_thread_has_it_ends_at_both_ends(tls, is_sending):
+async def test_a_wire_that_is_cut_while_a_thread_has_it_ends_at_both_ends(tls, is_sending, monkeypatch):
+    monkeypatch.setattr("slicefarm.net.wires.is_calm", lambda: False)
     async with pair(tls) as (one, other):
         await other.send(b"x" * 100_000)
         waiting = asyncio.create_task(one.send(b"", bytes(8 << 20)) if is_sending else one.read_exactly(8 << 20))

@@ -54,7 +54,7 @@ class Wires(Stores):
         self.sent.append((store, len(blob)))
         _, way, _, label = (url := URL(path)).parts
         handler = next(each.handler for each in self.services[store].routes() if each.path.startswith(f"/{way}"))
-        return (await handler(SimpleNamespace(batch=BlobBatch.checked(label, blob), query=url.query))).body
+        return (await handler(SimpleNamespace(batch=BlobBatch.checked(label, b"".join(blob)), query=url.query))).body
 
     async def send(self, way, *layers, peer="s1"):
         put = self.put_parts if way == "/layers" else self.join_parts

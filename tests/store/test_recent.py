@@ -3,6 +3,7 @@ import weakref
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from slicefarm.blobs.bands import is_sound, pack_frame
 from slicefarm.blobs.protocol import BandRequest, split_bands
@@ -55,6 +56,18 @@ def test_a_frame_that_came_again_is_kept_from_then_on_and_memory_is_let_go_of_af
 def test_a_frame_counts_as_all_of_the_buffer_that_it_keeps():
     (recent := RecentFrames(10_000)).keep("5c", {NAMES[0]: memoryview(BLOBS[NAMES[0]] + bytes(10_000))[:-10_000]})
     assert not given(recent)
+
+
+@pytest.mark.parametrize(("lag_s", "kept_s"), [(0.1, 0.75), (1, 1.5), (3, 4.5), (9, 5)])
+def test_a_quick_stream_is_kept_only_somewhat_longer_than_its_workers_lag(monkeypatch, lag_s, kept_s):
+    recent, clock, names = RecentFrames(1 << 20), SimpleNamespace(), [f"projections.{n}.abc" for n in range(2000)]
+    monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(module, "_SURE_BYTES", 0)
+    for tick, name in enumerate(names):
+        clock.monotonic = lambda tick=tick: tick / 20
+        recent.keep("5c", {name: BLOBS[NAMES[0]]})
+        given(recent, [names[max(0, tick - round(20 * lag_s))]])
+    assert len(given(recent, names)) / 20 == pytest.approx(kept_s, abs=0.11)
 
 
 def test_thick_bands_are_sent_from_where_they_lie():

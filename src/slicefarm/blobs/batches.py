@@ -21,12 +21,11 @@ READ_BYTES = 1 << 23
 @dataclass(frozen=True)
 class BlobBatch:
     blobs: Mapping[str, Bytes]
-    body: Bytes
-    """The blobs end to end. Each one's index says where it ends."""
+    size_bytes: int
 
     @classmethod
     def of(cls, blobs: Mapping[str, Bytes]) -> "BlobBatch":
-        return cls(blobs, b"".join(blobs.values()) if len(blobs) > 1 else next(iter(blobs.values())))
+        return cls(blobs, sum(map(len, blobs.values())))
 
     @classmethod
     def checked(cls, label: str, body: Bytes) -> "BlobBatch":
@@ -37,7 +36,12 @@ class BlobBatch:
             blobs[name], rest = rest[:end], rest[end:]
         if rest:
             raise DamagedError(f"{len(rest)} bytes follow the last blob")
-        return cls(blobs, body)
+        return cls(blobs, len(body))
+
+    @property
+    def body(self) -> list[Bytes]:
+        """The blobs end to end. Each one's index says where it ends."""
+        return list(self.blobs.values())
 
     @property
     def label(self) -> str:

@@ -34,6 +34,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.probes import Probe, Probed
 from slicefarm.model.segments import outer_id
 from slicefarm.net.calls import handshake_of, pool_of
+from slicefarm.net.connections import Body, size_of
 from slicefarm.net.greeter import Greeter
 from slicefarm.net.handshake import Handshake
 
@@ -217,11 +218,11 @@ class Stores:
         )
 
     async def put(
-        self, store: str, path: str, blob: Bytes, priority: Priority | None = None, patient: bool = False
+        self, store: str, path: str, body: Body, priority: Priority | None = None, patient: bool = False
     ) -> Bytes:
         """With a `priority`, it waits for its turn at the store's gate."""
         headers = {} if priority is None else {PRIORITY_HEADER: str(priority)}
-        return await self._request("PUT", store, path, blob, None if patient else _timeout_s(len(blob)), headers)
+        return await self._request("PUT", store, path, body, None if patient else _timeout_s(size_of(body)), headers)
 
     async def _call(
         self, store: str, path: str, message: object, answer: type[T], timeout_s: float | None = _TIMEOUT_S
@@ -232,7 +233,7 @@ class Stores:
         return await self._request("POST", store, path, msgspec.msgpack.encode(message), timeout_s)
 
     async def _request(
-        self, method: str, store: str, path: str, body: Bytes, timeout_s: float | None, headers: Mapping[str, str] = {}
+        self, method: str, store: str, path: str, body: Body, timeout_s: float | None, headers: Mapping[str, str] = {}
     ) -> Bytes:
         answer = await pool_of(self.session).request(
             method, self._url_of(self.members[store]), path, body, headers, timeout_s=timeout_s, may_trickle=True

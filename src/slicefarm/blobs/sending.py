@@ -7,6 +7,8 @@ from slicefarm.blobs.format import Bytes, RowShape
 from slicefarm.model.records import blob_name, digest_of
 
 MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES = 64, 16 << 20
+PACKED_BYTES_PER_S = 3e9
+"""Roughly the pixels that a core hashes and packs, or else checks."""
 SIZES_HEADER = "Slicefarm-Sizes"
 """Gives the size of each packed frame, if a request holds several."""
 AS_STORED = "slicefarm-rows"

@@ -7,17 +7,19 @@ silence, and never because it has to wait.
 import asyncio
 import contextlib
 import math
+import os
 import random
 import time
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from slicefarm.blobs.format import RowShape
 from slicefarm.blobs.sending import (
     AS_STORED,
     DIGESTS_HEADER,
     MOST_FRAMES_A_REQUEST,
+    PACKED_BYTES_PER_S,
     SIZES_HEADER,
     Frame,
 )
@@ -25,10 +27,11 @@ from slicefarm.client.homes import IngestUrls
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import ANGLES_HEADER
-from slicefarm.net.connections import Bytes
-from slicefarm.net.loops import wait_until_set
+from slicefarm.net.connections import Body, Bytes, size_of
+from slicefarm.net.loops import Bell
 from slicefarm.net.pool import KEEP_IDLE_S, Pool
 from slicefarm.net.rotation import Rotation
+from slicefarm.net.threads import Threads
 
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
@@ -37,23 +40,40 @@ _FIRST_SILENCE_S = 1.0
 _AVOID_S = 1.0
 _SLOW_S, _WARY_S = 0.5, 10.0
 """After so slow an attempt a refusal may come, so for a while every body waits until it is asked for."""
-_UNASKED_BYTES = 1 << 17
-"""A larger frame always waits until it is asked for."""
+_UNASKED_BYTES, _QUICK_S, _MOST_UNASKED = 1 << 17, 0.1, 3
+"""A larger frame waits until it is asked for, but for a few at a time at a store whose last answer was so quick."""
 _SMALL_BYTES, _BATCH_BYTES = 4 << 20, 8 << 20
 """Such frames share requests of that size. Whatever its size, a request costs the cluster as much as 2 MB do."""
 _LULL_S, _GATHER_S = 0.008, 0.03
 """While a request is under way, the next one gathers for so long. After a lull, the sender may be waiting for it."""
-_QUICKLY_PACKED_BYTES = 2 << 20
-"""A thread would add a good part to the half millisecond that such a frame takes."""
+_PACKED_TOGETHER_BYTES = 1 << 18
+"""Such frames are packed when their request leaves. One by one, each would find the processor's caches cold."""
+
+_Encoded = tuple[Bytes, Mapping[str, str]]
+"""A frame's body and headers."""
+
+
+class _Member(NamedTuple):
+    number: str
+    encoded: Callable[[], _Encoded]
+    outcome: asyncio.Future[Problem | None]
 
 
 @dataclass
 class _Batch:
-    bodies: list[tuple[str, Bytes, Mapping[str, str]]] = field(default_factory=list)
-    """Each frame's index, body and headers."""
+    members: list[_Member] = field(default_factory=list)
     waiters: int = 0
-    is_full: asyncio.Event = field(default_factory=asyncio.Event)
+    is_full: Bell = field(default_factory=Bell)
     sending: asyncio.Task[Problem | None] = field(init=False)
+
+    def settle(self, sending: asyncio.Task[Problem | None]) -> None:
+        for outcome in [member.outcome for member in self.members if not member.outcome.done()]:
+            if sending.cancelled():
+                outcome.cancel()
+            elif error := sending.exception():
+                outcome.set_exception(error)
+            else:
+                outcome.set_result(sending.result())
 
 
 class Ingest:
@@ -61,6 +81,8 @@ class Ingest:
         self._pool, self._retrier = pool, retrier
         self._gathering: dict[tuple[str, str], _Batch] = {}
         self._rotation = Rotation()
+        self._packers = Threads(len(os.sched_getaffinity(0)))
+        self._quick: set[str] = set()
         self._refused_at: dict[str, float] = {}
         self._greetings: dict[str, asyncio.Task[None]] = {}
         self._silent: set[str] = set()
@@ -77,70 +99,81 @@ class Ingest:
         headers: Mapping[str, str] = {},
     ) -> None:
         """They are packed here, so that fewer bytes are encrypted and sent, and the store only has to check them."""
-        if len(pixels) <= _QUICKLY_PACKED_BYTES:
+
+        def encoded() -> _Encoded:
             frame = Frame.of(slot, pixels, shape)
+            return frame.blob, {"Content-Encoding": AS_STORED, DIGESTS_HEADER: frame.digest, **headers}
+
+        if (size_bytes := len(pixels)) <= _PACKED_TOGETHER_BYTES:
+            await self._put(urls, f"{scan_path}/{slot}", encoded, AS_STORED, size_bytes)
         else:
-            frame = await asyncio.to_thread(Frame.of, slot, pixels, shape)
-        headers = {"Content-Encoding": AS_STORED, DIGESTS_HEADER: frame.digest, **headers}
-        await self.put(urls, f"{scan_path}/{slot}", frame.blob, headers, len(pixels))
+            packed = await self._packers.run_briefly(encoded, size_bytes / PACKED_BYTES_PER_S)
+            await self.put(urls, f"{scan_path}/{slot}", *packed, size_bytes)
 
     async def put(
         self, urls: Sequence[str], path: str, body: Bytes, headers: Mapping[str, str], frame_bytes: int
     ) -> None:
-        """Small frames of one kind that are put at about the same time share a request.
+        """A request may outlive this call, if it is cancelled. So nothing may ever change the body."""
+        await self._put(urls, path, lambda: (body, headers), headers.get("Content-Encoding", ""), frame_bytes)
 
-        That may outlive this call, if it is cancelled. So nothing may ever change the body.
-        """
+    async def _put(
+        self, urls: Sequence[str], path: str, encoded: Callable[[], _Encoded], encoding: str, frame_bytes: int
+    ) -> None:
+        """Small frames of one kind that are put at about the same time share a request."""
         idle_s, self._last_put_at = time.monotonic() - self._last_put_at, time.monotonic()
         for url in urls if idle_s > KEEP_IDLE_S else ():
+            self._quick.discard(url)
             if url.startswith("https:"):  # So that only this frame waits for a handshake.
                 self._greet(url)
         is_large = frame_bytes > _UNASKED_BYTES
         if frame_bytes <= _SMALL_BYTES:
             stem, _, index = path.rpartition("/")
-            if not (batch := self._gathering.get(key := (stem, headers.get("Content-Encoding", "")))):
+            if not (batch := self._gathering.get(key := (stem, encoding))):
                 batch = self._gathering[key] = _Batch()
                 batch.sending = self._start(self._send_together(urls, key, batch, is_large))
-            batch.bodies.append((index, body, headers))
+                batch.sending.add_done_callback(batch.settle)
+            batch.members.append(member := _Member(index, encoded, asyncio.Future()))
             batch.waiters += 1
-            if batch.waiters >= min(MOST_FRAMES_A_REQUEST, _BATCH_BYTES // frame_bytes):
+            if len(batch.members) >= min(MOST_FRAMES_A_REQUEST, _BATCH_BYTES // frame_bytes):
                 del self._gathering[key]
-                batch.is_full.set()
+                batch.is_full.ring()
             try:
-                if not (problem := await asyncio.shield(batch.sending)):
+                if not (problem := await member.outcome):
                     return
             finally:
                 batch.waiters -= 1
                 if not batch.waiters:
                     self._close_batch(key, batch)
                     batch.sending.cancel()
-            if problem.status == 503 or len(batch.bodies) == 1:
+            if problem.status == 503 or len(batch.members) == 1:
                 raise problem
             # Alone, it shows whether this frame was the one at fault.
-        await self._send(urls, path, body, headers, is_large)
+        await self._send(urls, path, *encoded(), is_large)
 
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._packers.close()
 
     async def _send_together(
         self, urls: Sequence[str], key: tuple[str, str], batch: _Batch, is_large: bool
     ) -> Problem | None:
         until, gathered = time.monotonic() + _GATHER_S * bool(self._rotation.under_way.total()), 0
         await asyncio.sleep(0)
-        while gathered < len(batch.bodies) and (left_s := until - time.monotonic()) > 0:
-            gathered = len(batch.bodies)
-            await wait_until_set(batch.is_full, min(_LULL_S, left_s))
+        while gathered < len(batch.members) and self._gathering.get(key) is batch and time.monotonic() < until:
+            gathered = len(batch.members)
+            await batch.is_full.wait(min(_LULL_S, until - time.monotonic()))
         self._close_batch(key, batch)
-        indexes, bodies, each = zip(*batch.bodies, strict=True)
+        # The pixels of a call that was cancelled may have changed.
+        if not (wanted := [(each.number, *each.encoded()) for each in batch.members if not each.outcome.done()]):
+            return None
+        indexes, bodies, each = zip(*wanted, strict=True)
         headers = {**each[0], SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
         for name in {DIGESTS_HEADER, ANGLES_HEADER} & set[str]().union(*each):
             headers[name] = ",".join(own.get(name, "") for own in each)
         try:
-            await self._send(
-                urls, f"{key[0]}/{','.join(indexes)}", b"".join(bodies) if bodies[1:] else bodies[0], headers, is_large
-            )
+            await self._send(urls, f"{key[0]}/{','.join(indexes)}", list(bodies), headers, is_large)
         except Problem as problem:
             return problem
         return None
@@ -150,21 +183,25 @@ class Ingest:
             del self._gathering[key]
 
     async def _send(
-        self, urls: Sequence[str], path: str, body: Bytes, headers: Mapping[str, str], is_large: bool = False
+        self, urls: Sequence[str], path: str, body: Body, headers: Mapping[str, str], is_large: bool = False
     ) -> None:
-        silence_s, timeout_s = _FIRST_SILENCE_S, _ATTEMPT_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
+        size_bytes = size_of(body)
+        silence_s, timeout_s = _FIRST_SILENCE_S, _ATTEMPT_TIMEOUT_S + size_bytes / _SLOWEST_BYTES_PER_S
 
         async def attempt() -> None:
             nonlocal silence_s
-            url, began = self._choose(urls, len(body)), time.monotonic()
-            waits = silence_s == _FIRST_SILENCE_S and (is_large or began < self._wary_until)
+            url, began = self._choose(urls, size_bytes), time.monotonic()
+            is_welcome = url in self._quick and self._rotation.under_way[url] < _MOST_UNASKED
+            waits = silence_s == _FIRST_SILENCE_S and ((is_large and not is_welcome) or began < self._wary_until)
             self._rotation.begin(url)
             limits = {"timeout_s": timeout_s, "silence_s": silence_s, "may_trickle": True}
             try:
                 await self._pool.request("PUT", url, path, body, headers, awaits_turn=waits, **limits)
                 self._silent.discard(url)
-                self._rotation.learn(url, len(body), time.monotonic() - began)
+                self._rotation.learn(url, size_bytes, took_s := time.monotonic() - began)
+                (self._quick.add if took_s < _QUICK_S else self._quick.discard)(url)
             except Problem as problem:
+                self._quick.discard(url)
                 if isinstance(problem.__cause__, TimeoutError):
                     silence_s = min(2 * silence_s, _ATTEMPT_TIMEOUT_S)
                 if problem.__cause__:  # It did not answer.

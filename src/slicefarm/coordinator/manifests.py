@@ -173,11 +173,11 @@ class ManifestWriter:
         members, others = self._farm.fleet.members, self._farm.fleet.unlikely_to_hold(scan.id)
         candidates.sort(key=lambda store: (self._hedger.suspects(store), store in others))
         async with asyncio.timeout(within_s):
-            holders = await self._hedger.ask(candidates, write, len(batch.body), need=2)
+            holders = await self._hedger.ask(candidates, write, batch.size_bytes, need=2)
         if members.copies(ended=True) == 3 and not within_s:
             with contextlib.suppress(Problem):  # An audit sees to it.
                 elsewhere = [store for store in candidates if members.machines([store, *holders]) == 3]
-                holders |= await self._hedger.ask(elsewhere, write, len(batch.body))
+                holders |= await self._hedger.ask(elsewhere, write, batch.size_bytes)
         self._farm.fleet.note_writes(scan.id, holders)
         return Written(Record(digest, tuple(holders)), records, described)
 
@@ -188,7 +188,7 @@ class ManifestWriter:
             raise unavailable("No second machine can check the archive just now.")
         digest, batch = pack_manifest(values)
         request = ArchiveRequest(scan.id, list(batch.blobs))
-        (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), len(batch.body))
+        (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), batch.size_bytes)
         (checker,) = place(members, 1, map(Offer, self._hedger.best_first(stores)), beside=[writer])
         await self._stores.write_to_archive(writer, request)
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:

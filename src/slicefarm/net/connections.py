@@ -37,25 +37,31 @@ _UNREAD_BYTES = 1 << 16
 _PIECE_BYTES = 1 << 20
 _MOVING_THREADS = 16
 _CLOSING_S = 60
-IDLE_S, _TICKS_A_SWEEP = 3600, 240
-"""Connections that may be silent for so long are looked at only once in so many ticks, since there may be thousands."""
+IDLE_S, _SWEEP_S = 3600, 15
+"""Connections that may be silent for so long are looked at only that often, since there may be thousands."""
 
 
 class Connections:
     """Those of one event loop. Silence is counted in ticks, so a loop that runs late blames no peer for it."""
 
-    def __init__(self, on_tick: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self, on_tick: Callable[[], object] = lambda: None, on_sweep: Callable[[], None] = lambda: None
+    ) -> None:
+        """It ticks while a connection is watched, or `on_tick` returns something true."""
         self.open: set[Connection] = set()
         self.watched: set[Connection] = set()
-        self._ticks = 0
         self.scratch = memoryview(bytearray(_UNREAD_BYTES))
         self.threads = Threads(_MOVING_THREADS)
-        self._on_tick = on_tick
-        self._timer: asyncio.TimerHandle | None = None
+        self._on_tick, self._on_sweep = on_tick, on_sweep
+        self._ticking: asyncio.TimerHandle | None = None
+        self._sweeping: asyncio.TimerHandle | None = None
 
     def add(self, connection: "Connection") -> None:
         self.open.add(connection)
-        self._timer = self._timer or asyncio.get_running_loop().call_later(TICK_S, self._tick)
+        self._sweeping = self._sweeping or asyncio.get_running_loop().call_later(_SWEEP_S, self._sweep)
+
+    def keep_ticking(self) -> None:
+        self._ticking = self._ticking or asyncio.get_running_loop().call_later(TICK_S, self._tick)
 
     def discard(self, connection: "Connection") -> None:
         self.open.discard(connection)
@@ -64,34 +70,36 @@ class Connections:
     async def aclose(self) -> None:
         for connection in list(self.open):
             connection.transport.abort()
-        if self._timer:
-            self._timer.cancel()
+        for timer in filter(None, [self._ticking, self._sweeping]):
+            timer.cancel()
+        self._ticking = self._sweeping = None
         self.threads.close()
         while self.open:
             await asyncio.sleep(0)
 
     def _tick(self) -> None:
-        self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick) if self.open else None
-        self._ticks += 1
-        for connection in self.watched if self._ticks % _TICKS_A_SWEEP else self.open:
-            connection.silent_s += TICK_S if connection in self.watched else _TICKS_A_SWEEP * TICK_S
-            connection.look_at_upload()
-            if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
-                connection.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
-            if connection.silent_s > connection.timeout_s:
-                connection.wake()
-        self._on_tick()
+        self._ticking = None
+        for connection in list(self.watched):
+            connection.age(TICK_S)
+        if self._on_tick() or self.watched:
+            self.keep_ticking()
+
+    def _sweep(self) -> None:
+        self._sweeping = asyncio.get_running_loop().call_later(_SWEEP_S, self._sweep) if self.open else None
+        for connection in self.open - self.watched:
+            connection.age(_SWEEP_S)
+        self._on_sweep()
 
 
 class Connection:
-    """Waiting raises `ConnectionError`, or `TimeoutError` once nothing has moved for `timeout_s`."""
+    """Waiting raises `ConnectionError`, or `TimeoutError` once nothing has moved for `timeout_s` or it `is_overdue`."""
 
     transport: Wire
 
     def __init__(self, among: Connections) -> None:
         self.unread = bytearray()
         self.silent_s, self.timeout_s = 0.0, math.inf
-        self.is_lost = self._is_reading_paused = self._is_sending = False
+        self.is_lost = self.is_overdue = self._is_reading_paused = self._is_sending = False
         self._among, self._loop = among, asyncio.get_running_loop()
         self._room: memoryview | None = None
         """The part of a body that has yet to come."""
@@ -139,6 +147,14 @@ class Connection:
             if not self.transport.is_writing:
                 self.wake()
 
+    def age(self, seconds: float) -> None:
+        self.silent_s += seconds
+        self.look_at_upload()
+        if self.silent_s > _CLOSING_S and self.transport.is_closing():
+            self.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
+        if self.silent_s > self.timeout_s:
+            self.wake()
+
     def look_at_upload(self) -> None:
         """The kernel takes megabytes at once, which a slow link needs minutes to carry."""
         if self.on_upload and not self.transport.is_closing():
@@ -156,6 +172,7 @@ class Connection:
         self.silent_s, self.timeout_s = 0, timeout_s
         if timeout_s < IDLE_S and self in self._among.open:
             self._among.watched.add(self)
+            self._among.keep_ticking()
         else:
             self._among.watched.discard(self)
 
@@ -228,6 +245,8 @@ class Connection:
     def _wait(self) -> asyncio.Future[None]:
         if self.is_lost:
             raise ConnectionResetError("The connection was closed")
+        if self.is_overdue:
+            raise TimeoutError
         if self.silent_s > self.timeout_s:
             raise TimeoutError(f"Nothing has moved for {self.timeout_s:g} s")
         if not self._waiter or self._waiter.done():

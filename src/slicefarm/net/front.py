@@ -50,8 +50,9 @@ if TYPE_CHECKING:
     from slicefarm.net.openssl import Context
 
     _Base = web.Request
+    _Response = web.StreamResponse
 else:
-    _Base = dict
+    _Base, _Response = dict, object
 
 
 class _Fields:
@@ -186,12 +187,17 @@ class Streamed(web.StreamResponse):
         await self._connection.send(b"", data)
 
 
-class Pieces(web.StreamResponse):
-    """An answer whose body this server sends from where it lies."""
+class Pieces(_Response):
+    """Stands in for aiohttp's answer, at a fraction of its cost. The body is sent from where it lies."""
 
-    def __init__(self, body: Body) -> None:
-        super().__init__()
-        self.body, self.content_length = body, size_of(body)
+    status: Any
+    headers: Any
+    content_length: Any
+    prepared: Any = False
+
+    def __init__(self, body: Body, status: int = 200, content_type: str = "application/octet-stream") -> None:
+        self.body, self.content_length, self.status = body, size_of(body), status
+        self.headers = {"Content-Type": content_type}
 
 
 def route(method: str, path: str, handler: Callable[[Request], Awaitable[web.StreamResponse]]) -> web.RouteDef:
@@ -260,6 +266,8 @@ class Front:
             return False
         self._handled[connection], request[CALLER] = request, caller
         caller.begin()
+        if request.wants_interims:
+            self._connections.keep_ticking()
         try:
             response = preflight_answer(request) or await self._handle(request)
         except Exception:
@@ -306,13 +314,14 @@ class Front:
         match.http_exception = web.HTTPMethodNotAllowed(request.method, allowed) if allowed else web.HTTPNotFound()
         match.handler = _refuse
 
-    def _send_interims(self) -> None:
+    def _send_interims(self) -> bool:
         """They tell a caller that waiting is not in vain, so it need not send its bytes elsewhere."""
         for request in self._handled.values():
             request.ticks += 1
             is_due = request.wants_interims and request.ticks > 1 and not request.is_answered
             if is_due and not request.transport.is_closing():
                 request.transport.write(_INTERIMS[request.has_unread_body and request.connection.silent_s <= TICK_S])
+        return bool(self._handled)
 
 
 class _Served(Connection):

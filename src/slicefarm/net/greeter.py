@@ -1,6 +1,5 @@
 """Which peers a node can call. The leader sees only its own way to each, so nodes tell it theirs."""
 
-import asyncio
 import logging
 import math
 import random
@@ -11,6 +10,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.following import keep_one_for_each
+from slicefarm.net.loops import Bell
 from slicefarm.net.pool import KEEP_IDLE_S
 
 GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
@@ -28,12 +28,16 @@ class Greeter:
         """All but those that keep failing their greetings, although they are not known to be down."""
         self._greet, self._is_down, self._complaints = greet, is_down, Complaints(logging.getLogger(__name__))
         self._answered_s: dict[str, float] = {}
+        self._one_is_down = Bell()
         self._phase_s = random.random()
         """All peers are looked at in the same moment, since waking costs an idle node more than looking does."""
 
     @property
     def answering(self) -> frozenset[str]:
         """Those that have answered since they last failed a greeting, or were down."""
+        for peer in list(filter(self._is_down, self._answered_s)):
+            del self._answered_s[peer]
+            self._one_is_down.ring()
         return frozenset(self._answered_s)
 
     def answered(self, peer: str) -> None:
@@ -72,4 +76,5 @@ class Greeter:
                 self.reached.discard(peer)
                 self._complaints.add(f"Cannot reach {peer}", failure)
             round_s = _WHILE_DOWN_S if is_down else _GREET_AGAIN_S
-            await asyncio.sleep(round_s / 2 + (self._phase_s - time.monotonic()) % round_s)
+            soonest_s = max((now_s := time.monotonic()) + round_s / 2, self._answered_s.get(peer, -math.inf) + every_s)
+            await self._one_is_down.wait(soonest_s - now_s + (self._phase_s - soonest_s) % round_s)

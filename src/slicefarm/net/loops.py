@@ -2,10 +2,14 @@
 
 import asyncio
 import contextlib
+import random
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+
+_PHASE_S = random.random()
 
 
 async def run_together(*loops: Coroutine[Any, Any, None]) -> None:
@@ -18,6 +22,11 @@ async def run_together(*loops: Coroutine[Any, Any, None]) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def next_beat(every_s: float) -> None:
+    """All of a process's loops that rest this way wake together. Waking costs an idle node more than their work."""
+    await asyncio.sleep(every_s / 2 + (_PHASE_S - time.monotonic() - every_s / 2) % every_s)
 
 
 async def wait_until_set(event: asyncio.Event, timeout_s: float | None) -> None:

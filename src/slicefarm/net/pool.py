@@ -18,7 +18,16 @@ import msgspec
 from multidict import CIMultiDict
 
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.connections import PROCESSING, RECEIVING_HEADER, Body, Bytes, Connection, Connections, size_of
+from slicefarm.net.connections import (
+    IDLE_S,
+    PROCESSING,
+    RECEIVING_HEADER,
+    Body,
+    Bytes,
+    Connection,
+    Connections,
+    size_of,
+)
 from slicefarm.net.hedging import ON_UPLOAD
 
 KEEP_IDLE_S = 30.0
@@ -60,8 +69,8 @@ class Pool:
         The `protocol` is offered in the TLS handshake.
         """
         self._trust, self._send_buffer_bytes, self._dial = (authority, protocol), send_buffer_bytes, dial
-        self._token_for = functools.lru_cache(maxsize=4096)(token_for)
-        self._connections = Connections(self._close_idle)
+        self._about = functools.lru_cache(maxsize=4096)(lambda url: (urlsplit(url), f"Bearer {token_for(url)}"))
+        self._connections = Connections(on_sweep=self._close_idle)
         self._idle = defaultdict[str, list[Connection]](list)
 
     async def request(
@@ -90,45 +99,45 @@ class Pool:
         With `awaits_turn`, the body is sent and `timeout_s` begins only once the server asks for it. With
         `may_trickle`, it begins anew whenever more of the body has left.
         """
-        url, fields = urlsplit(server), {"Authorization": f"Bearer {self._token_for(server)}", **headers}
+        url, authorization = self._about(server)
+        fields = {"Authorization": authorization, **headers}
         lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
         lines += "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {size_of(body)}\r\n"
         head, connection = f"{method} {url.path}{path} HTTP/1.1\r\nHost: {url.netloc}\r\n{lines}\r\n".encode(), None
-        flow = _Flow()
+        flow = None
         try:
             connection = self._reused(server) or await self._connect(server, held_s + silence_s)
             connection.allow(held_s + silence_s)
             if awaits_turn:
                 await connection.send(head)
                 answer, head = await _read_head(connection, until=100), b""
-            async with asyncio.timeout(timeout_s) as limit:
-                if not awaits_turn or answer.status == 100:
-                    flow = _Flow(limit if may_trickle else None, timeout_s)
-                    connection.on_upload = flow.moved if may_trickle else None
-                    with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
-                        await connection.send(head, body)
-                    answer = await _read_head(connection)
-                connection.on_upload = None
-                began_at, found = time.monotonic(), answer.headers
-                connection.allow(silence_s)
-                flow = _Flow(is_incoming=True)
-                if method == "HEAD":
-                    content: Bytes = b""
-                elif "Transfer-Encoding" in found:
-                    content, _ = await connection.read_chunks(_MOST_CHUNKED_BYTES)
-                else:
-                    content = await connection.read_exactly(int(found.get("Content-Length", 0)))
-            if answer.keeps_alive:
-                connection.allow(KEEP_IDLE_S)
+            flow = _Flow(connection, timeout_s)
+            if not awaits_turn or answer.status == 100:
+                connection.on_upload = flow.moved if may_trickle else None
+                with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
+                    await connection.send(head, body)
+                answer = await _read_head(connection)
+            connection.on_upload = None
+            began_at, found = time.monotonic(), answer.headers
+            connection.allow(silence_s)
+            flow.answered_at = began_at
+            if method == "HEAD":
+                content: Bytes = b""
+            elif "Transfer-Encoding" in found:
+                content, _ = await connection.read_chunks(_MOST_CHUNKED_BYTES)
+            else:
+                content = await connection.read_exactly(int(found.get("Content-Length", 0)))
+            if answer.keeps_alive and not connection.is_overdue:
+                connection.allow(IDLE_S)
                 self._idle[server].append(connection)
                 connection = None
         except (OSError, httptools.HttpParserError, Problem) as error:
-            if flow.is_incoming and connection:
-                flow.moved(connection.silent_s)
             problem = no_answer(server + path, error)
-            problem.flowed_s = flow.lasted_s
+            problem.flowed_s = flow.lasted_s() if flow else 0
             raise problem from error
         finally:
+            if flow and flow.timer:
+                flow.timer.cancel()
             if connection:
                 connection.on_upload = None
                 connection.transport.abort()
@@ -174,20 +183,30 @@ async def _connected(host: str, port: int) -> socket.socket:
 
 
 class _Flow:
-    """A body on its way."""
+    """A request's body and then its answer's, on their way."""
 
-    def __init__(
-        self, limit: asyncio.Timeout | None = None, timeout_s: float | None = None, is_incoming: bool = False
-    ) -> None:
-        self._limit, self._timeout_s, self.is_incoming = limit, timeout_s, is_incoming
-        self._began_at, self.lasted_s = time.monotonic(), 0.0
-        self._note_upload = ON_UPLOAD.get() if limit else lambda: None
+    def __init__(self, connection: Connection, timeout_s: float | None) -> None:
+        self._connection, self._timeout_s, self._note_upload = connection, timeout_s or 0, ON_UPLOAD.get()
+        self._began_at = self._moved_at = time.monotonic()
+        self.answered_at: float | None = None
+        self.timer = None if timeout_s is None else asyncio.get_running_loop().call_later(timeout_s, self._expire)
 
-    def moved(self, ago_s: float = 0) -> None:
-        before_s, self.lasted_s = self.lasted_s, time.monotonic() - ago_s - self._began_at
+    def moved(self) -> None:
+        """More of the request's body has left."""
+        self._moved_at = time.monotonic()
         self._note_upload()
-        if self._limit and self._timeout_s and int(self.lasted_s) > int(before_s) and not self._limit.expired():
-            self._limit.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
+
+    def lasted_s(self) -> float:
+        if self.answered_at is None:
+            return self._moved_at - self._began_at
+        return time.monotonic() - self._connection.silent_s - self.answered_at
+
+    def _expire(self) -> None:
+        if (left_s := self._moved_at + self._timeout_s - time.monotonic()) > 0:
+            self.timer = asyncio.get_running_loop().call_later(left_s, self._expire)
+        else:
+            self._connection.is_overdue = True
+            self._connection.wake()
 
 
 class _Head:

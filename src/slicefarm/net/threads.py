@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import functools
 import threading
+import time
 from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, Self, TypeVar
@@ -15,6 +16,23 @@ T = TypeVar("T")
 Done = Callable[[Any, BaseException | None], None]
 """Takes what the work returned, or else what it raised."""
 _Inbox = SimpleQueue[tuple[asyncio.AbstractEventLoop, Callable[[], object], Done] | None]
+_CALM_CORES, _LOOK_EVERY_S = 0.6, 0.1
+_HANDOVER_S, _BRIEF_S = 0.0003, 0.004
+
+
+class _Load:
+    def __init__(self) -> None:
+        self._looked_s, self._cpu_s, self._is_calm = 0.0, 0.0, True
+
+    def is_calm(self) -> bool:
+        """Whether one core could do all that this process does. Short work then costs less on the loop."""
+        if not 0 <= (elapsed_s := time.monotonic() - self._looked_s) < _LOOK_EVERY_S:
+            had_s, self._cpu_s = self._cpu_s, time.process_time()
+            self._looked_s, self._is_calm = self._looked_s + elapsed_s, self._cpu_s - had_s < _CALM_CORES * elapsed_s
+        return self._is_calm
+
+
+is_calm = _Load().is_calm
 
 
 class Threads:
@@ -75,6 +93,12 @@ class Threads:
                 with contextlib.suppress(asyncio.CancelledError, Exception):
                     await asyncio.shield(outcome)
             del outcome  # Its exception would form a cycle that holds the work's bytes.
+
+    async def run_briefly(self, work: Callable[[], T], took_s: float) -> T:
+        """For work that only computes, for about so long."""
+        if took_s < _HANDOVER_S or (took_s < _BRIEF_S and is_calm()):
+            return work()
+        return await self.run(work)
 
     def _serve(self, inbox: _Inbox) -> None:
         while job := inbox.get():

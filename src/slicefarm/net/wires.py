@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Protocol
 
 from slicefarm.net import _native
-from slicefarm.net.threads import Threads
+from slicefarm.net.threads import Threads, is_calm
 
 if TYPE_CHECKING:
     from slicefarm.net.openssl import Session
@@ -148,7 +148,8 @@ class Wire:
             self._watch(False)
         else:
             self._room = room = self._owner.room()
-            self._move(functools.partial(_native.receive, self._addresses, self._number, room), len(room), self._took)
+            receive = functools.partial(_native.receive, self._addresses, self._number, room)
+            self._move(receive, len(room) >= _LENT_BYTES, self._took)
 
     def _took(self, count: int, outcome: int) -> None:
         room = self._room
@@ -168,7 +169,7 @@ class Wire:
         elif self.is_writing:
             unsent = self._sealed, self._pieces.copy(), self._unsealed_bytes
             send = functools.partial(_native.send, self._addresses, self._number, *unsent)
-            self._move(send, self._unsealed_bytes, self._gave)
+            self._move(send, self._unsealed_bytes >= _LENT_BYTES and not is_calm(), self._gave)
         else:
             self._gave(0, b"")
 
@@ -188,9 +189,9 @@ class Wire:
             with contextlib.suppress(OSError):
                 self.socket.shutdown(socket.SHUT_WR)
 
-    def _move(self, work: Callable[[int], Any], size_bytes: int, then: Callable[[int, Any], None]) -> None:
+    def _move(self, work: Callable[[int], Any], is_long: bool, then: Callable[[int, Any], None]) -> None:
         """`work` takes how many milliseconds it may wait. If every thread is taken, the loop does it in turns."""
-        if size_bytes >= _LENT_BYTES and self._threads.has_room:
+        if is_long and self._threads.has_room:
             self._threads.start(functools.partial(work, _LOAN_MS), functools.partial(self._take_back, then))
             self._is_lent = True
             return

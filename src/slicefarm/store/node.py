@@ -80,6 +80,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
         Threads(_WRITER_THREADS) as write_pool,
         Threads(BAND_THREADS) as band_pool,
         Threads(READER_THREADS) as read_pool,
+        Threads(1) as looker,
         ThreadPoolExecutor(2) as pulse_pool,
     ):
         async with (
@@ -130,9 +131,10 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
                         intake.run(),
                         committer.run(),
                         deletions.run(),
-                        keep_measuring(disk, writer.recent.expire),
+                        keep_measuring(
+                            disk, looker, writer.recent.expire, partial(readers.expire, intake.urgency.is_listed)
+                        ),
                         disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
-                        readers.keep_expiring(intake.urgency.is_listed),
                         parts.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk, intake.gate.is_short_of_cpu),
                         _keep_greeting(node, stores),

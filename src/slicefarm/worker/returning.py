@@ -31,10 +31,10 @@ class Returner:
         answers = await self._hedger.ask(
             self._candidates(scan_id, "tier" if priority is Priority.AWAITED else self._placement),
             lambda store: self._stores.put_two_copies(store, scan_id, batch, priority),
-            len(batch.body),
+            batch.size_bytes,
             patience_s=SILENCE_S,
         )
-        self._usage.returned_bytes += len(batch.body)
+        self._usage.returned_bytes += batch.size_bytes
         _, holders = answers.popitem()
         return [Record(packed.digest, holders) for packed in slices]
 

@@ -1,8 +1,10 @@
 /* The Python face of the codecs, typed in _native.pyi. Whatever could move a pointer is checked here. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <string.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "lz4.h"
@@ -11,6 +13,7 @@
 
 /* Less than this is done sooner than the GIL comes back. */
 enum { LONG_WORK_BYTES = 1 << 18 };
+enum { SMALL_BLOB_BYTES = 1 << 19 };
 
 static PyThreadState *leave_python(size_t bytes) { return bytes >= LONG_WORK_BYTES ? PyEval_SaveThread() : NULL; }
 
@@ -152,6 +155,17 @@ static PyObject *unpack_checked(PyObject *module, PyObject *arguments) {
     return PyBool_FromLong(sound);
 }
 
+/* If the first or last of them is not in the page cache, small blobs are all asked for at once, and whole. Each thin
+ * band would otherwise wait for the disk. */
+static void read_ahead(int file, const Place *places, size_t count) {
+    struct iovec byte = {&(char){0}, 1};
+    if (count && (preadv2(file, &byte, 1, places[0].offset, RWF_NOWAIT) < 0 ||
+                  preadv2(file, &byte, 1, places[count - 1].offset, RWF_NOWAIT) < 0) && errno == EAGAIN)
+        for (const Place *blob = places; blob < places + count; blob++)
+            if (blob->size > 0 && blob->size < SMALL_BLOB_BYTES)
+                posix_fadvise(file, blob->offset, blob->size, POSIX_FADV_WILLNEED);
+}
+
 static PyObject *read_bands(PyObject *module, PyObject *arguments) {
     const char *path;
     PyObject *list;
@@ -174,6 +188,7 @@ static PyObject *read_bands(PyObject *module, PyObject *arguments) {
     if (fine) {
         Py_BEGIN_ALLOW_THREADS;
         const int file = open(path, O_RDONLY | O_CLOEXEC);
+        if (file >= 0) read_ahead(file, places, count);
         for (size_t i = 0, end = 0; i < count; i++) {
             uint8_t *band = (uint8_t *)bands.buf + end;
             const uint32_t size = file < 0 ? 0 : read_band(file, places[i], shape, first, rows, band);

@@ -21,7 +21,7 @@ enum { SCRATCH_BYTES = 288 << 10 };
 /* Less than this is done sooner than the GIL comes back. */
 enum { LONG_WORK_BYTES = 1 << 17 };
 /* After so much, the event loop's other connections have a turn. */
-enum { TURN_BYTES = 2 << 20 };
+enum { TURN_BYTES = 6 << 20 };
 /* A thread sleeps until so much has come. Waking for each packet costs more than its bytes do. */
 enum { WAKING_BYTES = 1 << 20 };
 typedef enum { DRY, FULL, ENDED } Outcome;

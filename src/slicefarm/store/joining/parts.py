@@ -19,6 +19,7 @@ from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
 from slicefarm.blobs.parts import JOINS, KIND, Kept, Split
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
+from slicefarm.net.loops import next_beat
 from slicefarm.net.server import message_response
 from slicefarm.store.joining.stacks import Stacks
 from slicefarm.store.keeping.blob_source import NoCopyError
@@ -82,7 +83,7 @@ class PartService:
     async def keep_expiring(self, is_active: Callable[[str], bool]) -> None:
         """Gives back the room of the parts that no slice has used, once their scan is over."""
         while True:
-            await asyncio.sleep(1)
+            await next_beat(1)
             self._held_bytes = sum(stacks.held_bytes for stacks in self._scans.values())
             for scan_id, stacks in list(self._scans.items()):
                 if time.monotonic() - stacks.touched_s > _UNUSED_S and not is_active(scan_id):

@@ -31,6 +31,8 @@ _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
 _KEEP_INDEX_S, _LONGEST_RECALL_S = 20.0, 3600.0
 _QUICK_S, _QUICK_BYTES_PER_S, _WRITES_REMEMBERED = 0.02, 200e6, 8
+_TINY_BYTES = 1 << 15
+"""Such blobs always go through the page cache. They need little of it, and their bands are a fraction of a page."""
 _UNWATCHED_SHARE = 256
 """Writes may take one such part of the free space between two looks at it."""
 
@@ -54,6 +56,8 @@ class Disk(BlobSource):
         self._packs_lock = threading.Lock()
         self.proven: set[str] = set()
         """The scans whose slices scrubbing has checked against their digests, since their last write."""
+        self._summaries: dict[str, tuple[object, str]] = {}
+        """Of the scans that are not in use, with the state of their files. Surveys would parse every index again."""
         self._tickets: dict[str, str] = {}
         self._given_up: dict[str, set[str]] = {}
         """Copies that the disk could not drop, by scan. They are not listed until it takes writes."""
@@ -85,7 +89,7 @@ class Disk(BlobSource):
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
         sizes, began_s = list(map(len, blobs.values())), time.monotonic()
-        is_large = max(sizes) >= DIRECT_BYTES
+        is_large = max(sizes) >= DIRECT_BYTES or sum(sizes) >= max(DIRECT_BYTES, _TINY_BYTES * len(sizes))
         with self.refusing():
             self.pack_to_write(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
         if is_large:
@@ -193,6 +197,10 @@ class Disk(BlobSource):
         """Stands for a listing, but gives no right to drop anything. It is empty if no copy is here or on its way."""
         try:
             pack = self._pack_to_list(scan_id)
+            is_at_rest = not (scan_id in self._in_use or self._damaged or self._given_up)
+            state, (known_state, known) = is_at_rest and pack.state(), self._summaries.get(scan_id, (None, ""))
+            if state and state == known_state:
+                return known
             is_being_written = pack.is_being_written()  # This comes first, since the write may end meanwhile.
             names = self._names(scan_id, pack)
         except Problem as problem:
@@ -201,7 +209,10 @@ class Disk(BlobSource):
             return UNREADABLE
         if not names and (is_being_written or pack.has_unread_bytes):
             return summary_of({"being written"}) if is_being_written and not self.pulse.is_hung else UNREADABLE
-        return self._listed(scan_id, names, ticket="").summary
+        summary = self._listed(scan_id, names, ticket="").summary
+        if state and names and not self._damaged and scan_id not in self._in_use:
+            self._summaries[scan_id] = state, summary
+        return summary
 
     def remains(self, scan_id: str, name: str) -> bytes:
         """A copy's bytes, unchecked, with zeros for the pages that cannot be read."""
@@ -244,6 +255,7 @@ class Disk(BlobSource):
                 self._give_up(scan_id, names)
             raise unavailable(f"Cannot erase {self._blobs / scan_id}. {self.pulse.trouble}.")
         self._tickets.pop(scan_id, None)
+        self._summaries.pop(scan_id, None)
         self._folders.discard(scan_id)
         self.proven.discard(scan_id)
         self._damaged.difference_update([key for key in self._damaged.copy() if key[0] == scan_id])
@@ -288,6 +300,7 @@ class Disk(BlobSource):
 
     def used_pack(self, scan_id: str) -> Pack:
         self._in_use[scan_id] = (pack := self._pack(scan_id)), time.monotonic()
+        self._summaries.pop(scan_id, None)
         return pack
 
     @contextlib.contextmanager

@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.loops import next_beat
+from slicefarm.net.threads import Threads
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 
@@ -24,9 +26,9 @@ _SCRUB_REST_S = 5.0
 _BUSY_SHARE, _BUSY_FACTOR, _LOOKS = 0.25, 10, 4
 
 
-async def keep_measuring(disk: Disk, *chores: Callable[[], None]) -> None:
+async def keep_measuring(disk: Disk, thread: Threads, *chores: Callable[[], None]) -> None:
     """The chores share its waking, and run on the loop."""
-    complaints = Complaints(log)
+    complaints, written_bytes = Complaints(log), 0
 
     def look() -> None:
         disk.free_bytes()
@@ -35,10 +37,11 @@ async def keep_measuring(disk: Disk, *chores: Callable[[], None]) -> None:
             disk.forget_idle_indexes()
 
     while True:
-        await asyncio.sleep(HEARTBEAT_S)
+        had_bytes, written_bytes = written_bytes, disk.written_bytes
+        await next_beat(HEARTBEAT_S if written_bytes > had_bytes else 1)
         for chore in chores:
             chore()
-        await asyncio.to_thread(look)
+        await thread.run(look)
 
 
 async def keep_scrubbing(disk: Disk, is_short_of_cpu: Callable[[], bool] = lambda: False) -> None:

@@ -17,6 +17,7 @@ import os
 import re
 import secrets
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -39,7 +40,7 @@ log = logging.getLogger(__name__)
 PACK_FILE, INDEX_FILE = "pack", "index"
 _OUR_FILES = re.compile(f"{PACK_FILE}|{INDEX_FILE}|{BLOB_PATTERN}")
 _PUNCH_HOLE = 3
-_MOMENT_S, _ALONE_WITHIN_S = 0.5, 5.0
+_MOMENT_S, _ALONE_WITHIN_S, _SETTLED_S = 0.5, 5.0, 5.0
 _LARGEST_PAGE_BYTES = 2 << 20
 """The page cache lets go only of whole pages."""
 
@@ -111,7 +112,7 @@ class Pack:
         self._index_version: object = None
         """When it was last read."""
         self._end = self._index_end = self._appending = 0
-        self._folder_synced = self._has_unknown_bytes = False
+        self._folder_synced = self._has_unknown_bytes = self._has_appended = False
         self.has_unread_bytes = False
         """The index lacks them and the pack fails there, so they may be copies."""
         self._rooms: set[Line] = set()
@@ -141,13 +142,22 @@ class Pack:
         """None if the folder must be read to tell."""
         return name in self._entries or name in self._loose or (None if self._version is None else False)
 
+    def state(self) -> object:
+        """It differs after any change to the files. None if they cannot be seen, or changed too lately to tell."""
+        with contextlib.suppress(OSError):
+            found = [os.stat(path) for path in (self._folder, self._pack, self._index)]  # noqa: PTH116
+            if all(time.time() - status.st_ctime > _SETTLED_S for status in found):
+                return hash(tuple((status.st_ino, status.st_size, status.st_ctime_ns) for status in found))
+        return None
+
     def is_being_written(self) -> bool:
         with self._lock:
             return bool(self._rooms or self._appending)
 
     def names(self, reread: bool = False) -> set[str]:
         with self._lock:
-            self._refresh(reread or _version_of(self._index) != self._index_version)
+            has_appended, self._has_appended = self._has_appended, False  # Then it is read once those have ended.
+            self._refresh(reread or (not has_appended and _version_of(self._index) != self._index_version))
             self._reclaim()
             return self._entries.keys() | self._loose
 
@@ -300,6 +310,7 @@ class Pack:
             raise
         with self._lock:
             self._end_append()
+            self._has_appended = True
             named = {entry.label: entry for entry in entries}
             replaced = [self._entries[name] for name in named if name in self._entries]
             self._entries.update(named)

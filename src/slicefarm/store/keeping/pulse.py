@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.loops import run_together
+from slicefarm.net.loops import next_beat, run_together
 from slicefarm.store.keeping.lines import PAGE_BYTES
 from slicefarm.store.keeping.pack import Extent
 
@@ -69,14 +69,14 @@ class Pulse:
 
     async def _keep_writing(self, threads: Executor) -> None:
         while True:
-            await asyncio.sleep(_EVERY_S)
+            await next_beat(_EVERY_S)
             if self._clock() - self._written_at > _EVERY_S or self._unwritten_sample:
                 await self._attend(threads.submit(self.try_a_write))
 
     async def _keep_reading(self, threads: Executor, old_file: Path) -> None:
         read_at = self._clock()
         while True:
-            await asyncio.sleep(_EVERY_S)
+            await next_beat(_EVERY_S)
             if self.is_hung or self._clock() - read_at > _READ_EVERY_S:
                 await self._attend(threads.submit(self._try_a_read, old_file))
                 read_at = self._clock()

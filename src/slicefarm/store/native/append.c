@@ -7,9 +7,10 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
-enum { PAGE = 4096 };
+enum { PAGE = 4096, TMPFS_MAGIC = 0x01021994 };
 
 /* The whole pages of a piece that can go to the disk from where they are, if the piece is written at `position`. */
 static struct iovec in_place(struct iovec piece, size_t position) {
@@ -49,6 +50,19 @@ static int write_all(int file, struct iovec *runs, size_t count, off_t offset) {
     return 0;
 }
 
+/* The page cache takes pieces as they are. */
+static int write_pieces(int pack, const struct iovec *pieces, size_t count, off_t offset) {
+    static const char zeros[PAGE];
+    struct iovec *runs = malloc((count + 1) * sizeof *runs);
+    if (!runs) return ENOMEM;
+    size_t size = 0;
+    for (size_t i = 0; i < count; i++) size += (runs[i] = pieces[i]).iov_len;
+    runs[count] = (struct iovec){(void *)zeros, -size % PAGE};
+    const int error = write_all(pack, runs, count + 1, offset);
+    free(runs);
+    return error;
+}
+
 static int write_pages(int pack, const struct iovec *pieces, size_t count, off_t offset) {
     size_t position = 0, copied = 0;
     for (size_t i = 0; i < count; position += pieces[i++].iov_len)
@@ -62,10 +76,10 @@ static int write_pages(int pack, const struct iovec *pieces, size_t count, off_t
     return error;
 }
 
-static int write_and_sync(int pack, const struct iovec *pieces, size_t count, off_t offset) {
+static int write_and_sync(int pack, const struct iovec *pieces, size_t count, off_t offset, bool direct) {
     for (size_t first = 0, i = 0; i <= count; i++) {
         if (i < count && pieces[i].iov_base != JUMP) continue;
-        const int error = i > first ? write_pages(pack, pieces + first, i - first, offset) : 0;
+        const int error = i > first ? (direct ? write_pages : write_pieces)(pack, pieces + first, i - first, offset) : 0;
         if (error) return error;
         if (i < count) first = i + 1, offset = pieces[i].iov_len;
     }
@@ -79,9 +93,11 @@ int append(const char *pack_path, const struct iovec *pieces, size_t count, off_
     /* A descriptor of its own makes sure that this append hears of every error that could concern it. */
     const int pack = open(pack_path, O_WRONLY | O_CLOEXEC);
     if (pack < 0) return errno;
-    if (direct) fcntl(pack, F_SETFL, O_DIRECT); /* A file system that refuses this uses the page cache. */
+    /* A file system that refuses this uses the page cache. One in memory agrees, and copies all the same. */
+    struct statfs system;
+    direct = direct && !fstatfs(pack, &system) && system.f_type != TMPFS_MAGIC && !fcntl(pack, F_SETFL, O_DIRECT);
     const int index = open(index_path, O_WRONLY | O_CLOEXEC);
-    int error = index < 0 ? errno : write_and_sync(pack, pieces, count, offset);
+    int error = index < 0 ? errno : write_and_sync(pack, pieces, count, offset, direct);
     if (!error) error = write_all(index, &lines, 1, lines_offset);
     if (index >= 0) close(index);
     close(pack);

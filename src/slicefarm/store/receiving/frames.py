@@ -11,6 +11,7 @@ from slicefarm.blobs.sending import (
     DIGESTS_HEADER,
     MOST_FRAMES_A_REQUEST,
     MOST_SHARED_REQUEST_BYTES,
+    PACKED_BYTES_PER_S,
     SIZES_HEADER,
     Frame,
 )
@@ -18,9 +19,6 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.server import parse
-
-_QUICKLY_PACKED_BYTES, _QUICKLY_CHECKED_BYTES = 1 << 18, 16 << 20
-"""A thread would be woken for longer than the first takes. The second is checked in 3 ms, while it is in the cache."""
 
 
 class Layout:
@@ -36,8 +34,7 @@ class Layout:
         self._digests = headers.get(DIGESTS_HEADER, "").split(",")
         if self._encoding == AS_STORED and len(self._digests) != count:
             raise invalid(f"{DIGESTS_HEADER} must give {count} digests.")
-        quick_bytes = _QUICKLY_CHECKED_BYTES if self._encoding == AS_STORED else _QUICKLY_PACKED_BYTES
-        self.is_quick = self.pixel_bytes <= quick_bytes
+        self.takes_s = self.pixel_bytes / PACKED_BYTES_PER_S * (3 if self._encoding == "bslz4" else 1)
         is_packed = self._encoding in ("bslz4", AS_STORED)
         self.is_exact = not is_packed or count > 1
         if is_packed:

@@ -26,8 +26,8 @@ from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.front import Request, route
-from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan, require_still_in_force
+from slicefarm.net.front import Pieces, Request, route
+from slicefarm.net.server import SCAN_PATH, parse, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
@@ -70,7 +70,7 @@ class Ingest:
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", SCAN_PATH + "/{kind}/{index}", self._put_frames)]
 
-    async def _put_frames(self, request: Request) -> web.Response:
+    async def _put_frames(self, request: Request) -> Pieces:
         name = f"{request.match_info['group']}/{request.match_info['name']}"
         try:
             return await self._save(request, name, self._scans.get(name) or await self._meet(requested_scan(request)))
@@ -79,7 +79,7 @@ class Ingest:
                 await self._look_up(requested_scan(request))
             raise
 
-    async def _save(self, request: Request, name: str, scan: _Scan) -> web.Response:
+    async def _save(self, request: Request, name: str, scan: _Scan) -> Pieces:
         (header, settings, timetable, layout), kind, slots = scan, request.match_info["kind"], list[str]()
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
@@ -117,7 +117,7 @@ class Ingest:
             self._scans.pop(name, None)
         _compare(name, slots, digests, angles, records, phase)
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
-        return json_response(answer, 201 if saved.claim(slots) else 200)
+        return Pieces(msgspec.json.encode(answer), 201 if saved.claim(slots) else 200, "application/json")
 
     async def _receive(self, request: Request, turn: Turn, layout: Layout, slots: list[str]) -> list[Frame]:
         if turn.has_arrived:
@@ -130,9 +130,7 @@ class Ingest:
         await require_still_in_force(request)
         self._tally.frames += len(slots)
         self._tally.frame_bytes += layout.pixel_bytes
-        if layout.is_quick:
-            return layout.packed(slots, body)
-        return await self._packers.run(lambda: layout.packed(slots, body))
+        return await self._packers.run_briefly(lambda: layout.packed(slots, body), layout.takes_s)
 
     async def _save_at_home(self, header: Header, frames: list[Frame], written: Callable[[], object]) -> Saved:
         """A series' projections go to their segments."""

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import AsyncIterator
 
+import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.batches import MOST_BLOBS, BlobBatch
@@ -11,7 +12,7 @@ from slicefarm.blobs.protocol import BLOB_PATTERN, PRIORITY_HEADER, SCAN_ID_PATT
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.front import Request, route
+from slicefarm.net.front import Pieces, Request, route
 from slicefarm.net.server import ROLE, message_response, parse
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.gate import Gate, Turn
@@ -30,10 +31,10 @@ class Receiver:
             route("PUT", "/pairs" + BATCH_PATH, self._put_two_copies),
         ]
 
-    async def _put_copy(self, request: Request) -> web.Response:
+    async def _put_copy(self, request: Request) -> Pieces:
         async with self.receiving(request) as (scan_id, batch):
             await self._writer.write_here(scan_id, batch)
-        return message_response(None)
+        return Pieces(msgspec.msgpack.encode(None))
 
     async def _put_two_copies(self, request: Request) -> web.Response:
         require_kind(request, "slices")
@@ -54,8 +55,8 @@ class Receiver:
             if not (text := request.headers.get(PRIORITY_HEADER)):
                 yield scan_id, batch
                 return
-            turn = Turn(parse(text, Priority, "The priority"), scan_id, len(batch.body), has_arrived=True)
-            self._tally.slice_bytes += len(batch.body)
+            turn = Turn(parse(text, Priority, "The priority"), scan_id, batch.size_bytes, has_arrived=True)
+            self._tally.slice_bytes += batch.size_bytes
             try:
                 await self._gate.enter(turn)
                 yield scan_id, batch

@@ -57,7 +57,7 @@ class CopyWriter:
             else:
                 await self._stores.put_copy(store, scan_id, batch)
 
-        return await self.on_two(write, len(batch.body), self._partner(scan_id))
+        return await self.on_two(write, batch.size_bytes, self._partner(scan_id))
 
     async def on_two(
         self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
@@ -91,7 +91,7 @@ class CopyWriter:
         return self._domains_without(frozenset(self._stores.down), self._stores.members.digest)(store)
 
     async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
-        self.recent.keep(scan_id, await self.on_disk(lambda: self._write_or_keep(scan_id, batch), len(batch.body)))
+        self.recent.keep(scan_id, await self.on_disk(lambda: self._write_or_keep(scan_id, batch), batch.size_bytes))
 
     async def on_disk(self, work: Callable[[], T], written_bytes: int) -> T:
         try:

@@ -118,11 +118,9 @@ class ReaderService:
     def routes(self) -> list[web.RouteDef]:
         return [web.get(LINK_PATH, self._get)]
 
-    async def keep_expiring(self, is_active: Callable[[str], bool]) -> None:
-        while True:
-            await asyncio.sleep(1)
-            self._previews.expire(is_active)
-            self._reductions.expire(is_active)
+    def expire(self, is_active: Callable[[str], bool]) -> None:
+        self._previews.expire(is_active)
+        self._reductions.expire(is_active)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])

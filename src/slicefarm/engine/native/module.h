@@ -8,6 +8,17 @@
 
 #include "engine.h"
 
+/* Aligned to a cache line. glibc's aligned_alloc does not fit a block where one of its size was freed, so the heap grows. */
+static inline void *new_workspace(size_t bytes) {
+    uint8_t *block = malloc(bytes + CACHE_LINE), gap = CACHE_LINE - (uintptr_t)block % CACHE_LINE;
+    if (block) (block += gap)[-1] = gap;
+    return block;
+}
+
+static inline void free_workspace(void *workspace) {
+    if (workspace) free((uint8_t *)workspace - ((uint8_t *)workspace)[-1]);
+}
+
 static const char PLAN[] = "slicefarm plan", TEAM[] = "slicefarm team";
 
 /* NULL if this CPU cannot run them. */

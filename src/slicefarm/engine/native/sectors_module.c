@@ -140,7 +140,7 @@ static bool describe_sector(PyObject *fields, int size, Py_buffer held[4], Secto
 
 /* Room for a workspace, and for the FFT's places after it. */
 static void *with_places(Fft *fft, size_t workspace_bytes) {
-    char *memory = aligned_alloc(CACHE_LINE, workspace_bytes + round_up(fft->size * sizeof(int), CACHE_LINE));
+    char *memory = new_workspace(workspace_bytes + round_up(fft->size * sizeof(int), CACHE_LINE));
     if (memory) list_places(fft, (int *)(memory + workspace_bytes));
     return memory ? memory : (void *)PyErr_NoMemory();
 }
@@ -174,7 +174,7 @@ PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
         PyEval_RestoreThread(state);
     }
     for (size_t at = 0; held && at < 4 * count; at++) PyBuffer_Release(held + at);
-    free(workspace), free(task.sectors), free(held);
+    free_workspace(workspace), free(task.sectors), free(held);
     release((Py_buffer *[]){&unblur, &table, &arcs, &slice, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
@@ -196,7 +196,7 @@ PyObject *tabulate_rings(PyObject *module, PyObject *arguments) {
         kernels->sectors.tabulate(&fft, lines.buf, (int)columns, center, gains.buf, table.buf, workspace);
         PyEval_RestoreThread(state);
     }
-    free(workspace);
+    free_workspace(workspace);
     release((Py_buffer *[]){&lines, &gains, &table, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }

@@ -1,7 +1,9 @@
 """Sectors against the exact pass: `python -m benchmarks.sectors times` or `errors`."""
 
 import argparse
+import collections
 import dataclasses
+import functools
 import os
 import time
 from collections.abc import Callable, Mapping
@@ -15,7 +17,7 @@ from benchmarks.phantoms import SAMPLES, Phantom
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.slices import pack_sectors, pack_slice, unpack_slice
-from slicefarm.engine import RunningSum, Threads
+from slicefarm.engine import RunningSum, Threads, instruction_sets
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -58,7 +60,7 @@ def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: in
     return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
 
 
-def trial(seed: int, order: str = "half") -> tuple[str, np.ndarray | None]:
+def trial(seed: int, order: str = "half", searched: bool = True) -> tuple[str, np.ndarray | None]:
     rng = np.random.default_rng(seed)
     columns, has_phase = int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
     count = int(columns * rng.uniform(0.3, 1.6))
@@ -73,14 +75,15 @@ def trial(seed: int, order: str = "half") -> tuple[str, np.ndarray | None]:
         rng.uniform(0, 0.03),
         seed,
     )
-    settings = phantom.settings(**ORDINARY, **PHASE if has_phase else {}, center_guess=(columns - 1) / 2)
+    guess = {"center_guess": (columns - 1) / 2} if searched else {}
+    settings = phantom.settings(**ORDINARY, **PHASE if has_phase else {}, **guess)
     name = f"{phantom.sample}, {count} x {columns}, {phantom.photons:.0f} photons, {phantom.off_middle:.1f} off"
     return name + ", phase" * has_phase, late_error(phantom, settings, phantom.frames(), phantom.rows // 2)
 
 
-def errors(seeds: range, order: str) -> None:
+def errors(seeds: range, order: str, searched: bool) -> None:
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        trials = list(pool.map(trial, seeds, [order] * len(seeds)))
+        trials = list(pool.map(functools.partial(trial, order=order, searched=searched), seeds))
     for name, error in trials:
         print(f"{name}:", "the exact pass" if error is None else error.round(4))
     late = np.array([error for _, error in trials if error is not None])
@@ -88,45 +91,64 @@ def errors(seeds: range, order: str) -> None:
     print("median", np.median(late, axis=0).round(4), "worst", late.max(axis=0).round(4))
 
 
-def times(rows: int, repeats: int) -> None:
-    """Milliseconds of CPU for each slice of the Kestrel scan."""
+def times(names: list[str], shape: list[int], order: str, repeats: int) -> None:
+    """Milliseconds of CPU for each slice, with each instruction set. All but adding comes after the last frame."""
     keep_freed_memory()
-    phantom = Phantom("dense grains", 1, 2048, np.arange(3000) * 0.06, off_middle=20, photons=4000)
-    frames, threads, phantom.rows = phantom.frames(), Threads(1), rows
-    threads.memory.reserve(rows * 32_000_000, 1)
-    recipes = {"plain": {}, "ordinary": ORDINARY | {"center_guess": 1023.5}}
-    for name, exact in [(name, exact) for name in recipes for exact in (range(rows), range(0))] * repeats:
-        sums, adding_s = Sums(phantom.settings(**recipes[name]), range(rows), threads, exact=exact), 0.0
-        for kind, some in frames.items():
-            for start in range(0, len(some), 64):
-                chunk, began_s = np.repeat(some[start : start + 64], rows, axis=1), time.thread_time()
-                sums.add(kind, chunk)
-                adding_s += time.thread_time() - began_s
-        began_s = time.thread_time()
-        for row in range(rows):
-            closed = sums.close(row)
-            assert closed
-            image, slot = closed.final.image, f"slices/{row}"
-            packed = pack_slice(slot, *closed.final) if exact else pack_sectors(slot, closed.chunks, 2048, "", image)
-        closed_s = time.thread_time()
-        for _ in range(rows):
-            unpack_slice(packed.name, packed.blob, image)
-        adding, closing, reading = np.array([adding_s, closed_s - began_s, time.thread_time() - closed_s]) * 1e3 / rows
-        form, size_mb = "whole pixels" if exact else "sectors", len(packed.blob) / 1e6
-        print(f"{name}, {form}: adding {adding:.0f}, closing {closing:.0f}, reading {reading:.0f}; {size_mb:.2f} MB")
-        del sums
+    angles, rows, columns = shape
+    phantom = Phantom("dense grains", 1, columns, ORDERS[order](angles), off_middle=columns / 100, photons=4000)
+    frames, phantom.rows, late = phantom.frames(), rows, ORDINARY | {"center_guess": (columns - 1) / 2}
+    recipes = {"plain": {}, "ordinary": late, "phase": late | PHASE}
+    for instruction_set in instruction_sets()[:-1] or instruction_sets():
+        (threads := Threads(1, instruction_set)).memory.reserve(rows * 10 * columns**2, 1)
+        for name in names * repeats:
+            exact = range(rows * name.endswith("-exact"))
+            sums = Sums(phantom.settings(**recipes[name.removesuffix("-exact")]), range(rows), threads, exact=exact)
+            print(f"{instruction_set}, {name}: {_timed(sums, frames, rows, 5 * ('plain' not in name))}")
+            del sums
+
+
+def _timed(sums: Sums, frames: Frames, rows: int, closing_flats: int) -> str:
+    spent_ms = collections.defaultdict[str, float](float)
+
+    def timed(step: str, work: Callable[..., Any], *arguments: Any) -> Any:
+        began_s, result = time.thread_time(), work(*arguments)
+        spent_ms[step] += (time.thread_time() - began_s) * 1e3 / rows
+        return result
+
+    def add(step: str, kind: FrameKind, some: np.ndarray) -> None:
+        for start in range(0, len(some), 32):
+            timed(step, sums.add, kind, np.repeat(some[start : start + 32], rows, axis=1))
+
+    opening = len(frames["flats"]) - closing_flats
+    for kind, some in frames.items():
+        add("adding", kind, some[:opening] if kind == "flats" else some)
+    add("closing flats", "flats", frames["flats"][opening:])
+    for row in range(rows):
+        if timed("corrections", sums.needs_exact_pass, row) or not (closed := timed("pixels", sums.close, row)):
+            return "it needs the exact pass"
+        image, slot = closed.final.image, f"slices/{row}"
+        if closed.chunks:
+            packed = pack_sectors(slot, closed.chunks, len(image), "", image)
+        else:
+            packed = timed("pixels", pack_slice, slot, *closed.final)
+    spent_ms["all"] = sum(spent_ms.values())
+    for _ in range(rows):
+        timed("reading", unpack_slice, packed.name, packed.blob, image)
+    return ", ".join(f"{step} {ms:.1f}" for step, ms in spent_ms.items()) + f"; {len(packed.blob) / 1e6:.2f} MB"
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=["times", "errors"])
-    parser.add_argument("--rows", type=int, default=16)
+    parser.add_argument("--shape", type=int, nargs=3, default=[3000, 16, 2048], metavar=("ANGLES", "ROWS", "COLUMNS"))
+    parser.add_argument("--recipes", nargs="+", default=["plain", "ordinary"], help="or phase; any with -exact")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=55)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--order", choices=ORDERS, default="half")
+    parser.add_argument("--center-given", action="store_true")
     flags = parser.parse_args()
     if flags.what == "times":
-        times(flags.rows, flags.repeats)
+        times(flags.recipes, flags.shape, flags.order, flags.repeats)
     else:
-        errors(range(flags.first_seed, flags.first_seed + flags.seeds), flags.order)
+        errors(range(flags.first_seed, flags.first_seed + flags.seeds), flags.order, not flags.center_given)

@@ -12,3 +12,6 @@
 | Bad projections | Sectors judge them again with 0.98 and 1.02 of the beam's change. Any other verdict means the exact pass |
 | Whether a count at the ceiling is an overflow or a marker | If the two gains disagree for a pixel that reached it, the row takes the exact pass |
 | Bad pixels, darks, ceilings | These already meant the exact pass |
+
+**A second breach.** All the made-up scans had a late centre. With a given one, sums got the rough flattening, whose window is 3% off, while the decoder adds rings as if it were flat.
+Strong rings in air then differed by 0.036 of the noise. Every scan with late lines now gets the fine flattening, and the trials also run with `--center-given`.

@@ -175,6 +175,11 @@ def test_a_plate_that_turns_edge_on_between_the_watched_views_keeps_the_bound_wi
     assert name.startswith("plate") and name.endswith("phase") and (error is None or (error < 1 / 30).all())
 
 
+def test_strong_rings_keep_the_bound_with_a_given_centre_too():
+    phantom = Phantom("air", angles_deg=np.arange(520) * 180 / 520, photons=5e4)
+    assert (late_error(phantom, phantom.settings(remove_rings=True), phantom.frames()) < 1 / 30).all()
+
+
 def test_a_stripe_at_the_threshold_keeps_the_bound(monkeypatch):
     monkeypatch.setattr("slicefarm.engine.sectors.bounds._OTHERS_SHARE", 1)  # It may not take the exact pass.
     assert (trial(30217)[1] < 1 / 30).all()

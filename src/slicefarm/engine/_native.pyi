@@ -1,9 +1,11 @@
-from typing import NewType
+from typing import NewType, TypeAlias
 
 import numpy as np
 
 Team = NewType("Team", object)
 Plan = NewType("Plan", object)
+Sheet: TypeAlias = tuple[Team, str, Plan, int, np.ndarray, np.ndarray]
+"""With the instruction set, the rows, the slots and the pool."""
 
 def instruction_sets() -> list[str]: ...
 def new_team(threads: int, /) -> Team: ...
@@ -66,6 +68,22 @@ def add(
     """If `bundled`, nothing is spread, and `sums` gets the lines' spectra for `spread_sheet`."""
 
 def judge_opening(readings: np.ndarray, histories: np.ndarray, /) -> None: ...
+def shift_readings(readings: np.ndarray, means: np.ndarray, /) -> None: ...
+def total_lines(instruction_set: str, frames: np.ndarray, /, *field_good_and_totals: np.ndarray) -> None: ...
+def match_parts(
+    instruction_set: str,
+    shape: tuple[int, ...],
+    shapes: np.ndarray,
+    least: np.ndarray,
+    most: np.ndarray,
+    shifts: np.ndarray,
+    lags: bytes,
+    matches: np.ndarray,
+    /,
+) -> None: ...
+def running_medians(
+    instruction_set: str, padded: np.ndarray, columns: int, reach: int, medians: np.ndarray, /
+) -> None: ...
 def invert(
     instruction_set: str, plan: Plan, grid: np.ndarray, scale: float, image: np.ndarray, workspace: np.ndarray, /
 ) -> None: ...
@@ -74,12 +92,7 @@ def round_to_step(values: np.ndarray, step: float, rounded: np.ndarray, /) -> tu
     """In steps: the sum of the squared changes, the largest change, and the largest value."""
 
 def spread_sheet(
-    team: Team,
-    instruction_set: str,
-    plan: Plan,
-    rows: int,
-    slots: np.ndarray,
-    pool: np.ndarray,
+    sheet: Sheet,
     first_angle: int,
     angles: int,
     samples: int,
@@ -92,17 +105,13 @@ def spread_sheet(
     /,
 ) -> None: ...
 def flatten_sheet(
-    team: Team,
-    instruction_set: str,
-    plan: Plan,
-    rows: int,
-    slots: np.ndarray,
-    pool: np.ndarray,
+    sheet: Sheet,
     taps: np.ndarray,
     runs: bytes,
     first_row: int,
     count: int,
     cells: np.ndarray,
+    squares: np.ndarray,
     /,
 ) -> None: ...
 def encode_cells(

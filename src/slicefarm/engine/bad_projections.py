@@ -146,10 +146,7 @@ def verdicts_after(readings: np.ndarray, lines: np.ndarray) -> np.ndarray:
     width, spare = divmod(lines.shape[1], LINE_PARTS)
     parts = lines[:, spare // 2 :][:, : width * LINE_PARTS].reshape(-1, LINE_PARTS, width)
     readings = readings.copy()
-    means = np.ascontiguousarray(np.moveaxis(readings["means"] + np.cumsum(parts, axis=2)[..., -1] / width, 2, 0))
-    readings["level"], readings["clearest"] = sum(means) / LINE_PARTS, means.min(axis=0)
-    for name, some in ("contrast", means), ("inner_contrast", means[1:-1]):
-        readings[name] = np.sqrt(sum(np.square(some - sum(some) / len(some))) / len(some))
+    _native.shift_readings(readings, np.cumsum(parts, axis=2)[..., -1] / width)
     opening, others = np.split(readings, [opening_of(len(readings))])
     _native.judge_opening(opening, histories := _typical(opening))
     histories["anchor"] = 0

@@ -51,6 +51,10 @@ class FlatField(NamedTuple):
         """ln T, mended and clamped exactly as a sum does it."""
         return self._corrected(frames)[0]
 
+    def add_logarithms(self, frames: np.ndarray, good: np.ndarray, totals: np.ndarray) -> None:
+        """Those of the good lines, one by one."""
+        _native.total_lines(instruction_sets()[0], readable(frames), *self, np.ascontiguousarray(good), totals)
+
     def readings(self, frames: np.ndarray) -> np.ndarray:
         return np.concatenate([self._corrected(frame[None])[1] for frame in frames])
 

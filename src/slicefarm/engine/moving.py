@@ -7,11 +7,12 @@ column as the optics warm up, but it goes no further.
 All of it is done column by column in a fixed order, so its bits are the same on every CPU.
 """
 
-import functools
-
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
+from slicefarm.engine import _native
 from slicefarm.engine.medians import scatter
+from slicefarm.engine.threads import instruction_sets
 
 SHIFTS = 0.25, 0.5, 1, 1.5, 2, 3, 4
 """In columns, to either side."""
@@ -39,30 +40,25 @@ def moves(means: np.ndarray, stripes: np.ndarray) -> np.ndarray:
     noise = scatter(np.diff(own, axis=0).reshape(-1)) if parts > 1 else 0
     least = np.maximum(LEAST_CHANGE * _power(own), OVER_NOISE * (2 * REACH + 1) * noise * noise)
     lags = sorted({max(1, round(share * parts)) for share in LAGS})
-    pairs = [pair for lag in lags for pair in ((np.s_[lag:], np.s_[:-lag]), (np.s_[:-lag], np.s_[lag:]))]
-    changes = [_power(own[now] - own[then]) for now, then in pairs]
-    limits = [change * (change > least[now]) / BETTER for change, (now, _) in zip(changes, pairs, strict=True)]
-    # For each pair, the least misfit of the slight shifts, and of the far ones.
-    misfits, whole = np.full((2, len(pairs), *means.shape), np.inf, np.float32), _power(suspect)
-    for shift in (side * shift for shift in SHIFTS for side in (-1, 1)):
-        left_behind = np.minimum(whole, _power(suspect - _shifted(suspects, shift)))
-        most, other = np.broadcast_to(left_behind * LEFT_BEHIND, means.shape), _shifted(shapes, shift)
-        for (now, then), limit, best in zip(pairs, limits, misfits[int(abs(shift) >= FAR)], strict=True):
-            misfit = _power(own[now] - other[then])
-            np.minimum(best[now], misfit, out=best[now], where=misfit < np.minimum(limit, most[now]))
-    shown = np.stack([misfits.min(axis=0) < np.inf, misfits[1] < misfits[0]])
-    always = shown.any(axis=1).sum(axis=1) > ENOUGH_PARTS * parts
-    twice = shown.sum(axis=1) > 1  # One match of a single part may be chance.
+    shifts, matches = [side * shift for shift in SHIFTS for side in (-1, 1)], np.zeros((2, *means.shape), np.uint8)
+    left_behind = np.minimum(_power(suspect), _power(suspect - np.stack([_shifted(suspects, by) for by in shifts])))
+    lines = [np.ascontiguousarray(some, np.float32) for some in (shapes, least, left_behind * LEFT_BEHIND, shifts)]
+    _native.match_parts(
+        instruction_sets()[0], means.shape, lines[0], lines[1], lines[2], lines[3], bytes(lags), matches
+    )
+    always = np.count_nonzero(matches, axis=1) > ENOUGH_PARTS * parts
+    twice = matches > 1  # One match of a single part may be chance.
     return np.asarray(always[:, None] | twice if stripes.ndim > 1 else always)
 
 
 def is_mirrored(means: np.ndarray, center: float) -> np.ndarray:
     """Where a line's shape is also seen on the other side of the axis, or nearly, as a tube's wall or a wire is."""
     own = _shifted(_curvature(means), 0)
-    opposite = round(2 * center) + 2 * REACH - np.arange(own.shape[1])
+    opposite = round(2 * center) + 2 * REACH - np.arange(-OFF_AXIS, own.shape[1] + OFF_AXIS)
     padded = np.pad(own, [(0, 0), (1, 1)])
-    others = (padded[:, np.clip(opposite + step, -1, own.shape[1]) + 1] for step in range(-OFF_AXIS, OFF_AXIS + 1))
-    return np.asarray(functools.reduce(np.minimum, (_power(own - other) for other in others)) < MIRRORED * _power(own))
+    mirrored = padded[:, np.clip(opposite, -1, own.shape[1]) + 1]
+    others = sliding_window_view(np.ascontiguousarray(mirrored), own.shape[1], axis=1)
+    return np.asarray(_power(own[:, None] - others).min(axis=1) < MIRRORED * _power(own))
 
 
 def _curvature(lines: np.ndarray) -> np.ndarray:
@@ -81,5 +77,5 @@ def _shifted(lines: np.ndarray, shift: float) -> np.ndarray:
 def _power(lines: np.ndarray) -> np.ndarray:
     """Within `REACH` of each column. Nine are added as three threes."""
     squares = lines * lines
-    threes = squares[:, :-2] + squares[:, 1:-1] + squares[:, 2:]
-    return np.asarray(threes[:, :-6] + threes[:, 3:-3] + threes[:, 6:])
+    threes = squares[..., :-2] + squares[..., 1:-1] + squares[..., 2:]
+    return np.asarray(threes[..., :-6] + threes[..., 3:-3] + threes[..., 6:])

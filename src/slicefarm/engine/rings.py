@@ -8,6 +8,7 @@ With a strength over 1, what still stands far out is taken from each of those pa
 That follows stripes which are wider, which come and go, or which belong to a column that does not respond.
 """
 
+import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -62,17 +63,21 @@ class Stripes:
 
     def watch(self, frames: np.ndarray, field: FlatField, good: np.ndarray, change: BeamChange | None) -> None:
         """`good` is (projection, row), for every projection so far. A row starts afresh if its earlier ones are not."""
-        afresh = ~good[: self._seen].any(axis=0)
-        self._totals[:, afresh], self._counts[:, afresh] = 0, 0
-        self._good, step = good, max(1, PASS_PIXELS // field.gain.size)
-        for start in range(0, len(frames), step):
-            for lines in field.logarithms(frames[start : start + step]):  # One by one, for a fixed order.
-                if change:
-                    lines += change.shares[self._seen] * change.logarithms
-                lines[~good[self._seen]] = 0
-                self._totals[self._part_of[self._seen]] += lines
-                self._counts[self._part_of[self._seen], :, 0] += good[self._seen]
-                self._seen += 1
+        afresh = ~good[max(0, self._seen - 1) : self._seen].any(axis=0)
+        if afresh.any():
+            afresh = ~good[: self._seen].any(axis=0)
+            self._totals[:, afresh], self._counts[:, afresh] = 0, 0
+        self._good, first = good, self._seen
+        for part, run in itertools.groupby(self._part_of[first : first + len(frames)].tolist()):
+            some = slice(self._seen, self._seen + len(list(run)))
+            own, self._seen = frames[some.start - first : some.stop - first], some.stop
+            self._counts[part, :, 0] += good[some].sum(axis=0)
+            if not change:
+                field.add_logarithms(own, good[some], self._totals[part])
+                continue
+            for frame, share, is_good in zip(own, change.shares[some], good[some], strict=True):
+                line = field.logarithms(frame[None])[0] + share * change.logarithms
+                self._totals[part] += np.where(is_good[:, None], line, 0)
 
     def correct(self, steady: np.ndarray, change: BeamChange) -> None:
         """As if the watched transmissions had been multiplied by `steady`, and had followed this change."""

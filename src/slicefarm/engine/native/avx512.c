@@ -1,4 +1,7 @@
 #ifdef __x86_64__
+#include <immintrin.h>
+
+#define FUSED _mm512_fmadd_ps
 #define KERNELS avx512_kernels
 #define TARGET __attribute__((target("avx512f")))
 #define LANES 16

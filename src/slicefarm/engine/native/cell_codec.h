@@ -98,17 +98,16 @@ TARGET static void decode_strip(const Decoding *task, int index, Point *strip) {
         *each = sector;
     }
     if (!task->rings.table || across < 0) return;
-    for (int down = -(int)round_up(radius, PATCH); down < radius; down += PATCH) {
-        const int nearest = down < 0 ? down + PATCH : down;
-        for (int group = 0; group < GROUPS && across * across + nearest * nearest < radius * radius; group++) {
-            Point cells[PATCH];
-            predict(&task->rings, size, across + group * LANES, down, cells);
-            for (int at = 0; at < PATCH; at++) {
-                Point *to = strip + group * size + (down < 0 ? down + size : down) + at;
-                to->re += cells[at].re, to->im += cells[at].im;
+    for (int down = 0; down < radius && across * across + down * down < radius * radius; down += PATCH)
+        for (int group = 0; group < GROUPS; group++) {
+            Radial lines[PATCH + 1];
+            look_up(&task->rings, size, across + group * LANES, down, lines);
+            Point *below = strip + group * size + down, *above = strip + (group + 1) * size - down - 1;
+            for (int at = 0; at < PATCH; at++, below++, above--) {
+                const Point own = predicted(&task->rings, lines + at, 1), other = predicted(&task->rings, lines + at + 1, -1);
+                below->re += own.re, below->im += own.im, above->re += other.re, above->im += other.im;
             }
         }
-    }
 }
 
 TARGET static void decode(const Decoding *task, float *slice, void *workspace) {

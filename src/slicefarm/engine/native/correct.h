@@ -10,6 +10,8 @@ static const float MAX_OVERFLOW = 1.25f;
 /* Up to this many pixels side by side that see nothing are dead. More are the shadow of something opaque. */
 enum { MAX_DEAD_RUN = 3 };
 
+enum { STRETCH = 256 };
+
 /* For positive, normal x. With x = m 2^e and m near 1, ln m = 2 atanh((m - 1) / (m + 1)), a short series. */
 TARGET static inline float logarithm(float x) {
     const uint32_t one = 0x3f800000, root_of_half = 0x3f3504f3;
@@ -24,12 +26,14 @@ TARGET static inline float logarithm(float x) {
 }
 
 TARGET static void read_counts(const void *pixels, PixelType type, int columns, float *restrict line) {
-    for (int column = 0; column < columns; column++) switch (type) {
-            case UINT8: line[column] = ((const uint8_t *)pixels)[column]; break;
-            case UINT16: line[column] = ((const uint16_t *)pixels)[column]; break;
-            case UINT32: line[column] = (float)((const uint32_t *)pixels)[column]; break;
-            case FLOAT32: line[column] = ((const float *)pixels)[column]; break;
-        }
+#define READ(Pixel) \
+    for (ptrdiff_t column = 0; column < columns; column++) line[column] = (float)((const Pixel *)pixels)[column]
+    switch (type) {
+        case UINT8: READ(uint8_t); break;
+        case UINT16: READ(uint16_t); break;
+        case UINT32: READ(uint32_t); break;
+        case FLOAT32: READ(float); break;
+    }
 }
 
 /* The least signal above the dark: half a count, where counts are whole. */
@@ -80,6 +84,19 @@ TARGET static void fill_gaps(float *line, const char *gap, int columns) {
     }
 }
 
+/* Most stretches of a line have no suspect pixel and none to clamp, and are done in this one pass. */
+TARGET static bool correct_if_sound(const float *restrict counts, const float *restrict dark, const float *restrict gain,
+                                    float least, float ceiling, int columns, float *restrict line) {
+    int32_t sound = -1;
+    for (int column = 0; column < columns; column++) {
+        const float signal = counts[column] - dark[column], transmission = signal * gain[column];
+        sound &= -((signal >= least) & (counts[column] < ceiling) & (transmission > MIN_TRANSMISSION) &
+                   (transmission < MAX_TRANSMISSION));
+        line[column] = logarithm(transmission);
+    }
+    return sound;
+}
+
 /* Writes the logarithm of one line's transmission, and its counts. */
 TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *restrict line,
                             float *restrict counts) {
@@ -89,17 +106,24 @@ TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row
     read_counts(frames->pixels + angle * frames->frame_stride + row * frames->row_stride, frames->pixel_type, columns,
                 counts);
     char suspect[MAX_COLUMNS];
-    for (int column = 0; column < columns; column++) {
-        float signal = counts[column] - dark[column];
-        line[column] = signal > least ? signal : least;
-        suspect[column] = !((signal >= least) & (counts[column] < ceiling) & (signal * gain[column] <= FLT_MAX));
+    bool sound = true;
+    for (int start = 0; start < columns; start += STRETCH) {
+        const int end = smaller(start + STRETCH, columns);
+        if (correct_if_sound(counts + start, dark + start, gain + start, least, ceiling, end - start, line + start)) continue;
+        if (sound) memset(suspect, sound = false, columns);
+        for (int column = start; column < end; column++) {
+            float signal = counts[column] - dark[column];
+            line[column] = signal > least ? signal : least;
+            suspect[column] = !((signal >= least) & (counts[column] < ceiling) & (signal * gain[column] <= FLT_MAX));
+        }
+        for (int column = start; column < end; column++) {
+            float transmission = line[column] * gain[column];
+            float floored = transmission > MIN_TRANSMISSION ? transmission : MIN_TRANSMISSION;
+            line[column] = floored < MAX_TRANSMISSION ? floored : MAX_TRANSMISSION;
+        }
+        for (int column = start; column < end; column++) line[column] = logarithm(line[column]);
     }
-    for (int column = 0; column < columns; column++) {
-        float transmission = line[column] * gain[column];
-        float floored = transmission > MIN_TRANSMISSION ? transmission : MIN_TRANSMISSION;
-        line[column] = floored < MAX_TRANSMISSION ? floored : MAX_TRANSMISSION;
-    }
-    for (int column = 0; column < columns; column++) line[column] = logarithm(line[column]);
+    if (sound) return (Tally){0};
     const Tally tally = acquit(suspect, counts, frames, row);
     fill_gaps(line, suspect, columns);
     return tally;

@@ -143,6 +143,27 @@ static inline int wrap(int index, int size) { return (index % size + size) % siz
 
 #include "sectors.h"
 
+/* moving.py and medians.py have these too. */
+enum { POWER_REACH = 4, SPARE = 5, FAR = 2, BETTER = 3, MAX_MEDIAN_REACH = 63 };
+
+/* The parts of a scan, as one row saw them, on their way to being matched with shifted other parts. */
+typedef struct {
+    int parts, columns, shift_count, most_parts;
+    const float *shapes; /* (part, padded column) */
+    const float *least;  /* (part, column): the change from another part that is worth explaining. */
+    const float *most;   /* (shift, most_parts, column): the misfit that a shift may leave. */
+    const float *shifts;
+    uint8_t *matches; /* (2, part, column): with how many others a part matches at all, and best at a far shift. */
+} Matching;
+
+static inline size_t padded_width(int columns) { return columns + 2 * (POWER_REACH + SPARE); }
+
+typedef struct {
+    void (*total)(const Frames *frames, int row, const bool *good, double *totals);
+    void (*match)(const Matching *task, int now, int then);
+    void (*median)(const float *padded, int columns, int reach, int32_t *keys, float *medians);
+} StripeKernels;
+
 /* The same arithmetic, compiled for one instruction set. Workspaces are aligned to cache lines. */
 typedef struct {
     int lanes;
@@ -152,6 +173,7 @@ typedef struct {
     void (*invert)(const Plan *plan, const float *sum, float scale, float *slice, void *workspace);
     void (*retrieve)(const Retrieval *task, int angle);
     SectorKernels sectors;
+    StripeKernels stripes;
 } Kernels;
 
 extern const Kernels portable_kernels, avx2_kernels, avx512_kernels;
@@ -185,6 +207,7 @@ static inline size_t invert_workspace_bytes(const Plan *plan) {
 }
 
 /* judge.c */
+void summarise(Reading *line);
 void judge(Reading *line, History *past);
 void judge_opening(Reading *lines, int angles, int rows, History *histories);
 

@@ -26,7 +26,7 @@ TARGET static void gather_strip(const Plan *plan, const float *sum, int across, 
 }
 
 /* Moves the strip's cells out of the lanes, and 2 * LANES columns of the slice into them. */
-TARGET static void turn_strip(const Plan *plan, const Point *points, int first_column, Pair *pairs) {
+TARGET static void turn_strip(const Plan *plan, const Point *points, int first_column, Pair *pairs, const Pair *later) {
     const int columns = plan->slice_columns, size = plan->grid_fft.size;
     for (int part = 0; part < 4; part++) {
         Floats square[LANES];
@@ -37,6 +37,8 @@ TARGET static void turn_strip(const Plan *plan, const Point *points, int first_c
         }
         transpose(square);
         UNROLLED for (int cell = 0; cell < LANES; cell++) ((Floats *)(pairs + cell))[part] = square[cell];
+        UNROLLED for (size_t at = 0; at < sizeof square; at += CACHE_LINE)
+            __builtin_prefetch((char *)later + part * sizeof square + at, 1, 2);
     }
 }
 
@@ -62,6 +64,8 @@ TARGET static void write_columns(const Plan *plan, const Point *points, int firs
         Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
         if (step) point = (Point){nearest_whole(point.re / step) * step, nearest_whole(point.im / step) * step};
         float *to = slice + (size_t)row * columns + first_column, pixels[2 * LANES];
+        __builtin_prefetch(to + AHEAD * columns, 1, 2), __builtin_prefetch(to + AHEAD * columns + 2 * LANES - 1, 1, 2);
+        if (LANES == MAX_LANES) __builtin_prefetch(to + AHEAD * columns + LANES, 1, 2);
         if (count == 2 * LANES && in_circle(columns, x, y) && in_circle(columns, x + count - 1, y)) {
             store_zipped(to, point.re, point.im);
             continue;
@@ -75,7 +79,7 @@ TARGET static void write_columns(const Plan *plan, const Point *points, int firs
 TARGET static void invert_strip(const Plan *plan, Point *points, int cells, Pair *pairs) {
     transform(&plan->grid_fft, points);
     for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells)
-        turn_strip(plan, points, column, pairs);
+        turn_strip(plan, points, column, pairs, pairs + 2 * cells);
 }
 
 /* With a step, the pixels are rounded to it. */

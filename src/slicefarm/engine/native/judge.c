@@ -14,6 +14,24 @@ static const float NEWEST = .25f;
 /* A flat has under this share of the least contrast that the sample has had. That must be some, and the flat bright. */
 static const float FLAT_CONTRAST = .25f, LEAST_CONTRAST = .01f, FLAT_LEVEL = .4f;
 
+static inline float deviation(const float *values, int count) {
+    float sum = 0, squares = 0;
+    UNROLLED for (int k = 0; k < count; k++) {
+        sum += values[k] - values[0];
+        squares += (values[k] - values[0]) * (values[k] - values[0]);
+    }
+    return sqrtf(fabsf(squares * (float)count - sum * sum)) / (float)count;
+}
+
+/* From its means. */
+void summarise(Reading *line) {
+    float total = 0, clearest = INFINITY;
+    for (const float *mean = line->means; mean < line->means + PARTS; total += *mean++)
+        clearest = *mean < clearest ? *mean : clearest;
+    line->level = total / PARTS, line->clearest = clearest;
+    line->contrast = deviation(line->means, PARTS), line->inner_contrast = deviation(line->means + 1, PARTS - 2);
+}
+
 static Verdict verdict_on(const Reading *line, const History *past) {
     if (line->clearest > DARKER) {
         const float sudden = DARKER + STEPS * past->step;

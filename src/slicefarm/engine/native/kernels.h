@@ -12,9 +12,12 @@
 #include "paganin.h"
 #include "rings.h"
 #include "spread.h"
+#include "stripes.h"
 
 #include "cell_codec.h"
+#include "flatten.h"
 #include "sheet.h"
 
 const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve,
-                         {spread_tile, flatten_run, encode, decode, tabulate, subtract_rings}};
+                         {spread_tile, flatten, encode, decode, tabulate, subtract_rings},
+                         {total_lines, match_parts, running_median}};

@@ -1,28 +1,17 @@
 /* The few numbers of a line by which judge.c tells whether it is bad. */
 
-INLINE float deviation(const float *values, int count) {
-    float sum = 0, squares = 0;
-    UNROLLED for (int k = 0; k < count; k++) {
-        sum += values[k] - values[0];
-        squares += (values[k] - values[0]) * (values[k] - values[0]);
-    }
-    return sqrtf(fabsf(squares * (float)count - sum * sum)) / (float)count;
-}
-
 /* The parts are summed as integers, which may be done in any order, and so in vectors. */
 TARGET static Reading measure(const float *line, int columns) {
     const int width = columns / PARTS;
     const float unit = 0x1p16f, to_mean = -1 / (unit * (float)width);
-    float means[PARTS], total = 0, clearest = INFINITY;
+    Reading reading = {.blank = GOOD};
     line += columns % PARTS / 2;
     for (int part = 0; part < PARTS; part++, line += width) {
         int32_t sum = 0;
         for (int column = 0; column < width; column++) sum += (int32_t)(line[column] * unit);
-        total += means[part] = (float)sum * to_mean;
-        clearest = means[part] < clearest ? means[part] : clearest;
+        reading.means[part] = (float)sum * to_mean;
     }
-    Reading reading = {total / PARTS, clearest, deviation(means, PARTS), deviation(means + 1, PARTS - 2), .blank = GOOD};
-    memcpy(reading.means, means, sizeof means);
+    summarise(&reading);
     return reading;
 }
 

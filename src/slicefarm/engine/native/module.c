@@ -101,8 +101,9 @@ static PyObject *workspace_floats(PyObject *module, PyObject *capsule) {
     return to_plan(capsule, &plan) ? PyLong_FromSize_t(invert_workspace_bytes(plan) / sizeof(float)) : NULL;
 }
 
-static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, const Py_buffer *gain,
-                            const Py_buffer *ceiling, Frames *frames) {
+bool describe_frames(PyObject *array, Py_buffer *pixels, const Py_buffer *dark, const Py_buffer *gain,
+                     const Py_buffer *ceiling, Frames *frames) {
+    if (PyObject_GetBuffer(array, pixels, PyBUF_RECORDS_RO)) return false;
     static const char formats[] = {[UINT8] = 'B', [UINT16] = 'H', [UINT32] = 'I', [FLOAT32] = 'f', 0};
     const char *format = strlen(pixels->format) == 1 ? strchr(formats, pixels->format[0]) : NULL;
     const Py_ssize_t *shape = pixels->shape, *strides = pixels->strides;
@@ -136,8 +137,7 @@ static PyObject *correct(PyObject *module, PyObject *arguments) {
     Py_buffer pixels = {0}, dark, gain, ceiling, lines, readings = {0};
     if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*w*|w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling, &lines, &readings))
         return NULL;
-    bool fits = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
-                describe_frames(&pixels, &dark, &gain, &ceiling, &frames) &&
+    bool fits = describe_frames(array, &pixels, &dark, &gain, &ceiling, &frames) &&
                 require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns) &&
                             (!readings.obj || holds(&readings, (size_t)frames.angles * frames.rows, sizeof(Reading))),
                         "The lines must fit the frames");
@@ -189,8 +189,7 @@ static PyObject *retrieve(PyObject *module, PyObject *arguments) {
                           &twiddles, &counts, &weights, &task.first_row, &readings, &lines))
         return NULL;
     task.fft = fft_of(twiddles);
-    bool done = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
-                describe_frames(&pixels, &dark, &gain, &ceiling, &task.frames);
+    bool done = describe_frames(array, &pixels, &dark, &gain, &ceiling, &task.frames);
     const size_t angles = task.frames.angles, rows = done ? readings.len / sizeof(Reading) / angles : 0;
     done = done &&
            require(suits_fft(task.fft.size, (task.frames.columns + 1) / 2) &&
@@ -226,8 +225,7 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
         return NULL;
     const size_t centers = shares.len / sizeof(float) / plan->columns;
     bool done =
-        !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
-        describe_frames(&pixels, &dark, &gain, &ceiling, &frames) &&
+        describe_frames(array, &pixels, &dark, &gain, &ceiling, &frames) &&
         require(frames.columns == plan->columns && first_angle >= 0 && frames.angles <= plan->angles - first_angle,
                 "The frames must have the plan's width, and be among its angles") &&
         require((centers == 1 || centers == (size_t)frames.rows) && holds_floats(&shares, centers * plan->columns) &&
@@ -262,6 +260,21 @@ static PyObject *judge_first_lines(PyObject *module, PyObject *arguments) {
                         "The readings must fit the histories");
     if (fits) judge_opening(readings.buf, (int)angles, (int)rows, histories.buf);
     release((Py_buffer *[]){&readings, &histories, NULL});
+    return fits ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *shift_readings(PyObject *module, PyObject *arguments) {
+    Py_buffer readings, means;
+    if (!PyArg_ParseTuple(arguments, "w*y*", &readings, &means)) return NULL;
+    const size_t rows = means.len / sizeof(float) / PARTS, count = readings.len / sizeof(Reading);
+    const bool fits = require(rows >= 1 && holds_floats(&means, rows * PARTS) && holds(&readings, count, sizeof(Reading)),
+                              "These are not readings and means");
+    for (size_t at = 0; fits && at < count; at++) {
+        Reading *line = (Reading *)readings.buf + at;
+        for (int part = 0; part < PARTS; part++) line->means[part] += ((const float *)means.buf)[at % rows * PARTS + part];
+        summarise(line);
+    }
+    release((Py_buffer *[]){&readings, &means, NULL});
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 
@@ -324,6 +337,10 @@ static PyMethodDef functions[] = {
     {"invert", invert, METH_VARARGS, NULL},
     {"sum_of_squares", squares, METH_VARARGS, NULL},
     {"round_to_step", round_values, METH_VARARGS, NULL},
+    {"shift_readings", shift_readings, METH_VARARGS, NULL},
+    {"total_lines", total_lines, METH_VARARGS, NULL},
+    {"match_parts", match_parts, METH_VARARGS, NULL},
+    {"running_medians", running_medians, METH_VARARGS, NULL},
     {"spread_sheet", spread_sheet, METH_VARARGS, NULL},
     {"flatten_sheet", flatten_sheet, METH_VARARGS, NULL},
     {"encode_cells", encode_cells, METH_VARARGS, NULL},

@@ -1,4 +1,4 @@
-/* What the two halves of the Python face share. */
+/* What the parts of the Python face share. */
 #pragma once
 
 #define PY_SSIZE_T_CLEAN
@@ -25,7 +25,7 @@ static const char PLAN[] = "slicefarm plan", TEAM[] = "slicefarm team";
 static inline const Kernels *kernels_named(const char *name) {
 #ifdef __x86_64__
     if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512f")) return &avx512_kernels;
-    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &avx2_kernels;
+    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return &avx2_kernels;
 #endif
     return strcmp(name, "portable") ? NULL : &portable_kernels;
 }
@@ -84,6 +84,15 @@ static inline Fft fft_of(PyObject *twiddles) {
 }
 
 static inline bool is_bundle(int rows) { return rows >= 1 && BUNDLE % rows == 0; }
+
+/* module.c. The caller releases `pixels`, even if this fails. */
+bool describe_frames(PyObject *array, Py_buffer *pixels, const Py_buffer *dark, const Py_buffer *gain,
+                     const Py_buffer *ceiling, Frames *frames);
+
+/* stripes_module.c */
+PyObject *total_lines(PyObject *module, PyObject *arguments);
+PyObject *match_parts(PyObject *module, PyObject *arguments);
+PyObject *running_medians(PyObject *module, PyObject *arguments);
 
 /* sectors_module.c */
 PyObject *spread_sheet(PyObject *module, PyObject *arguments);

@@ -53,51 +53,65 @@ TARGET static void tabulate(const Fft *fft, const float *lines, int columns, flo
         }
 }
 
-/* As a share of the half turn. The polynomial is Hastings's arctangent. */
-INLINE Floats direction_of(Floats radius, int across, int down) {
+/* The polynomial is Hastings's arctangent. */
+INLINE Floats tilt_of(Floats radius, int across, int down) {
     const Floats x = within((float)down / (radius + ((Floats){EACH_LANE(OWN)} + (float)across) + 1e-9f), -1, 1), z = x * x;
-    return .5f + .63661977f * x * (.999866f + z * (-.3302995f + z * (.180141f + z * (-.085133f + z * .0208351f))));
+    return .63661977f * x * (.999866f + z * (-.3302995f + z * (.180141f + z * (-.085133f + z * .0208351f))));
 }
 
-/* For LANES columns of a patch. None has a negative `across`. */
-TARGET static void predict(const Rings *rings, int size, int across, int down, Point cells[PATCH]) {
+/* What LANES cells of one line have in common with their mirror images across the `down` axis' zero. */
+typedef struct {
+    Floats length, tilt; /* Of the half circle through them, and from its middle as a share of that. */
+    Point re, im;        /* Each has the two lines. */
+} Radial;
+
+/* For `PATCH + 1` lines. None has a negative `across`. */
+TARGET static void look_up(const Rings *rings, int size, int across, int down, Radial lines[PATCH + 1]) {
     typedef float Entry __attribute__((vector_size(4 * sizeof(float)), aligned(4), may_alias));
-    Floats radius[PATCH], fractions[PATCH], entries[PATCH][4];
-    Ints places[PATCH];
-    for (int at = 0; at < PATCH; at++) {
-        const Floats place = within((radius[at] = radii(across, down + at)) * (float)FINE, 0, (float)(size / 2 * FINE));
+    const Entry *table = (const Entry *)rings->table;
+    Floats fractions[PATCH + 1], entries[PATCH + 1][4];
+    Ints places[PATCH + 1];
+    for (int at = 0; at <= PATCH; at++) {
+        const Floats radius = radii(across, down + at), place = within(radius * (float)FINE, 0, (float)(size / 2 * FINE));
         places[at] = __builtin_convertvector(place, Ints);
         fractions[at] = place - __builtin_convertvector(places[at], Floats);
+        lines[at].length = radius * 3.14159265f, lines[at].tilt = tilt_of(radius, across, down + at);
     }
-    for (int at = 0; at < PATCH * LANES; at++) {
-        const Entry *entry = (const Entry *)rings->table + ((const int32_t *)places)[at];
+    _Pragma("GCC unroll 4") for (size_t at = 0; at < (PATCH + 1) * LANES; at++) {
+        const Entry *entry = table + ((const int32_t *)places)[at];
         ((Entry *)entries)[at] = entry[0] + ((const float *)fractions)[at] * (entry[1] - entry[0]);
     }
-    for (int at = 0; at < PATCH; at++) {
+    for (int at = 0; at <= PATCH; at++) {
         const Point left = unzip(entries[at][0], entries[at][1]), right = unzip(entries[at][2], entries[at][3]);
-        const Point re = unzip(left.re, right.re), im = unzip(left.im, right.im); /* Each has the two lines. */
-        const Floats direction = direction_of(radius[at], across, down + at), length = radius[at] * 3.14159265f;
-        Point sum = {0};
-        for (const Arc *arc = rings->arcs; arc < rings->end; arc++) {
-            const Floats along = direction - arc->from;
-            const Floats cover = within(along * length, -.5f, .5f) - within((direction - arc->to) * length, -.5f, .5f);
-            const Floats steady = cover * arc->steady, changing = cover * (arc->changing + along * arc->slope);
-            sum.re += re.re * steady + re.im * changing;
-            sum.im += (im.re * steady + im.im * changing) * arc->side;
-        }
-        cells[at] = sum;
+        lines[at].re = unzip(left.re, right.re), lines[at].im = unzip(left.im, right.im);
     }
+}
+
+/* The cells of a line, or with a `sign` of -1 their mirror images. */
+INLINE Point predicted(const Rings *rings, const Radial *line, float sign) {
+    const Floats direction = .5f + sign * line->tilt, length = line->length;
+    const Point re = line->re, im = line->im;
+    Point sum = {0};
+    for (const Arc *arc = rings->arcs; arc < rings->end; arc++) {
+        const Floats along = direction - arc->from;
+        const Floats cover = within(along * length, -.5f, .5f) - within((direction - arc->to) * length, -.5f, .5f);
+        const Floats steady = cover * arc->steady, changing = cover * (arc->changing + along * arc->slope);
+        sum.re += re.re * steady + re.im * changing;
+        sum.im += (im.re * steady + im.im * changing) * arc->side;
+    }
+    return sum;
 }
 
 TARGET static void subtract_rings(const Rings *rings, int size, const Run *run, const Run *end, float *cells) {
     for (; run < end; run++)
         for (int patch = run->first; patch < run->first + run->count; patch++, cells += PATCH_FLOATS)
             for (int left = 0, across = FIRST_ACROSS + run->strip * PATCH; left < PATCH && across >= 0; left += LANES) {
-                Point predicted[PATCH];
-                predict(rings, size, across + left, patch * PATCH, predicted);
+                Radial lines[PATCH + 1];
+                look_up(rings, size, across + left, patch * PATCH, lines);
                 for (int at = 0; at < PATCH; at++) {
                     float *re = cells + at * 2 * PATCH + left, *im = re + PATCH;
-                    store(re, load(re) - predicted[at].re), store(im, load(im) - predicted[at].im);
+                    const Point cells = predicted(rings, lines + at, 1);
+                    store(re, load(re) - cells.re), store(im, load(im) - cells.im);
                 }
             }
 }

@@ -7,7 +7,8 @@ enum {
     PATCH_FLOATS = 2 * PATCH * PATCH,
     FIRST_ACROSS = -2 * PATCH, /* Of strip 0. */
     MAX_RUN = 16,
-    MAX_REACH = 28,
+    ROUGH_REACH = 8, FINE_REACH = 28, /* Of the two filters in flattening.py. */
+    PIECE_STRIPS = 4, PIECE_PATCHES = 40,
     BLOCK = 128, /* So many numbers of a patch are coded with one width, in `PATCH` columns. */
     NIBBLE = 4,
     FINE = 16,      /* Entries of a rings' table to a cell. */
@@ -30,6 +31,7 @@ typedef struct {
 typedef struct {
     Sheet sheet;
     int first_angle, angles, samples;
+    int first_bunch;        /* Those before it have factors of zero. */
     int side;               /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
     const float *spectra;   /* (angle, sample, 2, row), or NULL. */
     const Complex *factors; /* One for each sample, or NULL. */
@@ -42,10 +44,10 @@ typedef struct {
     Sheet sheet;
     int reach, first_row, rows;
     const float *taps; /* By distance. */
-    const Run *runs;
-    const size_t *starts; /* The patches before each run. */
+    const int32_t *places; /* (strip, patch): where each goes among the cells, or -1. */
     size_t patches;
     float *cells; /* (row, patch, down, 2, across) */
+    float *squares; /* (patch, row): the sum of its cells' squares. */
 } Flattening;
 
 /* A block's numbers are split into their top four bits, which are left to zstd, and the rest, which are noise. */
@@ -102,9 +104,14 @@ static inline int strips_of(int size) { return (size / 2 - 2 * FIRST_ACROSS) / P
 static inline size_t low_words(size_t bits) { return (bits / 32 + 2) * PATCH; }
 static inline size_t table_floats(int size) { return (size / 2 + 1) * FINE * 4; }
 
-/* An odd number of lines, so that the columns of a run fall in different sets of the cache. */
-enum { RUN_LINES = MAX_RUN * PATCH + 2 * MAX_REACH + 1 };
-enum { FLATTEN_WORKSPACE_BYTES = (RUN_LINES * PATCH + PATCH + 2 * MAX_REACH) * BUNDLE * sizeof(Complex) };
+static inline int patches_down(int size) { return 2 * strips_of(size); }
+static inline int pieces_across(int size) { return (strips_of(size) - 1) / PIECE_STRIPS + 1; }
+
+/* An odd number, so that the columns of a strip fall in different sets of the cache. */
+static inline int held_lines(int reach) { return PATCH + 2 * reach + 1; }
+static inline size_t flatten_workspace_bytes(int reach) {
+    return ((held_lines(reach) + 1) * PIECE_STRIPS * PATCH + 2 * reach) * BUNDLE * sizeof(Complex);
+}
 
 static inline size_t decode_workspace_bytes(const Plan *plan) {
     const int size = plan->grid_fft.size;

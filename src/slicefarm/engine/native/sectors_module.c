@@ -5,13 +5,32 @@ enum { LEAST_GRID = 128 };
 
 static size_t count_of(const Py_buffer *buffer, size_t item_bytes) { return buffer->len / item_bytes; }
 
-static bool describe_sheet(const Plan *plan, int rows, const Py_buffer *slots, const Py_buffer *pool, Sheet *sheet) {
-    const size_t tiles = (size_t)tiles_across(plan) * tiles_down(plan);
-    *sheet = (Sheet){plan, rows, slots->buf, pool->buf};
-    bool fits = is_bundle(rows) && holds(slots, tiles, sizeof(int32_t)) && (uintptr_t)pool->buf % sizeof(float) == 0;
-    for (size_t tile = 0; fits && tile < tiles; tile++)
-        fits = sheet->slots[tile] < (ptrdiff_t)count_of(pool, TILE_FLOATS * rows * sizeof(float));
-    return require(fits, "The slots and the pool must fit the plan and a bundle");
+/* A sheet, with the threads that work on it. */
+typedef struct {
+    Team *team;
+    const Kernels *kernels;
+    Py_buffer slots, pool;
+    Sheet sheet;
+} Desk;
+
+/* The caller releases the two buffers. Python calls this again without `fields` if a later argument is wrong. */
+static int to_desk(PyObject *fields, void *address) {
+    Desk *desk = address;
+    Sheet *sheet = &desk->sheet;
+    if (fields) {
+        if (!require(PyTuple_Check(fields), "A sheet is a tuple") ||
+            !PyArg_ParseTuple(fields, "O&O&O&iy*w*", to_team, &desk->team, to_kernels, &desk->kernels, to_plan, &sheet->plan,
+                              &sheet->rows, &desk->slots, &desk->pool))
+            return 0;
+        sheet->slots = desk->slots.buf, sheet->pool = desk->pool.buf;
+        const size_t tiles = (size_t)tiles_across(sheet->plan) * tiles_down(sheet->plan);
+        bool fits = is_bundle(sheet->rows) && holds(&desk->slots, tiles, sizeof(int32_t)) && (uintptr_t)sheet->pool % sizeof(float) == 0;
+        const ptrdiff_t room = fits ? count_of(&desk->pool, TILE_FLOATS * sheet->rows * sizeof(float)) : 0;
+        for (size_t tile = 0; fits && tile < tiles; tile++) fits = sheet->slots[tile] < room;
+        if (require(fits, "The slots and the pool must fit the plan and a bundle")) return Py_CLEANUP_SUPPORTED;
+    }
+    release((Py_buffer *[]){&desk->slots, &desk->pool, NULL});
+    return 0;
 }
 
 /* The number of their patches, or -1 unless they are in order and on a grid of this size. */
@@ -43,19 +62,16 @@ static bool run_on_team(Team *team, Piece work, const void *task, size_t count, 
 }
 
 PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
-    Team *team;
-    const Kernels *kernels;
-    const Plan *plan;
-    int rows;
-    Spreading task;
-    Py_buffer slots, pool, spectra, factors, lines, mix;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iy*w*iiiiy*y*y*y*i", to_team, &team, to_kernels, &kernels, to_plan, &plan, &rows,
-                          &slots, &pool, &task.first_angle, &task.angles, &task.samples, &task.side, &spectra, &factors,
-                          &lines, &mix, &task.group))
+    Desk desk;
+    Spreading task = {0};
+    Py_buffer spectra, factors, lines, mix;
+    if (!PyArg_ParseTuple(arguments, "O&iiiiy*y*y*y*i", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
+                          &task.side, &spectra, &factors, &lines, &mix, &task.group))
         return NULL;
+    const Plan *plan = (task.sheet = desk.sheet).plan;
+    const int rows = desk.sheet.rows;
     task.spectra = or_null(&spectra), task.factors = or_null(&factors), task.lines = or_null(&lines), task.mix = mix.buf;
-    const bool done =
-        describe_sheet(plan, rows, &slots, &pool, &task.sheet) &&
+    bool done =
         require(task.first_angle >= 0 && task.angles >= 1 && task.angles <= plan->angles - task.first_angle &&
                     task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1 && task.group >= 1,
                 "The angles and samples must be among the plan's") &&
@@ -63,38 +79,46 @@ PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
                     (!factors.len || holds(&factors, task.samples, sizeof(Complex))) &&
                     (!lines.len || (holds(&lines, (groups_in(&task) + 1ul) * task.samples * rows, sizeof(Complex)) &&
                                     holds_floats(&mix, (size_t)task.angles * 2 * rows))),
-                "The spectra, the factors and the mix must fit the angles and samples") &&
-        run_on_team(team, kernels->sectors.spread, &task, count_of(&slots, sizeof(int32_t)), CACHE_LINE);
-    release((Py_buffer *[]){&slots, &pool, &spectra, &factors, &lines, &mix, NULL});
+                "The spectra, the factors and the mix must fit the angles and samples");
+    for (int k = 0; done && task.factors && k < task.samples && !task.factors[k].re && !task.factors[k].im;)
+        task.first_bunch = ++k / BUNCH;
+    done = done && run_on_team(desk.team, desk.kernels->sectors.spread, &task, count_of(&desk.slots, sizeof(int32_t)), CACHE_LINE);
+    release((Py_buffer *[]){&desk.slots, &desk.pool, &spectra, &factors, &lines, &mix, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
 
+/* Returns false if a patch is off the sheet. */
+static bool list_patches(const Py_buffer *runs, int tall, int32_t *places) {
+    int32_t place = 0;
+    for (const Run *run = runs->buf, *end = run + count_of(runs, sizeof *run); run < end; run++)
+        for (int patch = tall / 2 + run->first; patch < tall / 2 + run->first + run->count; patch++) {
+            if (patch < 0 || patch >= tall) return false;
+            places[run->strip * tall + patch] = place++;
+        }
+    return true;
+}
+
 PyObject *flatten_sheet(PyObject *module, PyObject *arguments) {
-    Team *team;
-    const Kernels *kernels;
-    const Plan *plan;
-    int rows;
+    Desk desk;
     Flattening task;
-    Py_buffer slots, pool, taps, runs, cells;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iy*y*y*y*iiw*", to_team, &team, to_kernels, &kernels, to_plan, &plan, &rows,
-                          &slots, &pool, &taps, &runs, &task.first_row, &task.rows, &cells))
+    Py_buffer taps, runs, cells, squares;
+    if (!PyArg_ParseTuple(arguments, "O&y*y*iiw*w*", to_desk, &desk, &taps, &runs, &task.first_row, &task.rows, &cells, &squares))
         return NULL;
-    const ptrdiff_t patches = count_patches(&runs, plan->grid_fft.size);
-    const size_t count = count_of(&runs, sizeof(Run)), length = count_of(&taps, sizeof(float));
-    size_t *starts = calloc(count + 1, sizeof *starts);
-    bool done = (starts || PyErr_NoMemory()) && describe_sheet(plan, rows, &slots, &pool, &task.sheet) &&
-                require(length >= 1 && length <= MAX_REACH + 1 && holds_floats(&taps, length), "These are no taps") &&
-                require(patches >= 0 && task.first_row >= 0 && task.rows >= 1 && task.rows <= rows - task.first_row &&
-                            holds_floats(&cells, patches * task.rows * PATCH_FLOATS),
-                        "The cells must be those of the runs, in some of the sheet's rows");
-    if (done) {
-        task.reach = (int)length - 1, task.taps = taps.buf, task.runs = runs.buf, task.starts = starts;
-        task.patches = patches, task.cells = cells.buf;
-        for (size_t run = 0; run < count; run++) starts[run + 1] = starts[run] + task.runs[run].count;
-        done = run_on_team(team, kernels->sectors.flatten, &task, count, FLATTEN_WORKSPACE_BYTES);
-    }
-    free(starts);
-    release((Py_buffer *[]){&slots, &pool, &taps, &runs, &cells, NULL});
+    const int size = desk.sheet.plan->grid_fft.size, tall = patches_down(size), across = pieces_across(size);
+    const ptrdiff_t patches = count_patches(&runs, size), places_bytes = sizeof(int32_t) * across * PIECE_STRIPS * tall;
+    int32_t *places = malloc(places_bytes);
+    task.reach = holds_floats(&taps, FINE_REACH + 1) ? FINE_REACH : ROUGH_REACH, task.taps = taps.buf, task.sheet = desk.sheet;
+    task.places = places, task.patches = patches, task.cells = cells.buf, task.squares = squares.buf;
+    const bool done =
+        (places || PyErr_NoMemory()) && require(holds_floats(&taps, task.reach + 1), "These are no taps") &&
+        require(patches >= 0 && list_patches(&runs, tall, memset(places, -1, places_bytes)) && task.first_row >= 0 &&
+                    task.rows >= 1 && task.rows <= desk.sheet.rows - task.first_row &&
+                    holds_floats(&cells, patches * task.rows * PATCH_FLOATS) && holds_floats(&squares, patches * task.rows),
+                "The cells must be those of the runs, in some of the sheet's rows") &&
+        run_on_team(desk.team, desk.kernels->sectors.flatten, &task, across * ((tall - 1) / PIECE_PATCHES + 1),
+                    flatten_workspace_bytes(task.reach));
+    free(places);
+    release((Py_buffer *[]){&desk.slots, &desk.pool, &taps, &runs, &cells, &squares, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
 

@@ -31,7 +31,7 @@ BUNDLE = 16
 """As in native/sectors.h."""
 INNER_SAMPLES = 32
 """No cell within these is finished early."""
-_CORE_SHARE, _LEAST_CORE_SAMPLES = 8, 128
+_CORE_SHARE, _LEAST_CORE_SAMPLES = 10, 96
 
 
 def bundles_of(count: int) -> Iterator[slice]:
@@ -74,14 +74,17 @@ class Bundle:
         self._plan, self._shifts, self._threads = plan, shifts, threads
         self.movable_from = centers[0] if shifts and is_upright else None
         self.tables = tables_about(settings, centers, self.movable_from is not None)
-        self.flattening = flattening_for(plan.slice_columns, shifts)
+        self.flattening = flattening_for(
+            plan.slice_columns, shifts or settings.remove_rings or bool(settings.closing_flats)
+        )
         self._sides = sorted(set(plan.sides.tolist())) if shifts else [0]
         self._sheets = [self._sheet(schedule_for(plan, self.flattening.reach, side), side) for side in self._sides]
         self.budget = Budget(
             plan, self._rows, sum(sheet.schedule.patches for sheet in self._sheets), settings.tolerance
         )
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
-        self._kept = threads.memory.zeros(int(np.prod(shape))).reshape(shape)
+        self._kept = threads.memory.empty(int(np.prod(shape))).reshape(shape)
+        self._added = 0
         self._steps = np.zeros(self._rows)
         self.sectors: list[list[bytes]] = [[] for _ in range(self._rows)]
         self.closing = threading.Lock()
@@ -91,7 +94,9 @@ class Bundle:
         return self._sheets[0].stages[0].end
 
     def add(self, first_angle: int, spectra: np.ndarray) -> None:
-        self._kept[first_angle:][: len(spectra)] += spectra[:, : self._kept.shape[1]]
+        kept, lowest = self._kept[first_angle:][: len(spectra)], spectra[:, : self._kept.shape[1]]
+        kept[:] = lowest if first_angle == self._added else kept + lowest
+        self._added = max(self._added, first_angle + len(spectra))
         for sheet in self._sheets:
             sheet.spread(Mix(first_angle), spectra, _outside_core(self._plan) if self._shifts else NONE)
 
@@ -101,8 +106,7 @@ class Bundle:
         self.budget.forecast(self._kept[:end, : self._kept.shape[1] * 3 // 4])
         finished = [cells for sheet in self._sheets if (cells := sheet.cut()).runs]
         for cells in finished if end < len(self._kept) or self._shifts else ():
-            squares = self._threads.map(_native.sum_of_squares, list(cells.floats))
-            self.budget.count(np.array(squares), cells.floats.shape[1] // PATCH_FLOATS)
+            self.budget.count(cells.squares, cells.floats.shape[1] // PATCH_FLOATS)
         self._steps = self.budget.steps(roughness)
         for cells in finished:
             self.budget.spent += self._code(cells, self._steps)

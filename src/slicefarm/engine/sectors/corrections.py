@@ -10,7 +10,7 @@ from slicefarm.engine.lines import Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.sectors import bounds
-from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, core_samples, tables_about
+from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, tables_about
 from slicefarm.engine.sectors.codec import Rings
 from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of
 from slicefarm.engine.sectors.schedule import schedule_for, schedule_near
@@ -96,13 +96,12 @@ class Corrections:
         lines, arcs = -FlatField.of_gain(factors[0] * 0 + 1).logarithms(factors), arcs_of(plan, late.shares)
         rings = [rings_of(lines[:, k], center, plan, self._settings, arcs) for k, center in enumerate(centers)]
 
-        # In most scans the rings are right except along a few rays and near the origin, which saves most work.
+        # In most scans the rings are right except along a few rays, which saves most work.
         reach, seams, change = bundle.flattening.reach, seams_of(plan), bounds.residual_change(errors, noise)
         is_usual = self._good[:, sums].all(axis=0) & bounds.are_faint(plan, spectra, noise) & ~self._wobbles[sums]
         for usual in (True, False):
             if rows := np.flatnonzero((is_usual & bool(seams) == usual) & ~hopeless).tolist():
-                near = plan, reach, seams, core_samples(plan.samples)
-                schedule = schedule_near(*near) if usual else schedule_for(plan, reach)
+                schedule = schedule_near(plan, reach, seams) if usual else schedule_for(plan, reach)
                 bundle.code_residual(schedule, mixes, {row: rings[row] for row in rows}, change)
         return rings
 

@@ -21,7 +21,8 @@ _FINE = (
     5.247736, -4.09386, 3.174022, -2.442471, 1.862756, -1.40565, 1.047559, -0.7693258, 0.5553072, -0.3926858,
     0.2709346, -0.1814052, 0.1170041, -0.07193525, 0.04149113, -0.02187969, 0.01007535, -0.003686344, 0.0008277579,
 )  # fmt: skip
-"""Flat to 0.02%, and a little beyond the rim. A late centre moves the picture beneath the window, and so needs this."""
+"""Flat to 0.02%, and a little beyond the rim. A late centre moves the picture beneath the window, and the
+decoder adds late lines as if there were no window. So both need this."""
 
 
 class Flattening(NamedTuple):
@@ -35,9 +36,9 @@ class Flattening(NamedTuple):
 
 
 @functools.lru_cache(16)
-def flattening_for(columns: int, shifts: bool) -> Flattening:
+def flattening_for(columns: int, finely: bool) -> Flattening:
     unblur = grid.unblur(columns)
-    taps = (np.array(_FINE if shifts else _ROUGH) * unblur[0]).astype(np.float32)
+    taps = (np.array(_FINE if finely else _ROUGH) * unblur[0]).astype(np.float32)
     degrees = np.arange(len(unblur)) * (360 / grid.cells_for(columns))
     gain = sum((1 + (k > 0)) * tap * cos_sin(k * degrees)[0] for k, tap in enumerate(taps.tolist()))
     return Flattening(taps, (unblur / gain).astype("<f4").tobytes())

@@ -13,7 +13,7 @@ from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.sectors.codec import FIRST_ACROSS, MAX_RUN, PATCH
 
-CUT_AT = (1 / 8, 2 / 8, 3 / 8, 4 / 8, 5 / 8, 6 / 8, 0.86, 0.94, 0.98)
+CUT_AT = (1 / 8, 2 / 8, 3 / 8, 4 / 8, 5 / 8, 6 / 8, 0.86, 0.94, 0.975, 0.993)
 """Shares of the last pass over the directions. Sectors shrink, so that each can cross the link before the end."""
 _KERNEL_REACH = grid.KERNEL_CELLS / 2 + 0.05
 _TILE_BEHIND = 2, 4
@@ -87,11 +87,11 @@ def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Sch
 
 
 @functools.lru_cache(16)
-def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], samples: int) -> Schedule:
-    """For only the patches that these rays reach, or the first `samples` of any."""
+def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...]) -> Schedule:
+    """For only the patches that these rays reach."""
     every = np.arange(len(plan.sides))
-    reached = _patches(plan, np.array(rays), plan.samples, reach), _patches(plan, every, samples, reach)
-    return Schedule(plan, every, plan.samples, reach, [len(every)], (reached[0].last >= 0) | (reached[1].last >= 0))
+    reached = _patches(plan, np.array(rays), plan.samples, reach).last >= 0
+    return Schedule(plan, every, plan.samples, reach, [len(every)], reached)
 
 
 def count_patches(runs: bytes) -> int:

@@ -108,7 +108,7 @@ class SectorSum(Summing):
                 closing if center is None or row in self._closings else replace(closing, shift=self._shift_to(center))
             )
             open_cells = bundle.open_cells(own, closing.shift, self._summed)
-        for floats, runs, side in open_cells:
+        for floats, runs, side, _ in open_cells:
             step = _PREVIEW_STEP * math.sqrt(_native.sum_of_squares(floats) / floats.size)
             sectors.append(codec.encoded(floats, runs, step, side, self._threads.instruction_set)[0])
         return self._decoded(sectors, closing), projections

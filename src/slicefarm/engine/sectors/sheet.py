@@ -1,6 +1,6 @@
 """The open cells of some rays, for a bundle of rows."""
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,6 +18,8 @@ class Cells(NamedTuple):
     floats: np.ndarray
     runs: bytes
     side: int
+    squares: np.ndarray
+    """Their sum for each row."""
 
 
 class Mix(NamedTuple):
@@ -44,8 +46,7 @@ class Sheet:
     def spread(self, mix: Mix, spectra: np.ndarray, factors: np.ndarray) -> None:
         """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty."""
         shape = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
-        arguments: Any = *self._native, mix.first_angle, *shape, self._side, spectra, factors, *mix[1:]
-        _native.spread_sheet(*arguments)
+        _native.spread_sheet(self._fields, mix.first_angle, *shape, self._side, spectra, factors, *mix[1:])
 
     def cut(self) -> Cells:
         """Takes out what this stage's rays have finished, and goes on to the next."""
@@ -64,11 +65,11 @@ class Sheet:
     def _flattened(self, runs: bytes, first_row: int, rows: int) -> Cells:
         floats = count_patches(runs) * PATCH_FLOATS
         cells = self._threads.memory.empty(rows * floats).reshape(rows, floats)
-        arguments: Any = *self._native, self._taps, runs, first_row, rows, cells
-        _native.flatten_sheet(*arguments)
-        return Cells(cells, runs, self._side)
+        squares = np.zeros((1 + floats // PATCH_FLOATS, rows), np.float32)
+        _native.flatten_sheet(self._fields, self._taps, runs, first_row, rows, cells, squares[1:])
+        return Cells(cells, runs, self._side, squares.cumsum(axis=0, dtype=float)[-1])
 
     @property
-    def _native(self) -> tuple[object, ...]:
+    def _fields(self) -> "_native.Sheet":
         threads, plan = self._threads, self.schedule.plan.native
         return threads.team, threads.instruction_set, plan, self._rows, self.stages[0].slots, self._pool

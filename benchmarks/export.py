@@ -24,6 +24,7 @@ from pathlib import Path
 import h5py
 import msgspec
 import numpy as np
+import psutil
 import tifffile
 import zarr
 
@@ -155,7 +156,9 @@ def _time(what: str, size: int, exports: dict[str, _Export], flags: argparse.Nam
 
 def _time_shape(client: Client, cluster: Path, shape: str, flags: argparse.Namespace, figures: Figures) -> None:
     _command(*_simulation(cluster, scan := f"export/{uuid.uuid4().hex}", _SHAPES[shape]))
-    settings = client.recipe(scan).settings
+    settings, cores = client.recipe(scan).settings, sorted(os.sched_getaffinity(0))[-flags.cores :]
+    for thread in psutil.Process().threads():
+        os.sched_setaffinity(thread.id, cores)
     wrong_rows, wrong_frames = (functools.partial(find, client, scan) for find in (_wrong_rows, _wrong_frames))
 
     def by_command(name: str, *options: object) -> Callable[[Path], object]:
@@ -167,12 +170,14 @@ def _time_shape(client: Client, cluster: Path, shape: str, flags: argparse.Names
     slices: dict[str, _Export] = {f"{kind}, Python": (by_python(name), wrong_rows) for kind, name in _OUTS.items()}
     slices |= {f"{kind}, command": (by_command(name), wrong_rows) for kind, name in _OUTS.items()}
     slices["TIFF 16 bits, command"] = by_command("stack", "--bits", 16), functools.partial(wrong_rows, bits=16)
+    slices = {case: export for case, export in slices.items() if flags.only in case}
     _time(f"{shape}, slices", settings.rows * settings.slice_bytes, slices, flags, figures)
     frames: dict[str, _Export] = {
         "Python": (lambda folder: export_frames(client, scan, folder / "raw.h5"), wrong_frames),
         "command": (by_command("raw.h5", "--frames"), wrong_frames),
     }
-    _time(f"{shape}, frames", settings.frames * settings.frame_bytes, frames, flags, figures)
+    if not flags.only:
+        _time(f"{shape}, frames", settings.frames * settings.frame_bytes, frames, flags, figures)
     client.delete(scan)
 
 
@@ -219,6 +224,8 @@ def _measure(flags: argparse.Namespace) -> Figures:
 if __name__ == "__main__":
     parser = parser_for(__doc__)
     parser.add_argument("--shapes", nargs="*", choices=_SHAPES, default=list(_SHAPES))
+    parser.add_argument("--only", default="", help="only the exports of slices with this in their name, such as HDF5")
+    parser.add_argument("--cores", type=int, default=0, help="how many the exports may use")
     parser.add_argument("--stores", type=int, default=3)
     parser.add_argument("--tls", action="store_true", help="as on a cluster of several machines")
     parser.add_argument("--repeats", type=int, default=3)

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import functools
 import itertools
 import re
 import unicodedata
@@ -46,6 +47,7 @@ def read_angles(path: Path) -> AngleList:
     return parse_angles(content.decode("utf-8-sig", errors="replace"), path.name)
 
 
+@functools.lru_cache(1)  # A growing folder's list is read at every look.
 def parse_angles(text: str, name: str) -> AngleList:
     """Each column that may be the angles and is not constant is a candidate. One is clear alone or after a counter."""
     if "\0" in text:

@@ -47,11 +47,15 @@ class Frame(NamedTuple):
     number: int
     packed_bytes: int = 0
     """Its size in the file, if it is compressed on its own."""
+    has_counts: bool = False
+    """It has been seen to hold more than zeros."""
 
     def read(self, rows: range | None = None) -> Pixels:
         return self.stack.read(self.number, range(self.stack.frame_shape[0]) if rows is None else rows)
 
     def is_blank(self) -> bool:
+        if self.has_counts:
+            return False
         middle = self.stack.frame_shape[0] // 2
         parts = (self.read(rows) for rows in (range(middle, middle + 1), None))
         return not any(part.any() or np.signbit(part).any() for part in parts)  # As in a digest, -0.0 is not 0.

@@ -223,15 +223,15 @@ def fields(names: Sequence[PurePath]) -> list[NameField]:
 
 def _numbers(series: Sequence[PurePath]) -> list[list[float]]:
     """Points and minus signs are part of a number, as in angles, unless the names just count, as `scan_2.17` does."""
-    plain = list(map(_at_digits, series))
+    return _numbers_in(tuple(map(_stem, series)))
+
+
+@functools.lru_cache(8)
+def _numbers_in(stems: tuple[str, ...]) -> list[list[float]]:
+    plain = list(map(_DIGITS.split, stems))
     changing = sum(len(set(field)) > 1 for field in zip(*plain, strict=False))
     counts = changing == 1 and len({tuple(parts[::2]) for parts in plain}) == 1
-    return [list(map(float, parts[1::2])) for parts in (plain if counts else map(_NUMBER.split, map(_stem, series)))]
-
-
-@once_a_name
-def _at_digits(name: PurePath) -> tuple[str, ...]:
-    return tuple(_DIGITS.split(_stem(name)))
+    return [list(map(float, parts[1::2])) for parts in (plain if counts else map(_NUMBER.split, stems))]
 
 
 @once_a_name

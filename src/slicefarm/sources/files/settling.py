@@ -135,6 +135,8 @@ class SettledTiffs:
         if (file := self._files.get(str(path))) and not file.frames and file.since_s < self._now_s:
             with contextlib.suppress(Problem):
                 last = (frames := frames_in(path, self._selection))[-1]
-                if self._now_s > file.since_s + _ZEROS_S or last.read(range(last.stack.frame_shape[0])[-1:]).any():
+                if last.read(range(last.stack.frame_shape[0])[-1:]).any():
+                    file.frames = [*frames[:-1], last._replace(has_counts=True)]
+                elif self._now_s > file.since_s + _ZEROS_S:
                     file.frames = frames
         return (file and file.frames) or [None]

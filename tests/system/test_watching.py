@@ -57,7 +57,8 @@ class Watch:
 
 
 @pytest.fixture
-def watch(farm, tmp_path):
+def watch(farm, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     return Watch(farm, tmp_path)
 
 
@@ -72,7 +73,8 @@ def test_each_file_gets_one_scan_and_one_export_and_a_bad_one_stops_no_other(wat
     assert about == {"sample": "rock 4", "source_file": str(watch.folder / "b c.nx")}
 
     (watch.folder / "bad.h5").unlink(), (watch.folder / "b c.nx").touch()
-    replaced = watch.write("a.h5", 5)
+    with h5py.File(replaced := watch.folder / "a.h5", "r+") as file:
+        file["exchange/data"][11, 3, 16] += 500
     assert watch.once().returncode == 0
     assert watch.scans() == dict.fromkeys(["a", "a~2", "b c"], "complete")
     assert watch.has_exported(replaced, "a~2")

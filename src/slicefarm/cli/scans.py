@@ -233,7 +233,7 @@ def submit(
             await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse)
             await follow(client, scan, bars)
         tell(await client.recipe(scan), source.settings.notes)
-        typer.echo(f"All {source.settings.slices} slices of {scan} are final.")
+        _tell_final(scan, source.settings)
 
     with open_scan(file, choices) as source:
         send(cluster=cluster, patience_s=patience_s)
@@ -252,7 +252,12 @@ async def _follow_file(
         settings = await Follower(client, scan, growing, reuse, quiet_s, counter(bars, "Frames saved")).run()
         await follow(client, scan, bars)
     tell(await client.recipe(scan), ())
-    typer.echo(f"All {settings.slices} slices of {scan} are final.")
+    _tell_final(scan, settings)
+
+
+def _tell_final(scan: str, settings: ScanSettings) -> None:
+    what = f"{settings.windowing.count} volumes" if settings.is_series else f"{settings.slices} slices"
+    typer.echo(f"All {what} of {scan} are final.")
 
 
 @takes(metadata=metadata_flag, recipe=recipe_flags(without=["center", *OF_ONE_SCAN]))

@@ -30,7 +30,7 @@ from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wr
 from slicefarm.model.errors import Problem
 from slicefarm.model.metadata import joined
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
-from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
+from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST, FileScan
 from slicefarm.sources.files.neighbours import SHARED, STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 
@@ -150,6 +150,7 @@ def _may_differ(note: str) -> bool:
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:
     """Refuses frames that contradict their kinds or angles, before they take a name."""
+    source = source.volume(0) if isinstance(source, FileScan) else source
     settings = await reuse.settings(client, source.settings)
     used = {kind: settings.used(kind) for kind in reuse.lenders}
     some = {kind: numbers[:: len(numbers) // _VETTED + 1] for kind, numbers in used.items()}

@@ -10,7 +10,7 @@ import math
 import multiprocessing
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from multiprocessing.connection import wait
 from pathlib import Path, PurePath
@@ -19,7 +19,7 @@ from typing import Literal
 from slicefarm.detector.children import Child
 from slicefarm.model.errors import Problem
 from slicefarm.sources.files.names import says_only
-from slicefarm.sources.files.settling import stamp_of, stamps_in
+from slicefarm.sources.files.settling import Stamp, stamp_of, stamps_in
 
 Phase = Literal["changing", "resting", "quiet"]
 Attempt = Callable[[Path, Phase], str | None]
@@ -114,16 +114,9 @@ class Watcher:
     def _look_at(self, entry: _Entry) -> None:
         """Its stamp is None for as long as it is no scan."""
         path, still_s, entry.seen_s = entry.path, entry.seen_s - entry.changed_s, time.monotonic()
-        if path.suffix.lower() in _FILES:
-            stamps = {str(path): stamp_of(path)}
-            if path.stem.endswith("_master"):
-                data = str(path.with_name(f"{path.stem.removesuffix('master')}data_"))
-                stamps |= {name: one for name, one in stamps_in(path.parent, 0).items() if name.startswith(data)}
-        else:
-            stamps = {**stamps_in(path)}
-            if not any(name.lower().endswith(_TIFF) for name in stamps):
-                entry.stamp = None
-                return
+        if not (stamps := stamps_of(path)):
+            entry.stamp = None
+            return
         if (stamp := hash(frozenset(stamps.items()))) == entry.stamp:
             return
         if entry.stamp is None:
@@ -150,6 +143,16 @@ class Watcher:
         if entry.outcome and str(entry.outcome) != entry.told:
             entry.told = str(entry.outcome)
             self.tell(entry.path, entry.outcome)
+
+
+def stamps_of(path: Path) -> Mapping[str, Stamp | None]:
+    """Of all files of a scan. It is empty for what is no scan."""
+    if path.suffix.lower() not in _FILES:
+        stamps = stamps_in(path)
+        return stamps if any(name.lower().endswith(_TIFF) for name in stamps) else {}
+    beside = stamps_in(path.parent, 0) if path.stem.endswith("_master") else {}
+    data = str(path.with_name(f"{path.stem.removesuffix('master')}data_"))
+    return {str(path): stamp_of(path)} | {name: stamp for name, stamp in beside.items() if name.startswith(data)}
 
 
 def _age_s(name: str) -> float:

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from slicefarm.export.metadata import GreyRange, Metadata, Request
 from slicefarm.export.pieces import Piece, Place
 from slicefarm.export.region import Region
+from slicefarm.model.paths import is_dir
 from slicefarm.model.recipe import Recipe
 
 Band = NDArray[Any]
@@ -82,7 +83,7 @@ class Volume(abc.ABC):
 
     def places(self, root: Path) -> list[Place]:
         """Where the pieces of a whole export are."""
-        names = (str(path.relative_to(root)) for path in root.rglob("*"))
+        names = (str(path.relative_to(root)) for path in root.rglob("*") if not is_dir(path))
         return [Place(name, 0, (root / name).stat().st_size) for name in names if re.fullmatch(self.pixel_files, name)]
 
     @abc.abstractmethod

@@ -1,0 +1,45 @@
+"""A series goes from a file through the cluster to exports with the bytes of `reconstruct`."""
+
+import numpy as np
+import pytest
+import zarr
+from ome_zarr_models.v05.image import Image as OmeImage
+
+from slicefarm import Problem
+from slicefarm.export import export_slices
+from slicefarm.model.scan import volume_name
+from slicefarm.sources.phantom import line_integrals, seed_pod
+from tests.export.readers import assert_holds, read_export, read_tiff
+from tests.sources.scan_files import dxchange
+from tests.system.commands import succeeds
+from tests.system.scans import random_scan
+
+
+@pytest.mark.parametrize("angles", [np.arange(160) * 4.5, np.arange(160) % 40 * 4.5], ids=["on and on", "each from 0"])
+def test_a_four_dimensional_file_gives_the_same_volumes_either_way(client, cluster_file, tmp_path, angles):
+    across, scan = np.linspace(-1, 1, 32, dtype="f4"), random_scan().name
+    sums = [line_integrals(seed_pod(k // 40 / 50), angle, across[::7], across) for k, angle in enumerate(angles)]
+    counts = (3e4 * np.exp(-np.array(sums))).astype("u2")
+    counts[90:93] = 0
+    parts = {"data_white": np.full((2, 5, 32), 3e4, "u2"), "data_dark": None, "theta": (angles, "deg")}
+    file = dxchange(tmp_path / "series.h5", data=counts.reshape(4, 40, 5, 32), **parts)
+    succeeds("reconstruct", file, "--out", tmp_path / "own.npy", "--window", 40)
+    for _ in range(2):
+        succeeds("submit", file, "--scan", scan, "--cluster", cluster_file, "--window", 40)
+    whole = np.load(tmp_path / "own.npy")
+    for name in "all.h5", "all.npy", "all.zarr", "all.h5", "all.zarr":
+        export_slices(client, scan, tmp_path / name)
+        assert_holds(tmp_path / name, whole)
+
+    succeeds("export", scan, tmp_path / "tiffs", "--volumes", "2:", "--cluster", cluster_file)
+    assert np.array_equal(read_tiff(tmp_path / "tiffs/volume_00003/recon_00001.tiff"), whole[3, 1])
+    export_slices(client, scan, part := tmp_path / "part.zarr", crop=np.s_[1:, :, :], volumes=np.s_[1:3], ngff="0.5")
+    OmeImage.from_zarr(group := zarr.open_group(part, mode="r"))
+    assert np.array_equal(group["0"][:], whole[1:3, 1:])
+    export_slices(client, volume_name(scan, 2), tmp_path / "one.h5")
+    assert_holds(tmp_path / "one.h5", whole[2])
+    low, high = export_slices(client, scan, tmp_path / "grey.h5", bits=16).grey_range
+    step = (high - low) / 65535
+    np.testing.assert_allclose(low + step * read_export(tmp_path / "grey.h5")[0], whole, atol=step)
+    with pytest.raises(Problem, match="some of 0:4"):
+        export_slices(client, scan, tmp_path / "no.h5", volumes=np.s_[2:5])

@@ -105,6 +105,9 @@ showed, its cause, its fix and its test.
 
 - [files-without-guesses](files-without-guesses.md): What a list of angles covers, unwritten angles, and choosing among series.
 - [following-files](following-files.md): Sending a scan while its files are written, and when a frame is whole.
+- [watching](watching.md): How `watch` knows what it has sent, and how events are kept.
+- [files-as-series](files-as-series.md): Fitting a long or four-dimensional file to even steps.
+- [stacks](stacks.md): When two scans' overlaps match.
 - [reading-files](reading-files.md): Reading awkward files, and letting the frames choose among readings.
 - [spool-drafts](spool-drafts.md): Letting a bridge's frames outlast a kill.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.

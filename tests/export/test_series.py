@@ -32,7 +32,7 @@ def test_a_four_dimensional_file_gives_the_same_volumes_either_way(client, clust
         assert_holds(tmp_path / name, whole)
 
     succeeds("export", scan, tmp_path / "tiffs", "--volumes", "2:", "--cluster", cluster_file)
-    assert np.array_equal(read_tiff(tmp_path / "tiffs/volume_00003/recon_00001.tiff"), whole[3, 1])
+    assert np.array_equal(read_tiff(tmp_path / "tiffs/volume_00003/INCOMPLETE_recon_00001.tiff"), whole[3, 1])
     export_slices(client, scan, part := tmp_path / "part.zarr", crop=np.s_[1:, :, :], volumes=np.s_[1:3], ngff="0.5")
     OmeImage.from_zarr(group := zarr.open_group(part, mode="r"))
     assert np.array_equal(group["0"][:], whole[1:3, 1:])

@@ -88,7 +88,13 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
             digest, batch = pack_manifest(compacted_values(scan))
             held = summary_of([batch.label, *(original.name for original in originals)])
             layout = layout_of(dict.fromkeys(_HOLDERS, held), cluster.config.membership, ended=True)
-            header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS), layout=layout)
+            header = replace(
+                scan.header,
+                size_bytes=scan.size_bytes,
+                manifest=Record(digest, _HOLDERS),
+                layout=layout,
+                is_labelled=True,
+            )
             for store in _HOLDERS:
                 (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
                 (folder / batch.label).write_bytes(b"".join(batch.body))

@@ -207,6 +207,7 @@ def _use_scans(farm):
 def _operate(farm):
     farm.ask("PUT", "/v1/cluster/archive")
     farm.ask("POST", "/v1/cluster/confirm-deletions")
+    farm.ask("POST", "/v1/cluster/rebuild")
     spare = farm.get("/v1/cluster/members").json()["nodes"]["coordinators"][0] | {"name": "spare", "data_dir": "/spare"}
     with socket.create_server(("127.0.0.1", 0)) as held:
         farm.ask("POST", "/v1/cluster/members", json={"coordinators": [spare | {"port": held.getsockname()[1]}]})

@@ -19,6 +19,8 @@ from tests.coordinator.stage import Stage, settings
 class SlowArchive:
     """Has time to check two blobs a request."""
 
+    archive_identity = "identity-0"
+
     def __init__(self, sound, damaged):
         self.sound, self.damaged, self.asked_to_write = set(sound), set(damaged), set()
 

@@ -391,3 +391,44 @@ def test_a_scan_that_can_never_fit_is_soon_told_so_and_is_no_sign_of_overload(sh
         while due := stage.farm.probes.next():
             stage.farm.probes.begun(due[0])
             stage.farm.probes.ended(*due)
+
+
+@pytest.mark.parametrize(
+    ("code", "fields", "syncs_s"),
+    [
+        ("slow_store", {"write_s": 0.3}, {}),
+        ("slow_link", {"link_bytes_per_s": 1e6}, {}),
+        ("slow_ledger_disk", {}, {"s1": 0.2}),
+    ],
+)
+def test_lasting_slowness_is_named_within_20_s_and_a_slow_moment_is_not(code, fields, syncs_s):
+    stage = Watched()
+
+    def live(seconds, is_slow):
+        for _ in range(10 * seconds):
+            for name in stage.config.membership:
+                told = {"link_bytes_per_s": 1e8} | (fields if is_slow and name == "s1" else {})
+                stage.farm.store_reported(StoreReport(name=name, boot="1", free_bytes=10**12, **told))
+            stage.farm.roll_called(RollCall("c", ["coordinator"], ["ledger"], 1, syncs_s=syncs_s if is_slow else {}))
+            stage.farm.time_passed(0.1)
+        return [alarm.detail for alarm in judge(stage.farm, "c").alarms if alarm.code == code]
+
+    assert not (live(5, True) or live(30, False))
+    assert "s1" in live(20, True)[0]
+    assert not live(5, False)
+
+
+def test_a_rack_can_be_lost_only_while_the_others_have_two_machines_and_a_worker():
+    stage = Watched(stores=4, racks=3)
+    stage.workers |= {"w0": {"rack": "r0"}, "w1": {"rack": "r1"}}
+
+    def racks():
+        stage.codes()
+        return [role.can_lose_racks for role in judge(stage.farm, "c").roles]
+
+    assert racks() == [None, None, 1, 1]
+    assert judge(stage.farm, "c").summary.endswith("Any one rack may fail.")
+    stage.farm.upkeep.draining_requested("s1", True)
+    stage.workers["w1"] = {"rack": "r0"}
+    assert racks() == [None, None, 0, 0]
+    assert stage.margins()["store"] == 1

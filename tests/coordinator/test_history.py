@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import json
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -90,7 +91,10 @@ def test_memory_holds_only_a_few_scans_that_are_not_active():
     assert 0 < sum(stage.farm.catalog.in_memory(scan.id) is scan for scan in mine) < 60
 
 
-async def test_lists_page_through_the_ledger_and_leave_out_deleted_scans():
+async def test_lists_page_through_the_ledger_and_leave_out_deleted_scans(
+    monkeypatch,
+):
+    monkeypatch.setattr("slicefarm.coordinator.api.public.bury", AsyncMock())
     async with leading(with_history(complete=25, stalled=5)) as term:
         assert await listed(term, "match=13") == (["b/13"], False)
         for name in ("a/0", "b/13", "c/29"):

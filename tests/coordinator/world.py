@@ -107,6 +107,9 @@ class MemoryStores(Stores):
             raise unavailable("It was listed again since.")
         self.held[store][request.scan_id].difference_update(request.blobs)
 
+    async def bury(self, store, tombstone):
+        await self._reach(store, "bury")
+
     async def erase(self, store, request):
         await self._reach(store, "erase")
         return self._erase(store, self.held[store], request)

@@ -111,3 +111,14 @@ def test_a_small_scan_and_its_slices_go_to_one_pair_of_stores_in_two_racks(growi
         held = sorted((index.read_text().count(kind), farm.nodes[index.parts[-4]]["rack"]) for index in indexes)
         assert held[-1][0] + held[-2][0] > sum(count for count, _ in held) / 2  # A busy machine makes writers hedge.
         assert held[-1][1] != held[-2][1]
+
+
+def test_a_store_that_listens_elsewhere_than_it_is_dialled_says_there_that_it_is_fit(growing):
+    farm = growing(stores=2)
+    farm.start("store-7", listen="127.0.0.2")
+
+    def is_fit():
+        with contextlib.suppress(OSError):
+            return farm.http.get(f"http://127.0.0.2:{farm.config.stores[-1].port}/healthz", timeout=30).ok
+
+    eventually(is_fit)

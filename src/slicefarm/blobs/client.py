@@ -31,6 +31,7 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.labels import Tombstone
 from slicefarm.model.messages.probes import Probe, Probed
 from slicefarm.model.segments import outer_id
 from slicefarm.net.calls import handshake_of, pool_of
@@ -184,6 +185,12 @@ class Stores:
 
     async def erase(self, store: str, request: Erasure) -> bool:
         return await self._call(store, "/erasures", request, bool)
+
+    async def bury(self, store: str, tombstone: Tombstone) -> None:
+        await self._call(store, "/burials", tombstone, type(None))
+
+    async def list_tombstones(self, store: str) -> list[Tombstone]:
+        return await self._call(store, "/tombstones", None, list[Tombstone], _LONG_LIST_TIMEOUT_S)
 
     async def claim_archive(self, store: str, archived_ids: list[str]) -> None:
         """The store creates the identity file, if most of these scans are in its archive."""

@@ -8,7 +8,20 @@ from typing import Annotated, Any
 
 import typer
 
-from slicefarm.cli import access, bridges, export, manage, members, nodes, reruns, scans, upgrades, upkeep, watch
+from slicefarm.cli import (
+    access,
+    bridges,
+    export,
+    ledgers,
+    manage,
+    members,
+    nodes,
+    reruns,
+    scans,
+    upgrades,
+    upkeep,
+    watch,
+)
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -24,6 +37,7 @@ _PANELS: dict[str, list[Any]] = {
     "Upgrading": [upgrades.versions, upgrades.finalize],
     "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
     "Adding and removing nodes": [members.join, members.leave],
+    "Its ledger": [ledgers.backup, ledgers.rebuild, ledgers.serve_without],
     "Its data": [upkeep.begin_archive, upkeep.confirm_deletions],
     "Running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
     "A cluster on several machines": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],

@@ -202,7 +202,7 @@ def _explained(name: str, error: Exception) -> Problem | None:
     if isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
         return invalid(f"The port of {name} is in use. Stop what listens there, or configure another port. ({error})")
     if isinstance(error, socket.gaierror) or (isinstance(error, OSError) and error.errno == errno.EADDRNOTAVAIL):
-        return invalid(f"The host of {name} is not an address of this machine. Check the configuration. ({error})")
+        return invalid(f"The host of {name} is not an address of this machine. Mend it, or set listen. ({error})")
     if isinstance(error, PermissionError | NotADirectoryError | FileExistsError):
         return invalid(f"{name} cannot use its port or its data_dir: {error}")
     return error if isinstance(error, Problem) else None

@@ -52,6 +52,7 @@ from slicefarm.model.api import (
 from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.events import Event, Events
+from slicefarm.model.labels import Rebuilt
 from slicefarm.model.looking import Box, Grey, Links, box_in, grey_of
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.model.recipe import Recipe, Rerun
@@ -445,6 +446,12 @@ class AsyncClient:
         """Empties a worker or a store so that it can be stopped, or with False puts it back in use."""
         path = f"/v1/cluster/draining/{quote(node, safe='')}"
         return await self._ask(ClusterStatus, "PUT" if draining else "DELETE", path)
+
+    async def rebuild(self) -> Rebuilt:
+        """Brings the ended scans on the stores and in the archive back into a ledger that is new or restored."""
+        while not (progress := await self._ask(Rebuilt, "POST", "/v1/cluster/rebuild")).done:
+            pass
+        return progress
 
     async def members(self) -> Members:
         """The cluster's ledger members, coordinators and stores."""

@@ -111,6 +111,7 @@ class Client:
     members = blocking(AsyncClient.members)
     join = blocking(AsyncClient.join)
     leave = blocking(AsyncClient.leave)
+    rebuild = blocking(AsyncClient.rebuild)
     begin_archive = blocking(AsyncClient.begin_archive)
     retire = blocking(AsyncClient.retire)
     versions = blocking(AsyncClient.versions)

@@ -25,6 +25,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import compacted_values, description
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.labels import Label
 from slicefarm.model.placement import Offer, failure_domains, place
 from slicefarm.model.record_set import encode_manifest
 from slicefarm.model.records import FORMAT, Record, ScanKeys
@@ -146,6 +147,20 @@ class ManifestWriter:
             with self._complaints.noting("A scan has its manifest only in the ledger for now"):
                 await self._write(scan)
 
+    async def relabel(self, scan: Scan) -> bool:
+        """Replaces a manifest of an earlier release, from which no ledger could be rebuilt. Returns whether it did."""
+        if (header := scan.header).is_labelled or not header.manifest:
+            return False
+        with self._complaints.noting("A scan keeps the manifest of an earlier release for now"):
+            manifest = await self._write(scan)
+            if scan.header is header and scan.compacted and self._farm.catalog.draining.isdisjoint(manifest.holders):
+                self._farm.upkeep.manifest_written(scan, manifest)
+                return True
+        return False
+
+    def _label(self, scan: Scan) -> dict[str, bytes]:
+        return Label(scan.name, scan.header, self._stores.archive_identity).as_values()
+
     async def _write(self, scan: Scan) -> Record:
         if scan.header.on_stores:
             return (await self._write_to_stores(scan)).record
@@ -154,9 +169,12 @@ class ManifestWriter:
     async def _write_to_stores(self, scan: Scan, within_s: float | None = None) -> Written:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
         records, described, salt = scan.records.copy(), description(scan), secrets.token_bytes(8)
+        label = self._label(scan)
 
         def pack() -> tuple[str, BlobBatch]:
-            return pack_manifest(described | {ScanKeys(scan.id).manifest: encode_manifest(records), "salt": salt})
+            return pack_manifest(
+                described | label | {ScanKeys(scan.id).manifest: encode_manifest(records), "salt": salt}
+            )
 
         if len(records) <= _FEW_RECORDS:
             digest, batch = pack()
@@ -186,7 +204,7 @@ class ManifestWriter:
         stores, members = self._hedger.best_first(self._term.running_tier()), self._farm.fleet.members
         if members.machines(stores) < 2:
             raise unavailable("No second machine can check the archive just now.")
-        digest, batch = pack_manifest(values)
+        digest, batch = pack_manifest({**values, **self._label(scan)})
         request = ArchiveRequest(scan.id, list(batch.blobs))
         (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), batch.size_bytes)
         (checker,) = place(members, 1, map(Offer, self._hedger.best_first(stores)), beside=[writer])

@@ -38,7 +38,7 @@ from slicefarm.net.calls import handshake_of, node_session
 from slicefarm.net.following import keep_one_for_each, keep_up_with
 from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
-from slicefarm.net.server import ROLE, decode
+from slicefarm.net.server import ROLE, decode, health_route
 from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -88,6 +88,7 @@ class _Coordinator:
             web.get(RPC_PATH, self._serve_node),
             web.get(STANDBY_PATH + RPC_PATH, functools.partial(serve_standby, self.turns)),
             self._roll_caller.route(),
+            health_route(lambda: self._term.fence.probably_leads if self._term else self._roll_caller.is_able()),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
         ]

@@ -56,11 +56,13 @@ class RollCaller:
         self._is_prepared = is_prepared
         self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name), config.authority)
 
+    def is_able(self) -> bool:
+        return time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._expiry.has_passed()
+
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
-            is_able = time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._expiry.has_passed()
             nodes = _described(self._config, self._config.membership)
-            return message_response(_Candidacy(is_able and self._is_prepared(), nodes))
+            return message_response(_Candidacy(self.is_able() and self._is_prepared(), nodes))
 
         return web.post(_PATH, could_lead)
 
@@ -81,7 +83,8 @@ class RollCaller:
             able_since = {name: able_since.get(name, time.monotonic()) for name in coordinators if name != self._name}
             greeted = [name for name, since in able_since.items() if time.monotonic() - since > _GREETED_AFTER_S]
             voters = voters or len(config.ledgers)
-            self.latest = RollCall(self._name, coordinators, serving, voters, leads, greeted, list(members))
+            syncs_s = {name: status.sync_s for name, status in members.items() if status.sync_s}
+            self.latest = RollCall(self._name, coordinators, serving, voters, leads, greeted, list(members), syncs_s)
             if farm:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)

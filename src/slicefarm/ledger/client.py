@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
@@ -90,7 +91,7 @@ class Ledger:
         self._choosing = asyncio.Lock()
         self._pings = Hedger(least_delay_s=_PAUSE_S)
         self._round, self._stays_until = 0, 0.0
-        self._latency_s = 0.0
+        self._latency_s, self._served_at = 0.0, -math.inf
         self._alarm_logged = self._is_stranger = False
         self._standing_changed, self._complaints = Bell(), Complaints(log)
 
@@ -101,6 +102,10 @@ class Ledger:
     @property
     def attended(self) -> Mapping[str, int]:
         return self._mark_file.attended
+
+    @property
+    def is_in_touch(self) -> bool:
+        return time.monotonic() - self._served_at < 3 * _CHECK_MARK_EVERY_S
 
     def follow(self, urls: list[str]) -> None:
         """Members have moved. Each keeps its place in the list."""
@@ -249,6 +254,7 @@ class Ledger:
                     self._mark_file.attend(mark.token, mark.stamp)
                 mark.seen = max(mark.seen, reply.seen)
                 self._note_standing(is_stranger=False)
+                self._served_at = time.monotonic()
                 return reply
             if isinstance(reply, Admitted):
                 failure = f"This node's disk is slow to save its {MARK_FILE!r}."

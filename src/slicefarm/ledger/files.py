@@ -14,10 +14,14 @@ from slicefarm.model.paths import exists
 T = TypeVar("T")
 
 
+def file_bytes(name: str, content: object) -> bytes:
+    return seal(name.encode(), msgspec.msgpack.encode(content))
+
+
 def write_file(path: Path, content: object) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     draft = path.with_suffix(".draft")
-    write_synced(draft, seal(path.name.encode(), msgspec.msgpack.encode(content)))
+    write_synced(draft, file_bytes(path.name, content))
     draft.replace(path)
     sync_directory(path.parent)
 
@@ -27,7 +31,7 @@ def overwrite_file(path: Path, content: object) -> None:
     if is_new := not exists(path):
         path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("wb" if is_new else "r+b") as file:
-        file.write(seal(path.name.encode(), msgspec.msgpack.encode(content)))
+        file.write(file_bytes(path.name, content))
         file.truncate()
         os.fsync(file.fileno())
     if is_new:

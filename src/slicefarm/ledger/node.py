@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from slicefarm.ledger.backups import BACKUP_PATH
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder, stamp_folder
 from slicefarm.ledger.joining import keep_stamped, wait_for_company
@@ -67,7 +68,11 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         found = await back_end.status(is_fresh="fresh" in request.query)
         return message_response(msgspec.structs.replace(found, expired=expiry.has_passed()))
 
+    async def backup(_: web.Request) -> web.Response:
+        return message_response(await back_end.backup())
+
     routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
+    routes.append(web.post(BACKUP_PATH, backup))
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES, handshake=handshake):
         with claim_folder(folder := Path(node.data_dir)):

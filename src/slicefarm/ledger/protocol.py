@@ -158,6 +158,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """The obstacle is that etcd does not start on its files, as happens once it has learnt of its own removal."""
     written_off: list[str] | None = None
     """The words in its `ACCEPT_LOSS_FILE`, if it has one. They name members whose disks are gone for good."""
+    excused: list[str] = []
+    """The operator has said that these members need not be waited for, since no other disk was reverted."""
 
 
 class Seat(msgspec.Struct, frozen=True):

@@ -11,6 +11,8 @@ import logging
 import secrets
 import sqlite3
 import struct
+import time
+from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -48,6 +50,7 @@ from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
+_FILE = "ledger.sqlite"
 _RESERVE_BYTES = 2 * PIECE_BYTES
 _KEEP_ROOM_EVERY_S = 1.0
 _TABLES = """
@@ -86,13 +89,17 @@ class SqliteLedger:
         self._data_dir = data_dir
         self._commits: Batcher[Request, Reply] | None = None
         self._database: _Database | None = None
-        self._thread = ThreadPoolExecutor(1)
+        self._thread, self._commits_s = ThreadPoolExecutor(1), deque[float](maxlen=4)
 
     def routes(self) -> list[web.RouteDef]:
         return []
 
     async def status(self, is_fresh: bool = False) -> Status:
-        return Status(serving=self._commits is not None, commits=self._commits is not None)
+        return Status(
+            serving=self._commits is not None,
+            commits=self._commits is not None,
+            sync_s=min(self._commits_s, default=None),
+        )
 
     async def apply(self, request: Request) -> Reply:
         if self._commits is None:
@@ -105,6 +112,9 @@ class SqliteLedger:
     async def stamps(self) -> dict[str, int]:
         return await asyncio.get_running_loop().run_in_executor(self._thread, _stamps_unless_alarmed, self._opened())
 
+    async def backup(self) -> dict[str, bytes]:
+        return {_FILE: await asyncio.get_running_loop().run_in_executor(self._thread, self._opened().serialize)}
+
     def _opened(self) -> _Database:
         if self._database is None:
             raise unavailable("The ledger is starting.")
@@ -114,7 +124,8 @@ class SqliteLedger:
         loop, reserve = asyncio.get_running_loop(), Reserve(self._data_dir)
 
         def commit(requests: list[Request]) -> list[Reply | Problem]:
-            replies = _commit(database, requests)
+            began, replies = time.monotonic(), _commit(database, requests)
+            self._commits_s.append(time.monotonic() - began)
             if isinstance(replies[0], Problem):
                 reserve.make_room(MAX_BYTES)  # In case that was the cause. The callers try again.
             return replies
@@ -136,7 +147,7 @@ class SqliteLedger:
 
 
 def _open(data_dir: Path) -> _Database:
-    path = data_dir / "ledger.sqlite"
+    path = data_dir / _FILE
     try:
         with contextlib.ExitStack() as on_failure:
             data_dir.mkdir(parents=True, exist_ok=True)

@@ -56,7 +56,7 @@ def nodes_here(config: ClusterConfig, file: Path) -> list[Node]:
     nodes = [node for node in config.nodes if not keys or (node.role, node.host) == (keys.role, keys.host)]
     if not keys and file.name == "coordinator.toml":
         nodes = config.coordinators
-    return [node for node in nodes if any(map(_is_ours, _addresses(node.host)))]
+    return [node for node in nodes if (keys and node.listen) or any(map(_is_ours, _addresses(node.host)))]
 
 
 def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:

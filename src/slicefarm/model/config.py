@@ -34,7 +34,9 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     role: ClassVar[Role] = "coordinator"
     name: Text
     host: str = "127.0.0.1"
-    """The name or address that others dial, and the node listens on."""
+    """The name or address that others dial."""
+    listen: Text | None = None
+    """The one that the node listens on, if that differs, as in a container or behind NAT. 0.0.0.0 means all."""
     port: Port
     data_dir: Text
     rack: Text | None = None

@@ -121,6 +121,8 @@ class Header(msgspec.Struct, frozen=True):
     """Its `contents_of`, once it is compacted. They tell its own blobs from any others, should its manifest be lost."""
     recipe_format: int = RECIPE_FORMAT
     """What its settings meant when it was accepted. `old_formats` turns older ones into today's."""
+    is_labelled: bool = False
+    """Its manifest has a `Label`."""
     deleted_at: LedgerMoment | None = None
     """Releases up to 0.8.0 noted none."""
 

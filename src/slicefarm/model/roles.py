@@ -9,7 +9,7 @@ Role = Literal["coordinator", "ledger", "store", "worker"]
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "layers", "joins", "previews", "noise"},
     ("worker", "coordinator"): {"rpc"},
-    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains", "pieces", "places"},
+    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains", "pieces", "places", "noise"},
     ("store", "coordinator"): {"rpc"},
     ("store", "ledger"): {"rpc"},
     ("ledger", "ledger"): {"greetings", "status", "seats", "copy"},

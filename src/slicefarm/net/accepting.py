@@ -55,7 +55,9 @@ def accepting(node: Node, take: Callable[[socket.socket], None], once_heard: boo
             stack.callback(loop.call_later(1, loop.add_reader, listener, accept, listener).cancel)
 
     with contextlib.ExitStack() as stack:
-        for family, *_, address in set(socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)):
+        for family, *_, address in set(
+            socket.getaddrinfo(node.listen or node.host, node.port, type=socket.SOCK_STREAM)
+        ):
             listener = stack.enter_context(socket.create_server(address, family=family, backlog=_BACKLOG))
             listener.setblocking(False)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit both.

@@ -144,7 +144,7 @@ def checks(guard: Wrapper) -> list[Wrapper]:
 
 
 def is_public(path: str) -> bool:
-    return path == "/" or path.startswith("/page/")
+    return path in ("/", "/healthz") or path.startswith("/page/")
 
 
 def charged_to(request: web.Request) -> str:
@@ -175,6 +175,17 @@ def admit_node(request: web.Request, keys: Keys, handshake: Handshake) -> None:
 def answer_handshake(request: web.Request, response: web.StreamResponse) -> None:
     if handshake := request.get(HANDSHAKE):
         response.headers[VERSION_HEADER] = handshake.header
+
+
+def health_route(is_fit: Callable[[], bool]) -> web.RouteDef:
+    """Anyone may ask, so it tells no more than its status."""
+
+    async def answer(_: web.Request) -> web.Response:
+        if not is_fit():
+            raise unavailable("This node cannot do its job just now.")
+        return web.Response(body=b"ok\n", content_type="text/plain")
+
+    return web.get("/healthz", answer)
 
 
 def greeting_route() -> web.RouteDef:

@@ -28,13 +28,15 @@ from slicefarm.net.greeter import GREET_EVERY_S
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
+from slicefarm.net.server import health_route
 from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.service import ArchiveService
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
-from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting
+from slicefarm.store.keeping.tombstones import Tombstones
+from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting, keep_timing_link
 from slicefarm.store.measuring.probes import ProbeService
 from slicefarm.store.receiving.intake import Intake
 from slicefarm.store.saving.commits import Committer
@@ -107,6 +109,8 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
             bands = BandService(writer.recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores, ledger).routes(),
+                *Tombstones(Path(node.data_dir), ledger.require_served).routes(),
+                health_route(lambda: ledger.is_in_touch and not disk.pulse.trouble),
                 *parts.routes(),
                 *bands,
                 *readers.routes(),
@@ -134,6 +138,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
                         keep_measuring(
                             disk, looker, writer.recent.expire, partial(readers.expire, intake.urgency.is_listed)
                         ),
+                        keep_timing_link(node, stores, outbox),
                         disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
                         parts.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk, intake.gate.is_short_of_cpu),

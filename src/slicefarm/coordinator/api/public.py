@@ -26,7 +26,8 @@ from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
-from slicefarm.coordinator.upkeep.eraser import confirm_deletions
+from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
+from slicefarm.coordinator.upkeep.rebuilder import rebuild
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
@@ -178,6 +179,7 @@ async def delete_scan(term: Term, request: web.Request) -> web.Response:
     assert entry
     term.farm.lifecycle.scan_deleted(scan or entry, term.ledger.last_call)
     await outlast_viewers(term, name)
+    await bury(term, name, entry.header)
     return json_response({"state": "deleted"})
 
 
@@ -199,6 +201,10 @@ async def put_archive(term: Term, request: web.Request) -> web.Response:
 async def post_deletions(term: Term, request: web.Request) -> web.Response:
     await confirm_deletions(term)
     return await get_cluster(term, request)
+
+
+async def post_rebuild(term: Term, _: web.Request) -> web.Response:
+    return json_response(await rebuild(term))
 
 
 async def get_cluster(term: Term, _: web.Request) -> web.Response:
@@ -272,6 +278,7 @@ ROUTES = [
     ("POST", "/v1/cluster/finalize", finalize),
     ("PUT", "/v1/cluster/archive", put_archive),
     ("POST", "/v1/cluster/confirm-deletions", post_deletions),
+    ("POST", "/v1/cluster/rebuild", post_rebuild),
     ("POST", "/v1/cluster/retire", retire_workers),
     ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
     ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),

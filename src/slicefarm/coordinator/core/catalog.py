@@ -285,8 +285,18 @@ class Catalog(CatalogView):
 
     def moved_out(self, scan: Scan, manifest: Record) -> None:
         """That blob is safe, and holds the scan's present `compacted_values`."""
-        scan.header, scan.compacted = replace(scan.header, manifest=manifest), True
+        scan.header, scan.compacted = replace(scan.header, manifest=manifest, is_labelled=True), True
         self._save_header(scan, {}, [ScanKeys(scan.id).everything])
+
+    def take_back(self, scan: Scan, manifest: Record) -> None:
+        """An ended scan, as that blob has it. The ledger lacks it, or has a stalled beginning of it from a backup."""
+        number = known.header.number if (known := self.entry(scan.name)) else self.next_order()
+        scan.header = replace(scan.header, order=number, number=number)
+        if superseded := self._loaded.get(scan.id):
+            superseded.header = replace(superseded.header, phase="deleted")  # So nothing more of it is saved.
+        self.free_names.pop(scan.name, None)
+        self.writes.append(Write(FORMAT_MARK))
+        self.moved_out(scan, manifest)
 
     def mark_archived(self, scan: Scan) -> None:
         for place, record in list(scan.records.items()):

@@ -21,6 +21,7 @@ from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.frames import Frames
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.roll import RollCall
+from slicefarm.coordinator.core.health.slowness import Slowness
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
 from slicefarm.coordinator.core.leases.staffing import Staffing
@@ -86,6 +87,7 @@ class Farm:
         self._silences = Silences(catalog, fleet, config.repair_after_s)
         self.findings, self.forgotten = Findings(), Forgotten(catalog, fleet.stores)
         self.enrolling = Enrolling(config, catalog, fleet, audits, notes, self._unknown_stores)
+        self.slowness = Slowness(fleet, config.link_mb_s)
         self.placing = Placing(catalog, fleet)
         self.balancing = Balancing(fleet, audits)
         self.planner = Planner(
@@ -170,6 +172,7 @@ class Farm:
         self.audits.survey_due |= self.fleet.time_passed(elapsed_s, held_up)
         self._silences.time_passed()
         self.planner.time_passed()
+        self.slowness.time_passed(elapsed_s, self.roll_call)
         self.probes.time_passed()
         self.tails.time_passed()
         self.previewing.time_passed(elapsed_s)

@@ -122,6 +122,8 @@ class Auditor:
 
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
         outcome = await self._audit(scan, found := _Found())
+        if outcome.again_in_s is None and await self._manifests.relabel(scan):
+            return Outcome(0)
         if outcome.again_in_s is not None or not self._farm.catalog.may_move_out(scan) or not scan.header.on_stores:
             if not found.has_manifest:
                 await self._manifests.write_spare(scan)

@@ -1,5 +1,7 @@
 """Erases deleted scans, and the stores' copies of archived ones. The ledger has the reason before anything goes."""
 
+import asyncio
+import contextlib
 import logging
 from dataclasses import dataclass
 
@@ -11,10 +13,13 @@ from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
+from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import UNATTENDED, LedgerMoment
 from slicefarm.model.old_formats import predates_archive_owners
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_slot
+from slicefarm.model.segments import is_inner
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.hedging import Hedger
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +42,15 @@ async def confirm_deletions(term: Term) -> None:
     for name in list(term.farm.findings.unconfirmed):
         if entry := await term.entry(name):
             term.farm.upkeep.deletion_confirmed(entry, term.ledger.last_call)
+
+
+async def bury(term: Term, name: str, header: Header) -> None:
+    """Before a deletion is answered, so that no rebuilt ledger undoes it. On full stores, the erasure sees to that."""
+    await term.settle()
+    tombstone, hedger = Tombstone(header.id, name, header.deleted_at), Hedger(machine_of=term.stores.members.machine_of)
+    with contextlib.suppress(Problem, TimeoutError):
+        async with asyncio.timeout(RETRY_S):
+            await hedger.ask(term.running_tier(), lambda store: term.stores.bury(store, tombstone), 0, need=2)
 
 
 class Eraser:
@@ -62,6 +76,14 @@ class Eraser:
                 return Outcome(RETRY_S)
         self._farm.upkeep.deletion_answered(name, answers.answered, answers.kept)
         self._term.act()
+        if not is_inner(header.id):  # A trial's deletion must leave no tombstone on the stores that did not attend it.
+            tombstone, others = (
+                Tombstone(header.id, name, header.deleted_at),
+                self._stores.members.keys() - answers.attended,
+            )
+            await self._broadcast.ask(
+                "note a deletion", lambda it: self._stores.bury(it, tombstone), dict.fromkeys(others)
+            )
         if not answers.are_all:
             return Outcome(RETRY_S)
         self._being_erased.discard(header.id)

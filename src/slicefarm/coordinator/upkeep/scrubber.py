@@ -171,6 +171,8 @@ class Scrubber:
             farm.upkeep.archiving_tried(scan.id)
             if not scan.header.archived_twice:
                 farm.upkeep.scan_archived_twice(scan)
+            if not lost and await self._term.manifests.relabel(scan):
+                farm.audits.add(scan.id)  # It went by way of a store.
         if not lost and scan.name in farm.losses.lost:
             farm.audits.add(scan.id)  # The stores can let go of the recomputed slices.
         farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], (), lender)

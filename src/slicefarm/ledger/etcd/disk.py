@@ -19,7 +19,7 @@ from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.layout import Contents
-from slicefarm.ledger.files import place_aside, read_file, sync_directory, write_file
+from slicefarm.ledger.files import file_bytes, place_aside, read_file, sync_directory, write_file
 from slicefarm.ledger.formats import STAMP_FILE
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED
 from slicefarm.ledger.receipts import Receipt, is_put_back, next_receipt
@@ -141,6 +141,10 @@ class Disk:
 
     async def keep_salvaged(self, contents: Contents) -> None:
         await asyncio.to_thread(write_file, self._salvaged, contents)
+
+    def files_with(self, contents: Contents) -> dict[str, bytes]:
+        """Those of a disk that has this copy, and knows that it was put back."""
+        return {self._salvaged.name: file_bytes(self._salvaged.name, contents), self._receipt.name: b""}
 
     def followed(self) -> list[str]:
         try:

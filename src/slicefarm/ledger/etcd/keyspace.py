@@ -177,7 +177,14 @@ class Keyspace:
     async def dump(self, anchor: Anchor | None = None) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
         await self.check_deletions()
-        revision, pages = await self._last_proven_revision(anchor), list[etcd.Range]()
+        return await self._contents_at(await self._last_proven_revision(anchor))
+
+    async def snapshot(self) -> Contents | None:
+        """The copy of a member that serves, with every write that has ended."""
+        return await self._contents_at((await self.commit_durably([])).header.revision)
+
+    async def _contents_at(self, revision: int) -> Contents | None:
+        pages = list[etcd.Range]()
 
         async def keep(_: Unread, page: etcd.Range) -> None:
             pages.append(page)

@@ -24,6 +24,7 @@ from typing import NoReturn
 import msgspec
 from aiohttp import web
 
+from slicefarm.ledger.backups import WITHOUT_PATH
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
@@ -40,6 +41,7 @@ from slicefarm.net.calls import node_session
 from slicefarm.net.following import keep_up_with
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
+from slicefarm.net.server import message_response, read_message
 
 log = logging.getLogger(__name__)
 
@@ -70,9 +72,30 @@ class Launcher:
 
     def routes(self) -> list[web.RouteDef]:
         running = self._running
-        return peer_routes(
+        routes = peer_routes(
             lambda: running().membership, lambda: running().keyspace, lambda: running().served_founding(), self._disk
         )
+        return [*routes, web.post(WITHOUT_PATH, self._excuse)]
+
+    async def _excuse(self, request: web.Request) -> web.Response:
+        """That holds until this member next reads its disk."""
+        excused, names = await read_message(request, list[str]), [member.name for member in self._members]
+        async with node_session(self._config) as session:
+            statuses = await Peers(session, self._node.name, self._config.membership.ledgers).statuses()
+        if not self._report:
+            self.lineage()  # There is nothing to do if it serves.
+            return message_response(None)
+        disks = {name: it.disk for name, it in statuses.items() if it.disk} | {self._node.name: self._report}
+        if obstacle := rules.why_indispensable(names, disks):
+            raise Problem(409, "conflict", f"The ledger cannot be sure to lose nothing. {obstacle}")
+        self._report = msgspec.structs.replace(self._report, excused=excused)
+        return message_response(None)
+
+    async def backup(self) -> dict[str, bytes]:
+        self.lineage()
+        contents = await self._running().keyspace.snapshot()
+        assert contents
+        return await asyncio.to_thread(self._disk.files_with, contents)
 
     async def status(self, is_fresh: bool = False) -> Status:
         """A member that founds or joins a cluster asks for a fresh one. Only then is etcd asked for its seats."""

@@ -122,7 +122,7 @@ class Spawner:
     async def member(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Child]:
         """Founds a cluster if `peer_urls` names this node alone, and otherwise joins one."""
         node = self._node
-        found = await asyncio.get_running_loop().getaddrinfo(node.host, node.peer_port)
+        found = await asyncio.get_running_loop().getaddrinfo(node.listen or node.host, node.peer_port)
         family, *_, address = min(found, key=lambda each: each[0] != socket.AF_INET)  # etcd listens on no name.
         listening = f"[{address[0]}]" if family == socket.AF_INET6 else address[0]
         with (

@@ -58,7 +58,8 @@ def plan_founding(
         return doubt
     voters = disks[source].voters if {*names} >= {*disks[source].voters} > set() else names
     needed = voters if _speak_for_all(voters, disks) and 2 * len(disks) > len(names) else names
-    silent = [name for name in needed if name not in disks]
+    excused = {name for disk in disks.values() for name in disk.excused if not why_indispensable(names, disks)}
+    silent = [name for name in needed if name not in disks and name not in excused]
     if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
         return Wait(
             f"Waiting for {' and '.join(silent)}, whose disk may be the newest. Start it, if need be on a new disk."
@@ -76,10 +77,26 @@ def plan_founding(
             f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
         )
     # A voter whose disk cannot be read may be unable to join. It is the bad disk until it has, so others may stand in.
-    is_short = is_loss or silent or any(disks[name].obstacle for name in voters)
+    is_short = is_loss or {*needed} - {*disks} or any(disks[name].obstacle for name in voters)
     invited = sorted(disks) if is_short else voters
     founder = min(invited, key=lambda name: (bool(disks[name].obstacle), handicaps.get(name, ()), newest_first(name)))
     return Found(founder, source, invited)
+
+
+def why_indispensable(names: list[str], disks: Mapping[str, DiskReport]) -> str | None:
+    """Why a silent member may have a write that these disks lack, even if none was reverted without a trace.
+
+    Most voters have each write, and all who open a later generation note that first. So most voters' own disks will do,
+    if they all end in one generation, and none has followed another.
+    """
+    if doubted := [name for name, disk in disks.items() if not _copies([name], disks) or disk.is_put_back]:
+        return f"The disk of {doubted[0]} is blank, unreadable, half joined or put back from a copy."
+    newest = max(disks.values(), key=lambda disk: disk.rank or VOUCHING)
+    if any({disk.lineage.token, *disk.followed} != {newest.lineage.token} for disk in disks.values()):
+        return "The members that run were stopped in the middle of a restart, or hold different histories."
+    if 2 * len(disks) <= len(names) or 2 * len(disks.keys() & newest.voters) <= len(newest.voters):
+        return "Too few members have read their disks. Start the others, and try again."
+    return None
 
 
 def may_be_old(disks: Mapping[str, DiskReport]) -> bool:

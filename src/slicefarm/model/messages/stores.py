@@ -57,6 +57,10 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     sent_at: Moment = {}
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung."""
+    write_s: float = 0
+    """What the quickest of its last few trial writes took."""
+    link_bytes_per_s: float = 0
+    """The best of its last few trial transfers with other stores."""
     trouble: str = ""
     """How its disk, or the ledger, has lately failed it."""
     reaches: frozenset[str] | None = None

@@ -12,6 +12,7 @@ import math
 import os
 import tempfile
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from pathlib import Path
@@ -35,7 +36,7 @@ class Pulse:
     def __init__(self, folder: Path, clock: Callable[[], float] = time.monotonic) -> None:
         self._folder, self._clock, self._complaints = folder, clock, Complaints(log)
         self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
-        self._reading_since = math.inf
+        self._reading_since, self._tried_at, self._trials_s = math.inf, -math.inf, deque[float](maxlen=2)
         self._unwritten_sample: Path | None = None
         self._old_file: Path | None = None
         self.is_unreadable = False
@@ -58,19 +59,24 @@ class Pulse:
             return f"The disk has not finished a write for over {_HUNG_S:g} s"
         return self._failure
 
+    @property
+    def write_s(self) -> float:
+        return min(self._trials_s, default=0)
+
     def note_written(self) -> None:
         """Any thread may call it."""
         self._failure, self._written_at, self.is_unreadable = "", self._clock(), False
 
     async def run(self, threads: Executor, old_file: Path) -> None:
-        """A store that is busy writing needs no trial write. It takes two threads, which no other work may fill."""
+        """A store that is busy writing makes fewer trial writes. It takes two threads, which no other work may fill."""
         self._old_file, self._unwritten_sample = old_file, old_file.with_name(_SAMPLE_FILE)
         await run_together(self._keep_writing(threads), self._keep_reading(threads, old_file))
 
     async def _keep_writing(self, threads: Executor) -> None:
         while True:
             await next_beat(_EVERY_S)
-            if self._clock() - self._written_at > _EVERY_S or self._unwritten_sample:
+            is_due = self._clock() - self._written_at > _EVERY_S or self._clock() - self._tried_at > _READ_EVERY_S
+            if is_due or self._unwritten_sample:
                 await self._attend(threads.submit(self.try_a_write))
 
     async def _keep_reading(self, threads: Executor, old_file: Path) -> None:
@@ -89,12 +95,13 @@ class Pulse:
                 self._complaints.add(f"This store {'is down' if self.is_dead else 'cannot save'}", trouble)
 
     def try_a_write(self) -> None:
-        self._trying_since = self._clock()
+        self._trying_since = self._tried_at = self._clock()
         try:
             with tempfile.TemporaryFile(dir=self._folder) as file:  # It has no name, so a crash leaves nothing behind.
                 file.write(bytes(PAGE_BYTES))
                 file.flush()
                 os.fdatasync(file)
+            self._trials_s.append(self._clock() - self._tried_at)
             self.note_written()
             self._keep_sample()
         except OSError as error:

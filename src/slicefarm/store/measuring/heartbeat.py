@@ -1,6 +1,8 @@
 """What a store tells the coordinator. These are hints that save time; the ledger and the disk hold the truth."""
 
 import asyncio
+import contextlib
+import itertools
 import logging
 import secrets
 import time
@@ -13,6 +15,7 @@ from msgspec.structs import replace
 from slicefarm.blobs.client import Stores
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.config import StoreNode
+from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
 from slicefarm.model.records import Record, digest_of
@@ -25,6 +28,7 @@ from slicefarm.store.saving.copies import CopyWriter
 
 _LEAST_GAP_S = 0.02
 _QUIET_S = 2.0
+_TIME_LINK_EVERY_S, _TIMED_BYTES = 4.0, 1 << 18
 _MOST_UNREPORTED = 20_000
 """Frames. The leader finds older ones in the ledger."""
 _TERMS_READ = 3
@@ -37,6 +41,7 @@ class Outbox:
         boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()  # The monotonic clock outlasts this process.
         self.clocks = Clocks(digest_of(store.encode(), boot_id)[:12], _TERMS_READ)
         self.to_repair: set[str] = set()
+        self.link_rates = deque[float](maxlen=3)
         self._written_at: dict[str, float] = {}
         self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
         self.complaints, self.ledger_trouble = Complaints(logging.getLogger(__name__)), ""
@@ -107,6 +112,8 @@ async def keep_reporting(
             under_way_bytes=tally.under_way_bytes,
             packed=[writer.packed.popleft() for _ in range(len(writer.packed))],
             rates=rates,
+            write_s=disk.pulse.write_s,
+            link_bytes_per_s=max(outbox.link_rates, default=0),
             takes_writes=not disk.pulse.trouble,
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=outbox.take_saved(),
@@ -124,6 +131,20 @@ async def keep_reporting(
         obey(replace(orders, members=orders.members or stores.members.changes, asked_s=asked_s))
         await asyncio.sleep(_LEAST_GAP_S)
         await wait_until_set(outbox.has_news, HEARTBEAT_S)
+
+
+async def keep_timing_link(node: StoreNode, stores: Stores, outbox: Outbox) -> None:
+    """With one peer after the other, so that the best of the last few rates is this store's own."""
+    for turn in itertools.count(secrets.randbelow(1000)):
+        await asyncio.sleep(_TIME_LINK_EVERY_S)
+        members = stores.members
+        if peers := [
+            it for it in members.in_zone(node.zone) if members.machines([it, node.name]) == 2 and not stores.is_down(it)
+        ]:
+            peer, began = peers[turn % len(peers)], time.monotonic()
+            with contextlib.suppress(Problem):
+                await asyncio.gather(stores.put_noise(peer, _TIMED_BYTES), stores.get_noise(peer, _TIMED_BYTES))
+                outbox.link_rates.append(_TIMED_BYTES / max(1e-6, time.monotonic() - began))
 
 
 def thread_runnable_s() -> float:

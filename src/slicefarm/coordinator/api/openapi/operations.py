@@ -22,6 +22,7 @@ from slicefarm.model.api import (
 from slicefarm.model.changes import Members, Nodes
 from slicefarm.model.events import Events
 from slicefarm.model.health import Health, Retirement
+from slicefarm.model.labels import Rebuilt
 from slicefarm.model.looking import MAX_BIN, LinkRequest, Links
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
@@ -274,6 +275,7 @@ OPERATIONS = [
     Operation(
         "retire", "POST /v1/cluster/retire", "For the operator: forgets workers", ClusterStatus, "conflict", Retirement
     ),
+    Operation("rebuild", "POST /v1/cluster/rebuild", "For the operator: teaches a new ledger the scans", Rebuilt),
     Operation("get_members", "GET /v1/cluster/members", "For the operator: the nodes and their addresses", Members),
     Operation(
         "join", "POST /v1/cluster/members", "For the operator: adds or moves nodes", Members, "conflict not_now", Nodes

@@ -57,6 +57,9 @@ _WARNINGS = {
     ),
     "worker_down": ("Nothing is heard from {worker}.", "Start {them} again, or retire {them} if gone for good."),
     "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),
+    "slow_ledger_disk": ("The ledger's disk is slow at {names}.", "Stop what else uses it, or give it a quicker one."),
+    "slow_store": ("The disk is slow at {names}.", "Stop what else uses it, or drain that store."),
+    "slow_link": ("A link is slow: {names}.", "Check its cards, cables and switches, and what else uses it."),
     "repairing": (
         "Some data may be on one machine only, while copies are checked and made again.",
         "Stop no store until that is done.",
@@ -77,7 +80,7 @@ _WARNINGS = {
     ),
     "unknown_scans": (
         "The ledger knows no scan for {folder} in the archive or the stores' blobs/, as after it was restored.",
-        "That may be the only copy of someone's data. Put the newer ledger back, or move or remove {them}.",
+        "They may be someone's only copy. Put the newer ledger back, run `slicefarm rebuild`, or move {them} away.",
     ),
     "scan_failed": ("Reconstruction failed for {scan} in the last hour.", "A scan's status says why."),
     "overloaded": (

@@ -1,7 +1,7 @@
 """The roll of the coordinators and the ledger's members."""
 
-from collections.abc import Collection, Set
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Set
+from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.health.alarms import Names
 from slicefarm.model.config import ClusterConfig
@@ -27,6 +27,8 @@ class RollCall:
     """The standbys that have been up for so long that every node has tried them."""
     answering: Collection[str] = ()
     """The ledger's members that answered, whether or not they serve."""
+    syncs_s: Mapping[str, float] = field(default_factory=dict)
+    """How long their disks lately took."""
 
     @property
     def has_a_better_leader(self) -> bool:

@@ -19,10 +19,12 @@ from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
+from slicefarm.coordinator.core.writes import FORMAT_MARK, Write
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import LedgerMoment
-from slicefarm.model.records import Record
+from slicefarm.model.records import Header, Record
 
 
 @dataclass
@@ -87,6 +89,14 @@ class Upkeep:
         if news := ", ".join(sorted(places - before)):
             text = f"Scan {name!r} was deleted in a run of the ledger without {news}, so its data is kept there."
             self._notes.add("unconfirmed_deletions", text, logging.WARNING, scan=name)
+
+    def scan_found(self, scan: Scan, manifest: Record) -> None:
+        self._catalog.take_back(scan, manifest)
+
+    def tombstone_found(self, tombstone: Tombstone) -> None:
+        """The ledger had lost that scan, and its name is free."""
+        self._catalog.writes.append(Write(FORMAT_MARK))
+        self._catalog.bury(tombstone.name, Header(tombstone.scan_id, "deleted", 0, "", deleted_at=tombstone.deleted_at))
 
     def deletion_confirmed(self, entry: Entry, at: LedgerMoment) -> None:
         self._findings.unconfirmed.pop(entry.name, None)

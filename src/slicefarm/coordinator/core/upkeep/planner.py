@@ -136,7 +136,11 @@ class Planner:
 
     def has_work(self, name: str, header: Header) -> bool:
         """Whether a stored scan needs an audit, whatever the stores hold."""
-        return (header.ended and not header.manifest) or has_stale_summary(header) or name in self._losses
+        return (
+            (header.ended and not (header.manifest and header.is_labelled))
+            or has_stale_summary(header)
+            or name in self._losses
+        )
 
     def belongs_in_archive(self, header: Header) -> bool:
         """Of a stored scan. The wall clock decides only when."""

@@ -1,0 +1,48 @@
+"""Commands that back up and recover the ledger."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from slicefarm.cli.connecting import Json, answer, connected
+from slicefarm.cli.nodes import ConfigFile
+from slicefarm.cli.reports import printable
+from slicefarm.model.config import load_config, node_named
+from slicefarm.net.event_loop import run_loop
+
+if TYPE_CHECKING:
+    from slicefarm.client import AsyncClient
+
+
+def backup(
+    config: ConfigFile, out: Annotated[Path, typer.Option(metavar="FOLDER", help="A new folder, to get the copy.")]
+) -> None:
+    """Copy the ledger while it runs. The folder can be used as any member's data_dir."""
+    from slicefarm.ledger.backups import back_up
+
+    run_loop(back_up(load_config(config), out))
+    typer.echo(f"Wrote {out}.")
+
+
+@connected
+async def rebuild(client: "AsyncClient", as_json: Json = False) -> None:
+    """Bring the ended scans on the stores and in the archive back into a ledger that is new or restored."""
+    found = await client.rebuild()
+    lines = [f"Scans that are back: {found.returned:,}. Deletions that are known again: {found.deleted:,}."]
+    lines += [printable(f"{folder} is left as it is. {why}") for folder, why in found.left.items()]
+    answer(as_json, found, "\n".join(lines))
+
+
+def serve_without(
+    config: ConfigFile, names: Annotated[list[str], typer.Argument(metavar="MEMBER...", help="Of the ledger.")]
+) -> None:
+    """After a power cut, let the ledger serve without a member that has not come back. Tokens keep working.
+
+    That is your word that the other members' disks have not been reverted to a snapshot.
+    """
+    from slicefarm.ledger import backups
+
+    cluster = load_config(config)
+    run_loop(backups.serve_without(cluster, [node_named(cluster.ledgers, name).name for name in names]))
+    typer.echo(f"The ledger no longer waits for {' or '.join(names)}, which can rejoin at any time.")

@@ -1,0 +1,46 @@
+"""What the stores keep so that a lost ledger can be rebuilt: a label in each manifest, and tombstones."""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from slicefarm.model.moments import LedgerMoment
+from slicefarm.model.records import Header
+
+_KEY = "label"
+
+
+class Label(msgspec.Struct, frozen=True):
+    name: str
+    header: Header
+    cluster: str
+    """The name of its identity file, since unrelated clusters may share an archive."""
+
+    @classmethod
+    def found_in(cls, values: Mapping[str, bytes]) -> "Label | None":
+        """Releases up to 0.8.0 wrote none."""
+        return msgspec.msgpack.decode(values[_KEY], type=cls) if _KEY in values else None
+
+    def as_values(self) -> dict[str, bytes]:
+        """Without what changes after the scan's end, or follows from its records."""
+        lasting = replace(self.header, order=0, size_bytes=0, archive=None, archived_twice=False, is_labelled=True)
+        lasting = replace(lasting, manifest=None, summary=None, layout=None, contents={})
+        return {_KEY: msgspec.msgpack.encode(replace(self, header=lasting))}
+
+
+class Tombstone(msgspec.Struct, frozen=True, array_like=True):
+    scan_id: str
+    name: str
+    deleted_at: LedgerMoment | None
+
+
+class Rebuilt(msgspec.Struct):
+    """The answer to `POST /v1/cluster/rebuild`. Ask again until it is done."""
+
+    done: bool = False
+    returned: int = 0
+    deleted: int = 0
+    """Scans that the ledger now knows to be deleted."""
+    left: dict[str, str] = {}
+    """By id, why a folder stays unknown."""

@@ -1,0 +1,99 @@
+"""The ledger is backed up, lost, restored and rebuilt."""
+
+import contextlib
+import shutil
+import signal
+
+import pytest
+
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
+from slicefarm.local.cluster import local_cluster
+from tests.plans import steady_plan
+from tests.system.commands import refusal, slicefarm, succeeds
+from tests.system.farm import Farm, problem_code, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_retention import archived
+from tests.waiting import eventually
+
+
+@contextlib.contextmanager
+def running(folder, coordinators):
+    plan = steady_plan(
+        workers=1, stores=2, store_cores=1, stall_after_s=3, coordinators=coordinators, archive_dir=folder / "archive"
+    )
+    with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
+        yield farm
+
+
+def told_of(farm, names):
+    paths = [f"/v1/scans/{name}{part}" for name in names for part in ("", "/recipe", "/publications", "/slices/1")]
+    return {path: farm.get(path).content for path in paths}
+
+
+@pytest.mark.parametrize(("coordinators", "is_restored"), [(1, False), (1, True), (2, True)])
+def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators, is_restored):
+    old, deleted, new, cancelled, unfinished = (random_scan(f"g/{number}") for number in range(5))
+    with running(folder := tmp_path / "farm", coordinators) as farm:
+        farm.run(old)
+        archived(farm, old)
+        farm.run(deleted)
+        shutil.copytree(folder / "store-0/blobs", tmp_path / "stale")
+        farm.open(new)
+        farm.send(new, new.slots[:5])
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        assert "exists already" in refusal("backup", "--config", folder / "config.toml", "--out", backup)
+        farm.send(new, new.slots[5:])
+        farm.check(new)
+        assert farm.ask("PUT", f"{scan_path(new.name)}/reruns/again", json={"bin": 2}).ok
+        flags = "--rows 4 --columns 32 --angles 16 --projections 48 --window 16"
+        succeeds("simulate", "--cluster", farm.file, "--scan", "g/series", *flags.split())
+        for scan in (cancelled, unfinished):
+            farm.open(scan)
+            farm.send(scan, scan.slots[:5])
+        assert farm.ask("POST", f"{scan_path(cancelled.name)}/cancel").ok
+        eventually(lambda: farm.get("/v1/scans/g/again").json()["state"] == "complete")
+        before = told_of(farm, names := [old.name, new.name, "g/again", "g/series/volumes/2"])
+        assert farm.ask("DELETE", scan_path(deleted.name)).ok
+
+    shutil.copytree(tmp_path / "stale", folder / "store-0/blobs", dirs_exist_ok=True)
+    for member in folder.glob("ledger-*"):
+        shutil.rmtree(member)
+        shutil.copytree(backup, member) if is_restored else member.mkdir(0o700)
+    (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
+    for mark in folder.glob(f"*/{MARK_FILE}"):
+        mark.unlink()
+    with running(folder, coordinators) as farm:
+        assert farm.ask("GET", scan_path(old.name)).ok == is_restored
+        said = slicefarm("rebuild", "--cluster", farm.file)
+        assert f"back: {5 - is_restored}." in said.stdout and said.stdout.count("had not ended") == 1, said
+        assert told_of(farm, names) == before
+        assert farm.status(cancelled)["saved_frames"] == 5
+        assert problem_code(farm.ask("GET", scan_path(deleted.name)), 410) == "deleted"
+        assert "back: 0." in slicefarm("rebuild", "--cluster", farm.file).stdout
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        assert told_of(farm, names) == before
+
+
+def test_after_a_power_cut_two_members_serve_on_the_operator_s_word_and_tokens_keep_working(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=2) as farm:
+        farm.run(scan := random_scan("g/a"))
+        token = slicefarm("token", "g", "--cluster", farm.file).stdout.strip()
+        succeeds("ready", "--config", folder / "config.toml")
+        for member in ("ledger-0", "ledger-1", "ledger-2"):
+            farm.signal(member, signal.SIGSTOP)
+        for member in ("ledger-0", "ledger-1", "ledger-2"):
+            farm.kill(member)
+        nodes = [f"{url}/healthz" for url in (*farm.endpoints, *farm.ingest)]
+
+        def health():
+            return {farm.http.get(url, headers={"Authorization": None}, timeout=30).status_code for url in nodes}
+
+        farm.restart("ledger-0")
+        farm.restart("ledger-1")
+        eventually(lambda: health() == {503})
+        eventually(lambda: not slicefarm("serve-without", "ledger-2", "--config", folder / "config.toml").returncode)
+        farm.check(scan)
+        assert farm.ask("GET", scan_path(scan.name), headers={"Authorization": f"Bearer {token}"}).ok
+        eventually(lambda: health() == {200})
+        farm.restart("ledger-2")
+        succeeds("ready", "--config", folder / "config.toml")

@@ -193,6 +193,13 @@ def test_the_kestrel_scan_is_accepted_if_a_slice_takes_one_and_a_half_seconds():
     assert stage.accept("g/a", kestrel(flats_last=False))
 
 
+def test_a_full_turn_without_a_centre_counts_as_a_half_acquisition_only_if_it_has_no_guess():
+    stage, turn = Stage(workers=20), {"center": None, "angles_deg": tuple(0.12 * k for k in range(3000))}
+    with pytest.raises(Problem, match="center_guess"):
+        stage.accept("g/a", kestrel(**turn))
+    assert stage.accept("g/a", kestrel(**turn, center_guess=1030))
+
+
 def test_more_workers_do_not_speed_up_one_row():
     stage, thin = Stage(workers=64), settings(rows=1, columns=8192, angles=30_000, fps=30_000, deadline_s=30)
     assert refusal(stage, "g/a", thin)["resource"] == "compute"

@@ -66,6 +66,29 @@ def test_a_rerun_meets_its_deadline_however_many_live_scans_come():
     assert sorted(stage.tails_s.values())[-2] <= 60
 
 
+def large_and_small_tails_s(small_at_s, memory_gb=8, **fields):
+    stage = BusyStage(4, gups=50, memory_gb=memory_gb)
+    stage.stream("g/large", settings(400, angles=3000, fps=1000, flats_last=False, **fields))  # 25 s of work
+    for second in range(60):
+        if second in small_at_s:
+            stage.stream(f"g/{second}", settings(32, 1024, 3000, fps=3000, flats_last=False))  # 0.5 s
+        stage.run(1)
+    return stage.tails_s.pop("g/large"), list(stage.tails_s.values())
+
+
+@pytest.mark.parametrize("memory_gb", [8, 0.3])
+def test_a_small_scan_passes_a_large_one_that_has_all_its_frames(memory_gb):
+    alone_s, _ = large_and_small_tails_s([], memory_gb)
+    large_s, (small_s,) = large_and_small_tails_s([5], memory_gb)
+    assert small_s < 3 and large_s < alone_s + 2
+
+
+def test_a_large_scan_loses_at_most_two_seconds_to_small_ones_unless_its_deadline_is_long():
+    alone_s, _ = large_and_small_tails_s([])
+    assert large_and_small_tails_s(range(5, 15))[0] < alone_s + 2
+    assert max(large_and_small_tails_s(range(5, 15), deadline_s=600)[1]) < 3
+
+
 def test_scans_that_were_only_declared_do_not_shut_out_another_group():
     stage = Stage(workers=3)
     for number in range(6):
@@ -261,7 +284,7 @@ def test_a_fast_sender_keeps_its_place_before_scans_that_knew_of_it_or_are_as_fa
     stage.stream("g/fast", job, fps=300)
     stage.stream("h/as-fast", job, fps=300)
     stage.run(1.2)
-    stage.stream("i/later", settings(6, 256, 80, fps=10))
+    stage.stream("i/later", settings(18, 256, 80, fps=10))
     stage.run(5)
     assert names(stage) == ["g/fast", "h/as-fast", "i/later"]
 

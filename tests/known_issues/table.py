@@ -14,9 +14,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_no_sample_that_swings_into_view_after_the_beam_drops_is_refused"),
     ],
     "Accepted scans can be late": [
-        Plain(
-            "test_coordinator.py::test_a_scan_that_borrows_memory_is_not_late_for_the_sums_that_its_lender_makes_again"
-        ),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),
         Plain(
@@ -24,9 +21,6 @@ OPEN_BUGS = {
         ),
     ],
     "Scans that would fit can be refused": [
-        Plain(
-            "test_coordinator.py::test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a_minute"
-        ),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
     "Memory can leak": [

@@ -8,7 +8,6 @@ from itertools import accumulate
 from slicefarm.coordinator.core.fleet import Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import first_cut
-from slicefarm.engine.footprint import Footprint
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
@@ -66,7 +65,7 @@ class Costs:
 
 def task_bytes(scan: Scan, rows: int) -> int:
     """The memory that a task holds on its worker."""
-    footprint = Footprint.of(scan.settings, scan.origin)
+    footprint = scan.footprint
     return footprint.margins_bytes + rows * footprint.row_bytes
 
 
@@ -78,7 +77,7 @@ def able_to_take(scan: Scan, workers: Iterable[Worker]) -> list[Worker]:
 
 def fitting_rows(scan: Scan, memory_bytes: float) -> int:
     """In one task."""
-    footprint = Footprint.of(scan.settings, scan.origin)
+    footprint = scan.footprint
     return max(1, int((memory_bytes - footprint.margins_bytes) / footprint.row_bytes))
 
 

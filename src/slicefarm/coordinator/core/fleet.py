@@ -45,6 +45,8 @@ class Lease:
     progress: Progress
     report: WorkerReport
     """The worker's, when it got the lease."""
+    lenders: Set[str] = frozenset()
+    """The ids of the scans whose memory it took. They get no rows here meanwhile, or they would take the cores too."""
     late: bool = False
     steps: int = 0
     """Its progress at the last look. The `Judge` keeps these two."""

@@ -12,6 +12,7 @@ from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.parts import Parts
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.scan_records import ScanRecords
+from slicefarm.engine.footprint import Footprint
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Placing
 from slicefarm.model.recipe import Origin
@@ -25,6 +26,7 @@ _DISORDER_S = 2.0
 class Scan(ScanRecords):
     placing: Placing | None = None
     """If it is a volume of a series."""
+    _footprint: tuple[ScanSettings, Footprint] | None = None
 
     def __init__(
         self,
@@ -45,6 +47,8 @@ class Scan(ScanRecords):
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
         self.reordered_s = -math.inf
+        self.delayed_s = 0 if header.order == header.number else math.inf
+        """By small scans that it has let pass. An earlier leader who moved it may have used up all that is allowed."""
         self.gives_way_to: set[str] = set()
         """The ids of later scans that go before its surplus, since it outruns its rate."""
         self.awaited: dict[int, float] = {}
@@ -61,6 +65,13 @@ class Scan(ScanRecords):
     def reason(self) -> str | None:
         """Why it has failed, or will once it has all its frames."""
         return super().reason or self.failures.verdict
+
+    @property
+    def footprint(self) -> Footprint:
+        """It looks at every angle, and a round of scheduling needs it for each lease."""
+        if not self._footprint or self._footprint[0] is not self.settings:
+            self._footprint = self.settings, Footprint.of(self.settings, self.origin)
+        return self._footprint[1]
 
     @property
     def blocked(self) -> bool:

@@ -6,6 +6,8 @@ Once several groups use the cluster, a scan must also leave room for the others:
 import math
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage, room_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
@@ -16,6 +18,7 @@ from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.measuring.records import MOST_PER_S
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import new_scan
 from slicefarm.engine import check_geometry
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
@@ -35,6 +38,7 @@ _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 _REORDER_S = 0.3
 _PROBE_WAIT_S = 5
 _FILLS_A_WORKER = 0.5
+_STRIDE_WITHIN = 1.1
 
 
 class Admission:
@@ -72,11 +76,14 @@ class Admission:
                 raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
             return self._check(scan, earlier, reserved, stored_bytes, unix_s)
         except Problem as problem:
+            if problem.status == 429 and (stride := self._fitting_stride(scan, earlier, reserved)):
+                detail = f"{problem.detail} With a stride of {stride} it would fit now, and every frame would be saved."
+                problem = Problem(429, problem.code, detail, problem.extra | {"stride": stride})
             if problem.extra.get("waiting_may_help") and problem.extra["resource"] != "share":
                 refused[scan.name] = self._fleet.now_s + _WAITING_S
             if len(refused) > _REFUSALS_KEPT:
                 del refused[next(iter(refused))]
-            raise
+            raise problem from None
 
     def expected_tail_s(self, scan: Scan, place: Place) -> float | None:
         with self._notes.surviving("forecasting"):
@@ -147,11 +154,32 @@ class Admission:
             self._check_archive([*place.ahead, scan], outlooks[0])
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)
-            self._inserted |= {scan} if scan.origin and place.behind else set()
+            self._inserted |= {scan} if scan.origin and place.behind and not place.delays_s else set()
             if scan.unsaved and outlooks[0].demand(scan).sums * len(workers) > _FILLS_A_WORKER:
                 self._outlooks_at_s = -math.inf  # The next scan must see whose memory this one takes.
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
+
+    def _fitting_stride(self, series: Scan, queue: list[Scan], reserved: Reserved) -> int | None:
+        """About the least with which a series would have the time and the room, at the back of the queue."""
+        declared, free_bytes = series.declared, room_bytes(self._fleet) or 0
+
+        def fits(stride: int) -> bool:
+            thinner = new_scan(series.name, series.header, replace(declared, stride=stride), series.origin)
+            thinner.source = series.source
+            has_room = thinner.unwritten_bytes + reserved.running_bytes + reserved.stalled_bytes <= free_bytes
+            return has_room and all(outlook.late_s([*queue, thinner]) <= 0 for outlook in outlooks)
+
+        with self._notes.surviving("forecasting"):
+            if declared.is_series and (outlooks := self._all_outlooks(series, queue)):
+                refused, fitting = declared.windowing.stride, declared.angles
+                if fits(refused) or not fits(fitting):
+                    return None
+                while fitting > _STRIDE_WITHIN * refused + 1:
+                    middle = math.isqrt(refused * fitting) + 1
+                    refused, fitting = (refused, middle) if fits(middle) else (middle, fitting)
+                return min(declared.angles, math.ceil(_STRIDE_WITHIN * fitting))  # Readings vary a little.
+        return None
 
     def _quick_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place | None:
         """For a burst of re-runs. Each that passes a long queue would have all of that forecast again for the next.
@@ -191,13 +219,13 @@ class Admission:
             return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans), 30))
         resource, short = outlook.scarcest([scan])
         detail = f"Even alone, this scan {missing} {_IN_WORDS.get(resource, resource)}."
-        if resource == "compute" and scan.unsaved:
+        if resource == "compute" and scan.unsaved and not scan.header.is_series:
             detail += " Raise deadline_s or add machines. The deadline must allow for all its computing, since a frame"
             detail += " that comes last would hold that up."
         else:
             detail += " Lower fps, raise deadline_s or add machines."
         if not scan.settings.knows_slice_columns:
-            detail += " A full turn without a centre may be a half acquisition, so give center or slice_width."
+            detail += " A full turn without a centre may be a half acquisition, so give center_guess."
         if resource == "ledger" and self._fleet.meters.records.gauge.rate < MOST_PER_S:
             detail += " The ledger has lately been slow, and is trusted with more as time passes."
             return _refusal(resource, detail, short, wait_s=30, measuring=True)

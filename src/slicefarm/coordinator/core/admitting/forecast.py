@@ -38,6 +38,7 @@ _TIMES_S: Curve = 5 * (1.03 ** np.arange(545) - 1)
 """From now until the slowest scan that can be declared would end. Each step is 3% longer than the last."""
 _WHOLE = 1 - 1e-9
 _NO_COST_S = 1e-6
+_OPEN_VOLUMES = 2
 _NEARLY_ALL = 0.9
 """Of the memory. A scan that could borrow less might get only a few of the workers."""
 
@@ -74,14 +75,18 @@ class Demand:
     """For each of its workers that has no memory for it yet, how long that will last."""
     refilling_s: float = 0
     """For how long the cores may stand idle while that memory passes from task to task."""
+    volumes: int = 1
+    due: float = 0
+    """A series has so many volumes left, and this share of them have their frames. All costs but saving are for one."""
 
     @functools.cached_property
     def work_s(self) -> NDArray[np.float64]:
         """What it still needs of each supply."""
-        stages = (self.saving, self.saved), (self.fetching, self.computed), (self.returning, self.returned)
-        computing_s = {"compute": (self.computing_s + self.refilling_s) * (1 - self.computed)}
+        computing, returning = self.volumes * (1 - self.computed), self.volumes * (1 - self.returned)
+        stages = (self.saving, 1 - self.saved), (self.fetching, computing), (self.returning, returning)
+        computing_s = {"compute": (self.computing_s + self.refilling_s) * computing}
         return np.array(
-            [computing_s.get(s, 0) + sum(costs.get(s, 0) * (1 - done) for costs, done in stages) for s in _SUPPLIES]
+            [computing_s.get(s, 0) + sum(costs.get(s, 0) * left for costs, left in stages) for s in _SUPPLIES]
         )
 
     @property
@@ -119,13 +124,15 @@ class Forecast:
 
         It borrows memory only if that is lent until it has ended, with the margin that `Load.can_wait` asks for.
         """
+        if demand.volumes > 1:
+            return self._then_series(demand)
         lent = (self.lendable >= _NEARLY_ALL) & (self.free_memory <= 0)
         lent[: _step_at(demand.acquiring_s)] = False
         if not lent.any():
             return self._then(demand, lent)
         borrowing = self._then(demand, lent)
         busiest_s = demand.computing_s * max(demand.unevenness, demand.crowding)
-        until_s = borrowing.finish_s + 2 * (busiest_s + LOOKAHEAD_S)
+        until_s = borrowing.finish_s + busiest_s / 2 + 2 * LOOKAHEAD_S
         if (lent | (self.free_memory > 0))[lent.argmax() : _step_at(until_s) + 2].all():
             return borrowing
         waiting = self._then(demand, np.zeros_like(lent))  # It may borrow all the same, and go before later scans.
@@ -161,6 +168,32 @@ class Forecast:
             saving_waits_s=saving_waits_s,
         )
 
+    def _then_series(self, demand: Demand) -> "Forecast":
+        """Its volumes flow through while its frames still come. Its tail is the longest of any volume's."""
+        end, count = _step_at(demand.acquiring_s), demand.volumes
+        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]), max(1, demand.unevenness / count), 1)
+        taken = np.minimum(1, _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
+        saved = flow.through({s: cost_s * (1 - demand.saved) for s, cost_s in demand.saving.items()}, taken, 0)
+        saving_waits_s = flow.lags_s()
+        due, ready = (demand.due + (1 - demand.due) * each for each in (taken, saved))
+        with_room = np.maximum.accumulate(ready * (self.free_memory > 0))
+        passed, waits_s = with_room, saving_waits_s.copy()
+        waits_s["memory"] = _lag_s(ready, with_room)
+        computing: Costs = {"compute": demand.computing_s + demand.refilling_s}
+        for costs in demand.fetching, computing, demand.returning:
+            passed = flow.through({s: count * cost_s for s, cost_s in costs.items()}, passed, 0)
+            waits_s |= {each: lag_s + waits_s.get(each, 0) for each, lag_s in flow.lags_s().items()}
+        one = Forecast.idle().then(replace(demand, volumes=1, acquiring_s=0, saved=1))
+        return Forecast(
+            supplies_s=flow.supplies_s,
+            free_memory=self.free_memory - _OPEN_VOLUMES * demand.sums * (passed < _WHOLE),
+            lendable=self.lendable,
+            tail_s=_lag_s(due, passed) + one.tail_s,
+            finish_s=flow.finish_s - float(_TIMES_S[end]) + demand.acquiring_s + one.tail_s,
+            waits_s=waits_s | {each: wait_s + waits_s.get(each, 0) for each, wait_s in one.waits_s.items()},
+            saving_waits_s=saving_waits_s,
+        )
+
     def can_spare(self, work_s: NDArray[np.float64], due_s: float) -> bool:
         """Whether the last scan is still finished in `due_s` if this much other work goes before it."""
         if self.finish_s >= due_s:
@@ -177,10 +210,11 @@ class _Flow:
         self._unevenness = {s: min(unevenness, most) for s, most in _MOST_UNEVEN.items()}
         self._unevenness["compute"] = max(unevenness, crowding)
         self.waits_s: dict[Resource, float] = {}
+        self._stage: list[tuple[Resource, Curve, Curve]] = []
 
     def through(self, costs: Costs, ready: Curve, done: float) -> Curve:
         """Takes the share of the scan that is ready for a stage by each time, and returns the share that has passed."""
-        ready = np.maximum.accumulate(np.maximum(ready, done))
+        ready, self._stage = np.maximum.accumulate(np.maximum(ready, done)), []
         for supply, cost_s in costs.items() if done < 1 else ():
             ready = self.queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
             if (unevenness := self._unevenness.get(supply, 1)) > 1.01:  # A long row begins only when its turn comes.
@@ -198,12 +232,29 @@ class _Flow:
             step_s = _TIMES_S[last] - _TIMES_S[last - 1]
             self._note(resource, float(_TIMES_S[last - 1] + step_s * min(1, needed_s / given_s)))
         supply_s -= (passed - done) * cost_s
+        self._stage.append((resource, ready, passed))
         return passed
+
+    def lags_s(self) -> dict[Resource, float]:
+        """The longest that any work waited for each resource of the last stage."""
+        lags_s = dict[Resource, float]()
+        for resource, ready, passed in self._stage:
+            lags_s[resource] = lags_s.get(resource, 0) + _lag_s(ready, passed)
+        return lags_s
 
     def _note(self, resource: Resource, finish_s: float) -> None:
         if finish_s > self.finish_s:
             self.waits_s[resource] = self.waits_s.get(resource, 0) + finish_s - self.finish_s
             self.finish_s = finish_s
+
+
+def _lag_s(ready: Curve, passed: Curve) -> float:
+    """The longest that any share has waited."""
+    if passed[-1] < ready[-1] * _WHOLE:
+        return math.inf
+    rising = slice(max(0, int((ready > ready[0]).argmax()) - 1), int(ready.argmax()) + 1)
+    since_s = np.where(passed < ready[0], 0, np.interp(passed, ready[rising], _TIMES_S[rising]))
+    return float(np.where(passed < ready * _WHOLE, _TIMES_S - since_s, 0).max())
 
 
 def _step_at(time_s: float) -> int:

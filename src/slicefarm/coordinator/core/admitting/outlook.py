@@ -15,19 +15,21 @@ from typing import Literal, get_args
 from weakref import WeakKeyDictionary
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.costs import USABLE, fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
-from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE
+from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import as_summed
 
 Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]
 LUCKS: tuple[Luck, ...] = get_args(Luck)
@@ -167,11 +169,27 @@ class Outlook:
 
     def demand(self, scan: Scan) -> Demand:
         if scan not in self._demands:
-            self._demands[scan] = self._demand(scan)
+            self._demands[scan] = self._of_series(scan) if scan.header.is_series else self._demand(scan)
         return self._demands[scan]
 
+    def _of_series(self, series: Scan) -> Demand:
+        one, settings, count = self._demand(series), series.settings, max(1, series.volumes_left)
+        unsaved = len(series.unsaved) / settings.frames
+        return replace(
+            one,
+            acquiring_s=one.acquiring_s
+            or (count - series.volumes_due) * series.declared.windowing.stride / settings.fps,
+            saved=0,
+            saving={supply: cost_s * unsaved for supply, cost_s in one.saving.items()},
+            returning={**one.returning, **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_VOLUME)},
+            volumes=count,
+            due=min(1, series.volumes_due / count),
+        )
+
     def _demand(self, scan: Scan) -> Demand:
-        settings, meters = scan.settings, self._meters
+        """A full turn without a centre may turn out to be a half acquisition, unless its centre was guessed."""
+        may_widen = self.bad_data and scan.settings.center_guess is UNSET
+        settings, meters = scan.settings if may_widen else as_summed(scan.settings), self._meters
         raw_bytes = settings.frames * settings.frame_bytes
         frame_packing = (scan.source or scan).frame_packing.seen or (1 if self.bad_data else meters.frame_packing)
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)

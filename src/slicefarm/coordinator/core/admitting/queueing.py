@@ -1,18 +1,26 @@
 """Where in the queue a new scan may go. All that is scarce is then shared out in the queue's order.
 
 Scans go in the order of acceptance, except that a live scan passes re-runs. Nothing is passed unless it would still
-meet its deadline. One that has not sent a frame gives up only its slack for a lost machine.
+meet its deadline. One that has not sent a frame gives up only its slack for a lost machine. A small scan also
+passes large ones that have all their frames, until those have lost `_MOST_DELAY_S`.
 """
 
-from collections.abc import Container, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.records import PATIENT_ORDER
 from slicefarm.model.scan import USUAL_DEADLINE_S
+
+_MOST_DELAY_S = 1.5
+"""By the forecast, where 2 s are promised."""
+_LARGER = 4
+"""Scans of about one size keep their order."""
 
 
 @dataclass(frozen=True)
@@ -20,6 +28,8 @@ class Place:
     ahead: list[Scan]
     behind: list[Scan]
     """Both keep their order."""
+    delays_s: Mapping[Scan, float] = field(default_factory=dict)
+    """What some of those behind lose by letting a small scan pass. They give way to no other for that."""
 
     @classmethod
     def of(cls, queue: list[Scan], behind: Container[Scan]) -> "Place":
@@ -56,12 +66,44 @@ def places(
     # One that is acquiring keeps its place, since it holds memory.
     saved = [scan for scan in queue if not scan.unsaved and scan not in fixed]
     patient = {scan for scan in saved if scan.origin or (scan.header.is_patient and scan.group != new.group)}
-    yield Place(queue, []) if new.origin else passing(patient, set())
+    usual = Place(queue, []) if new.origin else passing(patient, set())
+    if not fixed and (quick := _before_large_ones(new, usual, outlook, fleet, due_s)):
+        yield quick
+    yield usual
     long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}
     silent = set() if fleet.meters.stores_are_busy else set(_silent(new, queue))
     silent = silent and _with_time_to_spare(silent, new, queue, with_all_machines)
     if new.origin or long_jobs - patient or silent:
         yield passing(patient | long_jobs, silent)
+
+
+def _before_large_ones(
+    new: Scan, usual: Place, outlook: Outlook, fleet: Fleet, due_s: Callable[[Scan], float]
+) -> Place | None:
+    queue = {each.id: each for each in usual.ahead + usual.behind}
+    own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Scan, float]()
+    own_s = max(float(own.work_s.max()), own.computing_s * max(own.unevenness, own.crowding))
+    if own_s > _MOST_DELAY_S or not ahead or ahead[-1].unsaved or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
+        return None
+    forecasts, loads = outlook.forecasts(ahead), (Load(worker, queue) for worker in fleet.workers_in_use())
+    full = [load for load in loads if load.free_bytes < task_bytes(new, 1)]
+    while ahead and not (scan := ahead[-1]).unsaved and outlook.demand(scan).work_s.max() > _LARGER * own_s:
+        evicted_s = _eviction_s(scan, full)
+        may_wait = scan.settings.deadline_s > USUAL_DEADLINE_S or scan.delayed_s + own_s + evicted_s <= _MOST_DELAY_S
+        if not (may_wait and forecasts[len(ahead)].can_spare(own.work_s, due_s(scan) - evicted_s)):
+            break
+        delays_s[ahead.pop()] = own_s + evicted_s
+    return Place(ahead, usual.ahead[len(ahead) :] + usual.behind, delays_s) if delays_s else None
+
+
+def _eviction_s(scan: Scan, full: list[Load]) -> float:
+    """The most that one of these workers would have to add again of the scan, to make room for another."""
+    redone_s = [0.0]
+    for load in full:
+        if leases := load.of_scans({scan}):
+            least = min(leases, key=lambda lease: lease.done)
+            redone_s.append(load.worker.report.speed.adding_s(scan.settings, len(least.rows), least.projections))
+    return max(redone_s)
 
 
 def take_place(new: Scan, place: Place, catalog: Catalog) -> list[Scan]:
@@ -76,7 +118,11 @@ def take_place(new: Scan, place: Place, catalog: Catalog) -> list[Scan]:
         if scan.header.is_patient:
             catalog.change_header(scan, order=catalog.next_order())
     catalog.accept(new)
-    moved = [scan for scan in place.behind if not scan.header.is_patient]
+    for scan in (scan for scan in place.behind if scan in place.delays_s):
+        scan.delayed_s += place.delays_s[scan]
+        if not scan.header.is_patient:
+            catalog.change_header(scan, order=catalog.next_order())
+    moved = [scan for scan in place.behind if not (scan.header.is_patient or scan in place.delays_s)]
     first = min([PATIENT_ORDER, *(scan.header.order for scan in catalog.active() if scan.header.is_patient)])
     for order, scan in enumerate(moved, first - len(moved)):
         catalog.change_header(scan, order=order)

@@ -95,7 +95,7 @@ class _Race:
         for worker, lease in held:
             if worker in loads:
                 self._own.setdefault(worker, []).append(lease)
-        self._left_s, self._usual = scan.arrival.left_s, [1.0, 1.0]
+        self._left_s, self._usual, self._rates = scan.arrival.left_s, [1.0, 1.0], fleet.transfer_rates()
 
     def observe(self, elapsed_s: float, used_s: dict[tuple[Worker, int], float]) -> None:
         """`used_s` is how much of that time each worker's stages have given to earlier scans."""
@@ -173,8 +173,18 @@ class _Race:
     def _late_leases(self, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
         scan, fleet, left_s = self._scan, self._fleet, self._left_s
         sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
-        runners = {worker: self._runner(worker, leases) for worker, leases in sound.items() if leases}
-        waiting_rows = max(0, len(scan.unpublished) - sum(runner.rows for runner in runners.values()))
+        fastest = max((worker.report.speed.gups(scan.settings.columns) for worker in self._loads), default=0)
+
+        def least_slowness(worker: Worker) -> list[float]:
+            return [pace.slowness(_LATENCY_S + fleet.hold_s) for pace in self._pacing.paces[worker.report.boot]]
+
+        def may_be_slow(worker: Worker) -> bool:
+            return max(least_slowness(worker)) * fastest > _SLOWER_AT_RISK * worker.report.speed.gups(
+                scan.settings.columns
+            )
+
+        runners = {w: self._runner(w, leases) for w, leases in sound.items() if leases and may_be_slow(w)}
+        waiting_rows = len(scan.unpublished - self._covered()) if runners else 0
         in_time_s = USABLE * scan.settings.deadline_s - (0 if scan.unsaved else fleet.now_s - scan.silent_since_s)
         patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
         fields = dict[tuple[bool, bool], tuple[list[_Runner], _Runner]]()
@@ -186,7 +196,7 @@ class _Race:
             is_at_risk &= not held_up and any(self._pacing.repeated.isdisjoint(lease.rows) for lease in leases)
             view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > patience_s
             rivals, best = fields.get(view) or fields.setdefault(view, self._rivals(sound, *view))
-            at_best = self._runner(worker, leases, [pace.slowness(_LATENCY_S + fleet.hold_s) for pace in paces])
+            at_best = self._runner(worker, leases, least_slowness(worker))
             if not best.outruns(at_best, times := _SLOWER_AT_RISK if is_at_risk else _SLOWER):
                 continue
             quicker = [rival for rival in rivals if rival.outruns(at_best, times)]
@@ -196,7 +206,7 @@ class _Race:
                 tail_s = self._runner(worker, leases).end_s(left_s) - left_s
                 limit_s = min(max(_SOONER * tail_s, in_time_s * is_at_risk), tail_s - _SOONER_S)
                 rows = waiting_rows + len(scan.unpublished.intersection(lease.rows))
-                on_link_s = rows * scan.settings.packed_slice_bytes / fleet.transfer_rates()[1]
+                on_link_s = rows * scan.settings.packed_slice_bytes / self._rates[1]
                 if on_link_s > limit_s or rows > sum(rival.more_rows_by(left_s + limit_s, left_s) for rival in quicker):
                     break
                 waiting_rows = rows
@@ -246,5 +256,5 @@ class _Race:
         """At the rate that it was granted, or else at its share of the link."""
         windows = self._fleet.windows_of(self._scan, worker)
         granted_bytes = windows.returning if stage else windows.fetching
-        share = self._fleet.transfer_rates()[stage] / max(1, len(self._own))
+        share = self._rates[stage] / max(1, len(self._own))
         return Costs.of(self._scan.settings, worker.report, granted_bytes / WINDOW_S if granted_bytes > 1 else share)

@@ -161,7 +161,9 @@ class Leasing:
             teams[grant.task.scan_id].append((grant.worker, grant.task))
             for task in grant.evicted:
                 self._end(grant.worker, task)
-            grant.worker.leases[grant.task] = Lease(Progress(grant.task), grant.worker.report)
+            grant.worker.leases[grant.task] = Lease(
+                Progress(grant.task), grant.worker.report, {t.scan_id for t in grant.evicted}
+            )
             if grant.is_backup:
                 self._counters["backup_leases"] += 1
                 name = grant.worker.report.name

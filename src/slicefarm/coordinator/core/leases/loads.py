@@ -36,6 +36,13 @@ class Load:
         earlier = self.of_scans({other for other in self._scans.values() if other.header.order < scan.header.order})
         return self.worker.report.memory_bytes - sum(map(self.bytes_of, earlier)) >= task_bytes(scan, 1)
 
+    def bytes_held_beyond(self, scan: Scan) -> float:
+        """By the scans whose last frames come after this one's."""
+        slower = {
+            other for other in self._scans.values() if other.unsaved and other.arrival.left_s > scan.arrival.left_s
+        }
+        return sum(map(self.bytes_of, self.of_scans(slower)))
+
     def add(self, scan: Scan, ready_s: float, coming_s: float) -> None:
         if scan.reads_archive:
             self._from_archive_s += ready_s
@@ -55,12 +62,12 @@ class Load:
         return ahead_s
 
     def can_wait(self, wait_s: float, link_bytes_per_s: float) -> list[Lease]:
-        """The leases that could be begun again after so long, twice over, before their scans' last frames."""
+        """The leases that could be begun again after so long, with a wide margin, before their scans' last frames."""
 
         def has_time(lease: Lease, scan: Scan) -> bool:
             costs = Costs.of(scan.settings, self.worker.report, link_bytes_per_s)
             redo_s = costs.summing_s(len(lease.rows), scan.settings.angles)
-            return scan.arrival.left_s > 2 * (wait_s + LOOKAHEAD_S + redo_s)
+            return scan.arrival.left_s > 1.5 * wait_s + 2 * (LOOKAHEAD_S + redo_s)
 
         return [lease for lease in self._leases if has_time(lease, self._scans[lease.task.scan_id])]
 

@@ -44,6 +44,7 @@ _TASK_S = 0.5
 _LONGEST_TASK = 0.1
 """Of the deadline. Thin bands cost the stores more, but a task cannot be shared out again if the plan changes."""
 _CLEARLY_SLOWER = 2
+_NEARLY_AS_TALL = 0.75
 _UNITS_A_SHARE = 8
 _GROUP_ROWS = 8
 """The engine adds this many rows together for less than they would cost apart."""
@@ -101,6 +102,8 @@ def first_come(scans: list[Scan], fleet: Fleet, containing: Containing) -> Itera
 def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Worker, Lease]]) -> list[Worker]:
     """One whose transfers for the scan fail, or that is too slow for it, takes no more of its rows."""
     failing = {worker for worker, lease in leases if lease.progress.failing_s or lease.late}
+    if scan.unsaved:
+        failing.update(w for w in fleet.workers.values() if any(scan.id in e.lenders for e in w.leases.values()))
     able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
     quick = [worker for worker in trusted if not (worker.late or worker.report.boot in scan.pacing.shunned_s)]
@@ -142,7 +145,7 @@ class _Deal:
         scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._scan, 1)
         self._yielding = self._must_yield(later, takers, len(rows))
         self._sharers = min(len(takers), settings.slices)
-        takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
+        takers = [load for load in takers if max(self._room_bytes(load), self._planned_bytes(load)) >= least_bytes]
         if not takers:
             return
         ahead_s = {load: load.ahead_of(scan, self._left_s + LOOKAHEAD_S) for load in takers}
@@ -156,7 +159,8 @@ class _Deal:
                 affordable = int(_LONGEST_TASK * settings.deadline_s / unit_s)
                 worth_fetching = min(_GROUP_ROWS // unit, int(units + later_s / unit_s) // 2, affordable)
                 wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
-                if (room_bytes := self._room_bytes(load)) < least_bytes:
+                room_bytes = self._room_bytes(load)
+                if room_bytes < least_bytes or self._awaits_room(load, min(wanted, len(rows)), room_bytes):
                     break
                 run = rows.take(min(wanted, fitting_rows(scan, room_bytes)))
                 units -= math.ceil(len(run) / unit)
@@ -165,6 +169,17 @@ class _Deal:
                 yield Grant(load.worker, Task(scan.id, run.start, run.stop), run.start in rows.held_by_late, evicted)
             if units:
                 self._count(load, units * unit)
+
+    def _awaits_room(self, load: Load, wanted_rows: int, room_bytes: float) -> bool:
+        """Each task fetches its margins, so a low one now would cost more than a tall one once the memory is free."""
+        tall_rows = min(wanted_rows, fitting_rows(self._scan, self._planned_bytes(load)))
+        return fitting_rows(self._scan, room_bytes) < _NEARLY_AS_TALL * tall_rows and bool(self._settings.margin_rows)
+
+    def _planned_bytes(self, load: Load) -> float:
+        """Tasks with margins are planned for the memory that will be free by their last frame."""
+        if not self._settings.margin_rows:
+            return self._free_bytes(load)
+        return max(self._free_bytes(load), load.worker.report.memory_bytes - load.bytes_held_beyond(self._scan))
 
     def _free_s(self, load: Load, ahead_s: float) -> float:
         """The time that it has to spare until just after the last frame, or else right now."""
@@ -197,7 +212,7 @@ class _Deal:
         slower_s = self._slower_s(list(ahead_s), math.ceil(rows / len(ahead_s)))
         loads = sorted(ahead_s, key=lambda load: (load not in first, ahead_s[load] + slower_s[load], load.held_bytes))
         usual = sorted((load.worker.report for load in loads), key=lambda report: report.speed.gups(2048))
-        free_bytes = statistics.median_high(map(self._free_bytes, loads))
+        free_bytes = statistics.median_high(map(self._planned_bytes, loads))
         most_rows = fitting_rows(self._scan, max(free_bytes, usual[len(usual) // 2].memory_bytes / 4))
         summing = sum(len(lease.rows) for _, lease in self._leases if not lease.is_summed(self._scan))
         link = self._link * max(0.25, rows / (waiting_rows + summing))  # Those that keep up need their part.
@@ -229,7 +244,7 @@ class _Deal:
         summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
         held_s = returning_s * np.array([self._own_rows[load] for load in team])
         free_at_s = held_s + [max(ahead_s[load], not_before_s) + self._own_s[load] for load in team]
-        room = np.array([max(1, self._free_bytes(load) // task_bytes(self._scan, unit)) for load in team])
+        room = np.array([max(1, self._planned_bytes(load) // task_bytes(self._scan, unit)) for load in team])
         if self._scan.unsaved and not self._scan.is_cold:
             room = self._safe_units(team, ahead_s, units, unit, room)
 
@@ -296,6 +311,7 @@ class _Deal:
             lenders = []
         else:
             wait_s = load.worker.report.speed.whole_scan_s(self._settings) / self._sharers
+            wait_s *= len(self._scan.unpublished) / self._settings.slices
             lenders = load.of_scans(self._yielding) + load.can_wait(wait_s, self._share)
         return list({lease.task: lease for lease in load.blocked + lenders}.values())
 

@@ -1,0 +1,48 @@
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import ScanSettings
+from tests.coordinator.stage import Stage
+from tests.coordinator.test_admission import refusal
+
+
+def series(seconds, rows=500, columns=1000, fps=1000, window=300, **fields):
+    shape = {"rows": rows, "columns": columns, "center": columns / 2, "flats": 1, "fps": fps, "window": window}
+    return ScanSettings(angle_start_deg=0, angle_step_deg=180 / window, max_projections=seconds * fps, **shape | fields)
+
+
+@pytest.mark.parametrize(
+    ("resource", "cluster"),
+    [
+        ("compute", {"workers": 4}),
+        ("link", {"workers": 32, "link_mb_s": 300}),
+        ("disk", {"workers": 32, "free_gb": 700}),
+    ],
+)
+def test_a_series_that_is_refused_is_told_a_stride_that_fits(resource, cluster):
+    stage = Stage(**cluster)
+    told = refusal(stage, "g/a", series(600))
+    assert told["resource"] == resource
+    assert refusal(stage, "g/a", series(600, stride=int(told["stride"] / 1.3)))
+    assert stage.accept("g/a", series(600, stride=told["stride"]))
+
+
+def test_a_short_series_may_outrun_the_workers_for_as_long_as_its_deadline_allows():
+    assert Stage(workers=4).accept("g/a", series(10))
+
+
+def test_an_endless_series_that_fits_has_the_tail_of_one_volume():
+    assert Stage(workers=16, free_gb=1e7).farm.accepting.dry_run_requested("g/a", series(86_400)) < 2
+
+
+def test_no_stride_is_offered_if_the_ledger_cannot_record_the_frames():
+    told = refusal(Stage(workers=16), "g/a", series(300, 8, 16, fps=120_000, window=16, stride=100_000))
+    assert told["resource"] == "ledger" and "stride" not in told
+
+
+def test_series_are_accepted_until_they_fill_the_cluster_and_then_keep_later_work_out():
+    stage, each = Stage(workers=16), series(600, stride=900)  # It takes 3.3 workers.
+    with pytest.raises(Problem, match="Behind the scans already accepted"):
+        for number in range(10):
+            stage.accept(f"g/{number}", each)
+    assert len(stage.farm.catalog.active()) == 4

@@ -64,7 +64,7 @@ def watch(farm, tmp_path, monkeypatch):
 
 def test_each_file_gets_one_scan_and_one_export_and_a_bad_one_stops_no_other(watch):
     watch.write("a.h5", 1), watch.write(".hidden.h5", 2), watch.write("flats.h5", 3), watch.write("b c.nx", 4)
-    (watch.folder / "bad.h5").write_text("no scan")
+    (watch.folder / "bad.h5").write_text("no scan"), (watch.folder / "loop.h5").symlink_to("loop.h5")
     first = watch.once()
     assert first.returncode == 1 and "bad.h5 is not an HDF5 file" in first.stderr and "Traceback" not in first.stderr
     assert watch.scans() == {"a": "complete", "b c": "complete"}
@@ -72,7 +72,7 @@ def test_each_file_gets_one_scan_and_one_export_and_a_bad_one_stops_no_other(wat
         about = json.loads(file["process/export/record"][()])["scan"]
     assert about == {"sample": "rock 4", "source_file": str(watch.folder / "b c.nx")}
 
-    (watch.folder / "bad.h5").unlink(), (watch.folder / "b c.nx").touch()
+    (watch.folder / "bad.h5").unlink(), (watch.folder / "loop.h5").unlink(), (watch.folder / "b c.nx").touch()
     with h5py.File(replaced := watch.folder / "a.h5", "r+") as file:
         file["exchange/data"][11, 3, 16] += 500
     assert watch.once().returncode == 0

@@ -4,6 +4,7 @@ import fnmatch
 import glob
 import hashlib
 from dataclasses import dataclass
+from os.path import realpath  # Unlike `Path.resolve`, it takes a link that leads in a circle.
 from pathlib import Path, PurePath
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -94,6 +95,7 @@ def watch(
     from slicefarm.client import AsyncClient
     from slicefarm.detector.unattended import Unattended
     from slicefarm.detector.watching import Watcher
+    from slicefarm.sources.files.contents import reading
     from slicefarm.sources.files.growing import GrowingScan
 
     choices, exports = sending.choices(flags, recipe, metadata), _Exports(folder, export or [], bits)
@@ -106,12 +108,13 @@ def watch(
         raise invalid(f"--match is {match!r}. Give a pattern for names inside DIR, such as 'rock_*' or '*/*.nx'.")
     exports.check()
     _require_group(cluster=cluster, patience_s=patience_s, group=group)
-    shared = {Path(name.partition("::")[0]).resolve() for name in flags.values() if isinstance(name, str)}
+    shared = {realpath(name.partition("::")[0]) for name in flags.values() if isinstance(name, str)}
 
     async def attempt(path: Path, phase: "Phase") -> str | None:
+        with reading(path):
+            name = scan_name(group, _name_of(path, folder))
         growing = GrowingScan(path, choices, sending.plan(choices))
         async with AsyncClient.from_file(cluster, patience_s) as client:
-            name = scan_name(group, _name_of(path, folder))
             scan = await Unattended(client, name, growing, sending.reuse, sending.quiet_s).send(phase)
             return scan and await _finish(client, scan, exports)
 
@@ -121,7 +124,7 @@ def watch(
         match,
         lambda path, phase: run_loop(attempt(path, phase)),
         _tell,
-        lambda path: path.resolve() in shared or exports.hold(path),
+        lambda path: realpath(path) in shared or exports.hold(path),
         sending.quiet_s,
         jobs,
     )

@@ -49,6 +49,8 @@ showed, its cause, its fix and its test.
 - [teams](teams.md): The fewest workers for each scan.
 - [windows](windows.md): Granting the link before bytes move, and the stores' capacity.
 - [long-rows](long-rows.md): Deadlines of scans with few, long rows.
+- [one-judge](one-judge.md): One estimate of the finish, in place of five judges of bad work.
+- [admitting-series-and-small-scans](admitting-series-and-small-scans.md): Series, small scans, full turns, and why memory is still lent.
 - [forecasts-and-short-scans](forecasts-and-short-scans.md): Three reports about the scheduler that are no bugs.
 - [repeats](repeats.md): Repeating work only for those who have stopped.
 - [shift-runs](shift-runs.md): Every run of the shift and the crowd behind the figures of 0.6.0.

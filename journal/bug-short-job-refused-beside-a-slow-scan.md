@@ -23,3 +23,4 @@ a later scan has two: its tail was 16.8 s for a deadline of 10, with and without
 and `test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it` are expected to fail.
 
 **In 0.9.0** the second is fixed. The leases show which workers are full of the sums of detectors that end later, and the forecast passes a new scan's computing through the other workers' time alone. It does not count on borrowing from only some workers, so it may refuse a scan that would have fitted.
+The first is fixed too. The scheduler asked a lender to spare twice the borrower's whole time, even when the borrower was nearly done. It now asks for 1.5 times what is left.

@@ -295,7 +295,7 @@ class Term:
             self.farm.writes_landed(flush, landed_at)
             for scan in flush.ending:
                 self.manifests.begin_first(scan)
-            del flush  # Its writes keep scans in memory.
+            del flush, batch  # Their writes keep scans in memory.
             self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)
             if gap_s > 0:

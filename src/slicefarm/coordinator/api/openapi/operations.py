@@ -61,6 +61,7 @@ class Problem(msgspec.Struct):
     retry_after_s: int | msgspec.UnsetType = msgspec.UNSET
     waiting_may_help: bool | msgspec.UnsetType = msgspec.UNSET
     measuring: bool | msgspec.UnsetType = msgspec.UNSET
+    stride: int | msgspec.UnsetType = msgspec.UNSET
     needed: float | msgspec.UnsetType = msgspec.UNSET
     available: float | msgspec.UnsetType = msgspec.UNSET
     unit: str | msgspec.UnsetType = msgspec.UNSET

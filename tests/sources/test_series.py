@@ -64,6 +64,12 @@ def test_one_list_serves_every_time_step_and_channels_are_no_time_steps(tmp_path
         Read(stack, **choices)
 
 
+def test_one_time_step_gets_its_own_row_of_a_table_of_angles(tmp_path):
+    angles = ANGLES["on and on"]
+    path = dxchange(tmp_path / "a.h5", data=numbered(60).reshape(5, 12, 5, 7), theta=(angles.reshape(5, 12), "deg"))
+    assert_windows(volumes(path, select="axis0=3"), [range(36, 48)], angles)
+
+
 def test_lost_frames_shift_no_window(tmp_path):
     kept, angles = np.r_[:20, 22:60], ANGLES["on and on"]
     path = dxchange(tmp_path / "a.h5", data=numbered(60)[kept], theta=(angles[kept], "deg"))

@@ -72,7 +72,7 @@ def file_flags(
         ),
     ] = None,
     planned: Annotated[
-        int | None, option(_ANGLES, "How many projections the whole scan has.", min=2, max=MAX_ANGLES)
+        int | None, option(_ANGLES, "How many projections the whole scan has.", min=2, max=10 * MAX_ANGLES)
     ] = None,
     angle_units: Annotated[Literal["degrees", "radians"] | None, option(_ANGLES, "Whatever the file says.")] = None,
     angles_of: Annotated[

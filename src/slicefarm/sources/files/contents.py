@@ -86,6 +86,8 @@ class AngleList:
     """Why this column is no likelier than they are."""
     fills: frozenset[float] = frozenset()
     """What an angle reads as, if it was never written."""
+    axes: tuple[int, ...] = ()
+    """Their sizes, if it is a table with an angle for each frame of a four-dimensional stack."""
 
 
 @dataclass(frozen=True)

@@ -25,14 +25,20 @@ def floats(dataset: h5py.Dataset) -> np.ndarray:
 def angle_list(dataset: h5py.Dataset) -> AngleList:
     """With NaN wherever the file shows that nothing was written. HDF5 would answer with its fill value."""
     if dataset.ndim == 2 and min(dataset.shape) > 1 and _has_time_steps(dataset):
-        return AngleList(np.ravel(dataset[()]).astype(np.float64), hdf5.units(dataset), dataset.name)
+        return AngleList(
+            np.ravel(dataset[()]).astype(np.float64),
+            hdf5.units(dataset),
+            dataset.name,
+            fills=frozenset([float(dataset.fillvalue)]),
+            axes=dataset.shape,
+        )
     found, written = _read(dataset, fills := set[float]())
     angles = np.where(written, found.astype(np.float64), np.nan)
     return AngleList(angles, hdf5.units(dataset), dataset.name, fills=frozenset(fills))
 
 
 def _has_time_steps(angles: h5py.Dataset) -> bool:
-    """As their frames have. Only a series uses them all, and its steps must be even, so no fill value passes."""
+    """As its frames have."""
     frames = getattr(hdf5.get(angles.parent, "data"), "shape", None) or ()
     return bool(angles.size <= hdf5.MAX_LIST and frames[:-2] == angles.shape)
 

@@ -104,9 +104,14 @@ class Opening:
         return scan
 
     def _for_each_step(self, contents: Contents, frames: int, choices: Choices) -> AngleList | None:
-        """The given angles. A list for one time step, given or the file's own, is repeated for all."""
+        """The given angles. Those or the file's own are cut to one time step, or repeated for all, like the frames."""
         given, length = self.angles(choices), self._selection.step_length
-        if not 0 < length < frames or not (angles := given or contents.angles()) or len(angles.values) != length:
+        if not (length or choices.select) or not (angles := given or contents.angles()):
+            return given
+        if angles.axes and not length:
+            own = self._selection.images(angles.name, {f"axis{k}": size for k, size in enumerate(angles.axes)})
+            return dataclasses.replace(angles, values=angles.values[own])
+        if not 0 < len(angles.values) == length < frames:
             return given
         contents.notes.append(f"Each of the {frames // length} time steps has the same {length} angles.")
         return dataclasses.replace(angles, values=np.tile(angles.values, frames // length), fills=frozenset())

@@ -7,11 +7,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.phantoms import Phantom
 from slicefarm import Client
+from slicefarm.client.packed import slice_digest
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Rerun, Sweep
 from slicefarm.model.scan import ScanSettings, volume_name
 from slicefarm.model.segments import SEGMENT_RECORDS
+from tests.plans import STATED
 from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_retention import archived, blobs_on
@@ -229,3 +232,62 @@ def test_requests_that_do_not_fit_a_series_or_a_scan_are_refused_by_name(farm):
     farm.wait(series)
     assert farm.status(series)["volumes"] == farm.status(series)["final_volumes"] == 0
     assert farm.ask("DELETE", scan_path(scan.name)).ok
+
+
+def test_a_wide_volume_behind_a_link_sends_its_sectors_before_its_last_frame(start_farm):
+    farm = start_farm(workers=1, stores=2, capacities=msgspec.structs.replace(STATED, link_mb_s=4))
+    phantom = Phantom(rows=5, angles_deg=7 + np.arange(600) * 0.6, off_middle=-0.2, photons=3000)
+    series = random_series(600, rows=5, columns=512, window=300, max_projections=600, fps=100)
+    series.frames = phantom.frames()
+    series.settings |= {kind: len(series.frames[kind]) for kind in ("flats", "darks")}
+    begin(farm, series)
+    send(farm, series, range(300, 599))
+    eventually(lambda: farm.total("returned_bytes"))
+    send(farm, series, [599, *range(300)])
+    with Client.from_file(farm.file) as client:
+        assert (
+            client.volumes(series.name).tobytes() == np.stack([volume(series, k).reference for k in (0, 1)]).tobytes()
+        )
+
+
+def test_rival_resends_and_killed_nodes_leave_one_winner_for_each_frame_and_slice(start_farm):
+    farm = start_farm(coordinators=3, workers=3, stores=4)
+    count, seen = EDGE + 2000, {}
+    series = random_series(count, rows=20, columns=8, stride=700, first_projection=EDGE - 2106)
+    rival = replace(series, frames={"projections": series.frames["projections"][::-1]})
+    begin(farm, series)
+    faults = {6500: lambda: farm.kill("worker-0"), 7500: lambda: farm.kill("store-0"), 8150: farm.take_over}
+
+    def race(start):
+        for fault in (fault for at, fault in faults.items() if start <= at < start + 50):
+            fault()
+        if (latest := farm.ask("GET", scan_path(volume_name(series.name, "latest")))).ok:
+            seen.setdefault(number := latest.json()["volume"], farm.publications(volume(series, number)))
+        own, other = range(start, min(count, start + 50)), range(start - 7, start + 7)
+        with ThreadPoolExecutor(2) as both:
+            replies = list(both.map(lambda each: put(farm, *each), [(series, own), (rival, other)]))
+        assert {reply.status_code for reply in replies} <= {200, 201, 409}
+        assert not all(replies)
+        return [
+            (each, indexes)
+            for each, indexes, reply in zip((series, rival), (own, other), replies, strict=True)
+            if reply
+        ]
+
+    with ThreadPoolExecutor(3) as senders:
+        acknowledged = [each for some in senders.map(race, range(EDGE - 2106, count - 7, 50)) for each in some]
+    promised = {
+        index: each.frames["projections"][index].tobytes() for each, indexes in acknowledged for index in indexes
+    }
+    winners = replace(series, frames=series.frames | {"projections": series.frames["projections"].copy()})
+    for number in range(6):
+        for index in range(EDGE - 2106 + 700 * number, EDGE - 2094 + 700 * number):
+            pixels = farm.get(f"{scan_path(series.name)}/projections/{index}").content
+            assert promised.get(index, pixels) == pixels
+            winners.frames["projections"][index] = np.frombuffer(pixels, "<u2").reshape(20, 8)
+        farm.wait(one := volume(winners, number))
+        published = farm.publications(one)
+        assert seen.get(number, published) == published
+        assert sorted((each["row"], each["digest"]) for each in published) == [
+            *enumerate(map(slice_digest, one.reference))
+        ]

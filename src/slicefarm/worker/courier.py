@@ -17,7 +17,6 @@ from slicefarm.blobs.slices import Packed, pack_sectors
 from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import Part
-from slicefarm.model.scan import slot
 from slicefarm.model.sectors import SECTORS_FACTOR
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
@@ -99,7 +98,7 @@ class Courier:
         rows = {number: sending.rows[number] for number in parcel.sectors}
         parts = [_pack(job, number, parcel.sectors[number], row.base) for number, row in rows.items()]
         try:
-            answers = await self._pairs.put(job.scan.id, parts, parcel.pair)
+            answers = await self._pairs.put(job.scan.home_id, parts, parcel.pair)
         except Problem:
             answers = []
             for row in rows.values():
@@ -133,7 +132,7 @@ class Courier:
         if SECTORS_FACTOR * sum(map(len, rest)) >= sum(map(len, closed.chunks)):
             return None
         image = closed.final.image
-        return pack_sectors(slot(KIND, number), rest, len(image), row.base, image), row.pair
+        return pack_sectors(job.scan.slice_slot(number, KIND), rest, len(image), row.base, image), row.pair
 
     def _sending(self, job: Job[Pixels]) -> _Sending:
         if job not in self._jobs:
@@ -167,7 +166,7 @@ class Courier:
             return row.pair
         holders, lot = row.saved[-1].holders if row.saved else (), job.lot_of(number)
         if not (self._is_sound(pair := sending.pairs.get(lot, ())) and set(holders) <= set(pair)):
-            sending.pairs[lot] = self._pairs.choose(job.scan.id, keeping=holders)
+            sending.pairs[lot] = self._pairs.choose(job.scan.home_id, keeping=holders)
         return sending.pairs[lot]
 
     def _is_sound(self, pair: Pair) -> bool:
@@ -193,4 +192,4 @@ def _window_bytes(job: Job[Pixels]) -> float:
 
 
 def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:
-    return pack_sectors(slot(KIND, row), sectors, job.as_summed.slice_columns, base)
+    return pack_sectors(job.scan.slice_slot(row, KIND), sectors, job.as_summed.slice_columns, base)

@@ -2,6 +2,7 @@
 
 import functools
 import math
+from typing import Literal
 
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.measured import as_measured
@@ -100,8 +101,8 @@ class KnownScan:
         """Its slices are stored under this id."""
         return self.placing.home_id if self.placing else self.id
 
-    def slice_slot(self, row: int) -> str:
-        return self.placing.slice_slot(row) if self.placing else slot("slices", row)
+    def slice_slot(self, row: int, kind: Literal["slices", "layers"] = "slices") -> str:
+        return slot(kind, row + (self.placing.first_slice if self.placing else 0))
 
     @property
     def is_checked(self) -> bool:

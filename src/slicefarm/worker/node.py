@@ -265,7 +265,7 @@ class _Worker:
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
         if batch.holders:
-            if records := await self._pairs.join(batch.job.scan.id, batch.slices, batch.holders, priority):
+            if records := await self._pairs.join(batch.job.scan.home_id, batch.slices, batch.holders, priority):
                 return records
             await self._pack(batch)  # Its parts are forgotten by now, so it is packed whole.
         return await self._returner.store_slices(batch.job.scan.home_id, batch.slices, priority)

@@ -267,7 +267,7 @@ class Farm:
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
         for part in report.parts:
-            scan = self.catalog.open.get(part.scan_id)
+            scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)
             if scan and part.holders and all(store in self.fleet.stores for store in part.holders):
                 scan.parts.add(part)
         if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):

@@ -2,8 +2,9 @@
 
 import itertools
 import logging
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
@@ -12,7 +13,7 @@ from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.judge import Judge
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
-from slicefarm.coordinator.core.leases.standing import Standing
+from slicefarm.coordinator.core.leases.standing import deal
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.notes import Notes, Topic
@@ -21,6 +22,8 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.work import Failure, Progress, Task
 from slicefarm.model.messages.workers import WorkerReport
+
+_UNWATCHED_S = 0.75
 
 
 class Leasing:
@@ -36,7 +39,7 @@ class Leasing:
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
-        self._slack, self._judge, self._standing = Slack(), Judge(fleet), Standing(fleet)
+        self._slack, self._judge = Slack(), Judge(fleet)
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
@@ -134,7 +137,7 @@ class Leasing:
 
     def grant(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
-        scans += [volume for volume in self._catalog.volumes.values() if volume.has_center]
+        scans += self._volumes_to_watch()
         for scan in (scan for scan in scans if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
@@ -156,9 +159,7 @@ class Leasing:
         for scan in queue:
             if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):
                 self.wake_holders(scan)
-        teams = defaultdict[str, list[tuple[Worker, Task]]](list)
         for grant in list(grants):
-            teams[grant.task.scan_id].append((grant.worker, grant.task))
             for task in grant.evicted:
                 self._end(grant.worker, task)
             grant.worker.leases[grant.task] = Lease(
@@ -172,15 +173,25 @@ class Leasing:
         for scan in scans:
             with self._containing(scan):
                 self.grant_search(scan)
-                if isinstance(scan, Volume) and scan.id in teams:
-                    self._standing.scheduled(scan, teams[scan.id])
 
     def grant_standing(self, volume: Volume) -> None:
-        """It has just been opened."""
+        """It has no leases yet."""
+        volume.dealt_s = self._fleet.now_s
         volume.arrival.observe(self._fleet.now_s, len(volume.unsaved), volume.saved_projections)
-        for worker, task in self._standing.tasks_for(volume, self._catalog.leasable):
-            worker.leases[task] = Lease(Progress(task), worker.report)
+        for worker, task in deal(volume, self._fleet, self._catalog.leasable):
+            worker.leases[task], volume.leased_as_cold = Lease(Progress(task), worker.report), volume.is_cold
             self.wake([worker])
+
+    def _volumes_to_watch(self) -> Iterator[Volume]:
+        """Most of those that are one task are final before judging them could tell anything."""
+        held = self._fleet.leases_by_scan()
+        for volume in (volume for volume in self._catalog.volumes.values() if volume.has_center):
+            if volume.dealt_s == -math.inf and not (held[volume.id] or volume.failures.verdict):
+                with self._containing(volume):
+                    self.grant_standing(volume)
+            is_one_task = [len(lease.rows) for _, lease in held[volume.id]] == [volume.settings.slices]
+            if not is_one_task or volume.unsaved or self._fleet.now_s - volume.dealt_s > _UNWATCHED_S:
+                yield volume
 
     def _place(self, scan: Scan) -> tuple[bool, bool, float]:
         leases = self._leases(scan) if scan.gives_way_to else []

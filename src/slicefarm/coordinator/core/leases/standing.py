@@ -1,62 +1,60 @@
-"""Standing leases: the workers that the scheduler chose for one volume of a series get the same rows of later ones.
+"""A series' standing claim on the workers: each volume is dealt out as it is opened, with no round of scheduling.
 
-Such a *team* takes a volume as soon as it is opened, with no round of scheduling. A volume that no team has room for
-goes to the scheduler, whose choice becomes one more team. So a series gets as many teams as its rate needs. Losing a
-worker or backing one up is left to the scheduler, as for any scan.
+It is cut into shares of about a heartbeat's work, and each goes to the worker that would be done with it first.
+The scheduler sees to the rest, as for any scan: a long volume, a lack of memory, and a worker that is lost or late.
 """
 
-from collections.abc import Iterable, Mapping
-from weakref import WeakKeyDictionary
+import heapq
+import math
+from collections.abc import Mapping
 
-from slicefarm.coordinator.core.costs import task_bytes
+from slicefarm.coordinator.core.costs import LOOKAHEAD_S, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.engine.sectors.bundle import BUNDLE
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Task
 
-Team = dict[Worker, list[range]]
+AHEAD_S = 2 * LOOKAHEAD_S
+"""Volumes are opened for so much of all workers' time."""
+_SHARES_A_WORKER, _ROWS_A_MARGIN = 4, 8
 
-_FEW_VOLUMES, _MOST_VOLUMES = 3, 24
-"""That a team has at a time. The first holds while some worker is in none."""
+
+def volumes_per_s(scan: Scan, workers: list[Worker]) -> float:
+    return sum(1 / worker.report.speed.whole_scan_s(scan.settings) for worker in workers)
 
 
-class Standing:
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
-        self._teams: WeakKeyDictionary[Scan, dict[frozenset[Worker], Team]] = WeakKeyDictionary()
-
-    def scheduled(self, volume: Volume, tasks: Iterable[tuple[Worker, Task]]) -> None:
-        """They are a team if they have all its rows."""
-        team = Team()
-        for worker, task in tasks:
-            team.setdefault(worker, []).append(task.rows)
-        rows = sorted(row for shares in team.values() for share in shares for row in share)
-        if rows == list(range(volume.settings.slices)):
-            self._teams.setdefault(volume.series, {})[frozenset(team)] = team
-
-    def tasks_for(self, volume: Volume, scans: Mapping[str, Scan]) -> list[tuple[Worker, Task]]:
-        """Those of the least busy team, or none."""
-        sound = {worker for worker in self._fleet.workers_in_use() if not worker.late}
-        teams = {members: team for members, team in self._teams.get(volume.series, {}).items() if members <= sound}
-        self._teams[volume.series] = teams
-        if not teams or volume.publications:
+def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[Worker, Task]]:
+    """All its rows, or none."""
+    workers = [w for w in fleet.workers_in_use() if not w.late and w.report.engine == volume.header.engine]
+    settings, rate = volume.settings, volumes_per_s(volume, workers)
+    if volume.publications or rate * AHEAD_S < 1:
+        return []
+    shares = min(math.ceil(len(workers) / rate / HEARTBEAT_S), _SHARES_A_WORKER * len(workers))
+    least = max(settings.slices / shares, _ROWS_A_MARGIN * settings.margin_rows)
+    height = min(settings.slices, BUNDLE * math.ceil(least / BUNDLE) if least > BUNDLE / 2 else math.ceil(least))
+    share_bytes, offers = task_bytes(volume, height), list[tuple[float, int, float, int]]()
+    for place, worker in enumerate(workers):
+        share_s = worker.report.speed.whole_scan_s(settings) * height / settings.slices
+        busy_s, free_bytes = 0.0, worker.report.memory_bytes
+        for task, lease in worker.leases.items():
+            if task.scan_id.startswith(volume.series.id):
+                busy_s, free_bytes = busy_s + share_s, free_bytes - share_bytes
+                continue
+            free_bytes -= task_bytes(other := scans[task.scan_id], len(lease.rows))
+            if other.header.order < volume.header.order and not other.blocked:
+                angles = max(0, other.ready_angles - lease.projections)
+                busy_s += worker.report.speed.adding_s(other.settings, len(lease.rows), angles)
+        if free_bytes >= share_bytes and busy_s + share_s < 2 * AHEAD_S:
+            offers.append((busy_s + share_s, place, share_s, int(free_bytes / share_bytes)))
+    heapq.heapify(offers)
+    dealt = []
+    for start in range(0, settings.slices, height):
+        if not offers:
             return []
-        team = min(teams.values(), key=_volumes_held)
-        volume_s = next(iter(team)).report.speed.whole_scan_s(volume.settings) / len(team)
-        most = _FEW_VOLUMES if sound.difference(*teams) else _MOST_VOLUMES
-        if _volumes_held(team) >= min(most, HEARTBEAT_S / (volume_s or HEARTBEAT_S / most)):
-            return []
-        for worker, shares in team.items():
-            held = [(scans[task.scan_id], lease) for task, lease in worker.leases.items()]
-            others = [(scan, lease) for scan, lease in held if scan.header.order != volume.header.order]
-            own_bytes = task_bytes(volume, max(map(len, shares))) * (len(held) - len(others) + len(shares))
-            needed_bytes = own_bytes + sum(task_bytes(scan, len(lease.rows)) for scan, lease in others)
-            is_busy = any(scan.header.order < volume.header.order and lease.is_behind(scan) for scan, lease in others)
-            if is_busy or needed_bytes > worker.report.memory_bytes:
-                return []
-        return [(worker, Task(volume.id, rows.start, rows.stop)) for worker, shares in team.items() for rows in shares]
-
-
-def _volumes_held(team: Team) -> float:
-    return max(len(worker.leases) / len(shares) for worker, shares in team.items())
+        end_s, place, share_s, room = heapq.heappop(offers)
+        dealt.append((workers[place], Task(volume.id, start, min(start + height, settings.slices))))
+        if room > 1:
+            heapq.heappush(offers, (end_s + share_s, place, share_s, room - 1))
+    return dealt

@@ -1,5 +1,6 @@
 """One window of a series, as the ordinary scan that workers compute and readers read. It lives only in memory."""
 
+import math
 import secrets
 from collections.abc import Iterable, Mapping
 
@@ -39,6 +40,7 @@ class Volume(Scan):
         """The segment of its slices, if that has begun."""
         self.keepers: dict[Scan, int] = {}
         """While it is open: those that have its frames, and their `moves` when it last looked."""
+        self.dealt_s = -math.inf
         self._reads_archive, self._home_moves = False, 0
 
     @property
@@ -126,4 +128,4 @@ class Volume(Scan):
 
     def close(self) -> None:
         """Without its inputs, no result is published or blamed."""
-        self.keepers, self.inputs = {}, None
+        self.keepers, self.inputs, self.dealt_s = {}, None, -math.inf

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.leases.standing import AHEAD_S, volumes_per_s
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
@@ -20,7 +21,7 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.segments import Kind
 
-_OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS, _MOST_GROWING = 12, 192, 200_000, 4
+_OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS, _MOST_GROWING = 16, 256, 100_000, 4
 _MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
 _PATIENCE_S = 2.0
 """For a frame that later ones have overtaken."""
@@ -90,7 +91,8 @@ class Volumes:
         if (series.lender or owner).unsaved.first_position < settings.position("projections", 0):
             return
         limit = min(volumes.limit, 1 if settings.center is None else volumes.limit)
-        most = min(_MOST_OPEN, _OPEN_A_WORKER * max(1, len(self._fleet.workers)))
+        workers = self._fleet.workers_in_use()
+        most = min(_MOST_OPEN, _OPEN_A_WORKER * len(workers), 1 + AHEAD_S * volumes_per_s(series, workers))
         most = max(2, min(most, _MOST_OPEN_RECORDS // (settings.frames + settings.slices)))
         room = most - sum(1 / 2 if each.blocked else 1 for each in series.open.values() if not each.unsaved)
         number = series.look_from

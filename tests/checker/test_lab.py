@@ -11,10 +11,12 @@ from pathlib import Path
 
 import pytest
 
+from checker.history import Audit, Copy, History
+from checker.judge.copies import two_copies
 from checker.lab import copies
 from checker.lab.clock import Clock
 from checker.lab.disks import Folder
-from checker.lab.plan import CLAIMS, DESTRUCTIVE, IN_PARTS, KINDS, SEQUELS, TARGETS, draw_plan
+from checker.lab.plan import AT_A_FACILITY, CLAIMS, DESTRUCTIVE, IN_PARTS, KINDS, SEQUELS, TARGETS, draw_plan
 from checker.lab.system import PRIVATE, why_impossible
 from slicefarm.store.keeping.disk import Disk
 
@@ -225,3 +227,24 @@ def test_faults_amid_sectors_leave_the_rest_of_each_plan_as_it_was():
     for seed, plan in plans.items():
         assert repr(plan) == repr(draw_plan(seed, [kind for kind in KINDS if kind not in IN_PARTS]))
     assert {step.kind for plan in plans.values() for step in plan.in_parts} == set(IN_PARTS.values())
+
+
+def test_a_facility_s_runs_have_every_kind_on_three_racks_and_other_runs_have_none():
+    plan = draw_plan(0, list(AT_A_FACILITY))
+    assert {step.kind for step in plan.at_a_facility} == {*AT_A_FACILITY}
+    assert len({node.rack for node in plan.layout.nodes()}) == 3
+    assert not any(draw_plan(seed, KINDS).at_a_facility or "rack" in repr(draw_plan(seed, KINDS)) for seed in range(50))
+
+
+@pytest.mark.parametrize(
+    ("racks", "file", "is_kept"),
+    [
+        ("ab", "flats.0.d", True),
+        ("aa", "flats.0.d", False),
+        ("ab", "manifest.0.d", False),
+        ("aab", "manifest.0.d", True),
+    ],
+)
+def test_a_facility_s_audit_wants_two_racks_and_a_third_copy_of_what_has_ended(racks, file, is_kept):
+    found = [Copy(f"machine-{number}", "5c", file, "bytes", rack=rack) for number, rack in enumerate(racks)]
+    assert is_kept != any(two_copies(History([Audit(at_s=0, copies=found, ended_copies=3)])))

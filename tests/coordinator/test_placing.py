@@ -81,3 +81,13 @@ def test_a_scan_keeps_its_homes_through_a_takeover_and_gets_others_for_a_lost_ra
     stage.wait(1.5)
     assert members.racks(stage.farm.fleet.homes[scan.id]) == 2
     assert stage.stopped.isdisjoint(stage.listed(scan)[1])
+
+
+def test_admission_counts_on_the_workers_of_all_racks_but_one():
+    def forecast_s(workers, racks):
+        stage = Stage()
+        stage.workers = {f"w{n}": {"rack": f"r{n % racks}"} for n in range(workers)}
+        stage.wait(1)
+        return stage.farm.accepting.dry_run_requested("g/a", settings(512, angles=3000, fps=3000, deadline_s=1e4))
+
+    assert forecast_s(12, racks=2) < forecast_s(12, racks=3) == pytest.approx(forecast_s(9, racks=1))

@@ -5,13 +5,19 @@ import json
 import shutil
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.client.homes import IngestUrls
+from slicefarm.client.ingest import Ingest
+from slicefarm.client.retries import Retrier
 from slicefarm.local.ports import Ports
+from slicefarm.model.api import Accepted
 from slicefarm.model.config import load_config
+from slicefarm.model.errors import unavailable
 from tests.system.commands import refusal, succeeds
 from tests.system.farm import Farm, found_in
 from tests.system.scans import random_scan
@@ -122,3 +128,18 @@ def test_a_store_that_listens_elsewhere_than_it_is_dialled_says_there_that_it_is
             return farm.http.get(f"http://127.0.0.2:{farm.config.stores[-1].port}/healthz", timeout=30).ok
 
     eventually(is_fit)
+
+
+async def test_a_sender_finds_the_stores_that_have_replaced_all_of_its_own():
+    async def ask_again():
+        return Accepted(["new-a", "new-b", "spare"], preferred=2)
+
+    async def request(_method, url, *_, **__):
+        if url.startswith("old"):
+            raise unavailable("It is gone.") from ConnectionRefusedError()
+        reached.append(url)
+
+    reached, ingest = [], Ingest(Mock(request=request, exchange=request), Retrier(60))
+    await ingest.put(IngestUrls(Accepted(["old-a", "old-b"]), ask_again), "/v1/scans/g/a/flats/0", b"xy", {}, 2)
+    await ingest.close()
+    assert reached in (["new-a"], ["new-b"])

@@ -143,8 +143,14 @@ class AsyncClient:
 
         True if the scan is new. Otherwise it may hold frames.
         """
+
+        async def ask_again() -> Accepted:
+            return await self._ask(Accepted, "PUT", f"{path}?dry_run=true", data=_json(settings))
+
         answer = await self._endpoints.ask("PUT", path := scan_path(scan), data=_json(settings))
-        self._open_scans[scan] = _OpenScan(settings, IngestUrls(_decoded(answer.body, Accepted, f"PUT {path}")))
+        self._open_scans[scan] = _OpenScan(
+            settings, IngestUrls(_decoded(answer.body, Accepted, f"PUT {path}"), ask_again)
+        )
         return answer.status == 201
 
     async def dry_run(self, scan: str, settings: ScanSettings) -> float | None:

@@ -223,7 +223,11 @@ class Ingest:
         faults = {url: (url in self._silent, self._refused_at.get(url, lately) > lately) for url in ranked}
         fewest = min(faults.values())
         sound = [url for url in ranked if faults[url] == fewest]
-        return urls.next_among(sound, size_bytes) if isinstance(urls, IngestUrls) else sound[0]
+        if not isinstance(urls, IngestUrls):
+            return sound[0]
+        if urls.begin_renewal(some_are_silent=not self._silent.isdisjoint(urls)):
+            self._start(urls.renew())
+        return urls.next_among(sound, size_bytes)
 
     def _greet(self, url: str) -> None:
         """Until the store answers, so that no frame is spent on finding out whether it is back."""

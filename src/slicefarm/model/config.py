@@ -180,7 +180,7 @@ class ClusterConfig(
             for role in ("ledgers", "coordinators", "stores"):
                 told = [msgspec.structs.replace(node, tls=self.tls) for node in getattr(self, role)]
                 msgspec.structs.force_setattr(self, role, told)
-        nodes = self.nodes
+        nodes = [*self.ledgers, *self.coordinators, *self.stores]
         if repeated := [name for name, count in Counter(node.name for node in nodes).items() if count > 1]:
             raise ValueError(f"Every node needs a name of its own, but several have the name {repeated[0]!r}")
         if not self.coordinators:

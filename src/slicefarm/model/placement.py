@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
@@ -82,6 +82,12 @@ def partners_of(members: Membership, scan_id: str, store: str) -> list[str]:
 def failure_domains(members: Membership, usable: Iterable[str]) -> Callable[[str], str]:
     """What must differ between two new copies: their racks, or their machines while only one rack can be used."""
     return members.rack_of if members.racks(usable) > 1 else members.machine_of
+
+
+def rack_to_spare(racks: Iterable[str | None]) -> str | None:
+    """Given each node's, the one whose loss admission plans for. Two are not meant to stand in for each other."""
+    sizes = Counter(filter(None, racks))
+    return sizes.most_common(1)[0][0] if len(sizes) > 2 else None
 
 
 def room_for_pairs(members: Membership, free_bytes: Mapping[str, float], spare: bool = False) -> float | None:

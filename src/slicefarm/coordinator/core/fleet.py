@@ -4,7 +4,7 @@ import contextlib
 import math
 import statistics
 import zlib
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
@@ -21,7 +21,7 @@ from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Windows, WorkerReport
-from slicefarm.model.placement import room_for_pairs
+from slicefarm.model.placement import rack_to_spare, room_for_pairs
 from slicefarm.model.segments import outer_id
 
 LEASE_S = 2.5
@@ -316,11 +316,9 @@ class Fleet:
         return room_for_pairs(self.members, {store.node.name: store.free_bytes for store in self.tier_in_use()}, spare)
 
     def stores_in_a_rack(self) -> int:
-        """How many of those in use may fail together. Two racks are not planned to stand in for each other."""
-        return _in_a_rack(store.node.rack for store in self.tier_in_use())
-
-    def workers_in_a_rack(self) -> int:
-        return _in_a_rack(worker.report.rack for worker in self.workers_in_use())
+        """How many of those in use may fail together."""
+        racks = [store.node.rack for store in self.tier_in_use()]
+        return racks.count(rack) if (rack := rack_to_spare(racks)) else 1
 
     def store_cores(self) -> list[int]:
         """Of each store of the tier that is in use."""
@@ -393,8 +391,3 @@ class Fleet:
             draining=name in self.draining,
             leases=[LeaseStatus(scan_names[e.task.scan_id], e.task.start, e.task.stop, e.projections) for e in leases],
         )
-
-
-def _in_a_rack(racks: Iterable[str | None]) -> int:
-    sizes = Counter(filter(None, racks))
-    return max(sizes.values()) if len(sizes) > 2 else 1

@@ -28,6 +28,7 @@ from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.placement import rack_to_spare
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import as_summed
 
@@ -61,6 +62,8 @@ class Outlook:
     ) -> None:
         self._luck = luck
         self.bad_data = bad_data = luck == "bad_data"
+        if not bad_data and (rack := rack_to_spare(worker.rack for worker in workers)):  # One more is lost below.
+            workers = [it for it in workers if it.rack != rack] + [next(it for it in workers if it.rack == rack)]
         self.usable = 0.95 if bad_data else USABLE
         """Of a deadline."""
         self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"

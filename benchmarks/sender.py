@@ -80,9 +80,10 @@ def _exposures(settings: ScanSettings, flats_last: bool) -> list[Exposure]:
 class _Detector:
     """This sender's share of some scans that have the same settings. As many as fit in memory are prepared at once."""
 
-    def __init__(self, scans: list[Scan], share: Share, flats_last: bool, cores: int, memory_bytes: float) -> None:
+    def __init__(self, scans: list[Scan], share: Share, workload: Workload, cores: int, memory_bytes: float) -> None:
         settings, self._scans, self._cores = scans[0].settings, scans, cores
-        self._exposures = _exposures(settings, flats_last)[share.number :: share.count]
+        self._frees = workload.free_frames
+        self._exposures = _exposures(settings, workload.flats_last)[share.number :: share.count]
         if not self._exposures:
             raise invalid(f"{share.count} senders are too many for {settings.frames} frames.")
         share_bytes = len(self._exposures) * settings.frame_bytes
@@ -112,9 +113,8 @@ class _Detector:
             await asyncio.to_thread(frames.fill, scan.seed, self._cores)
         due_at = start_at + scan.start_s
         late_s = max(0.0, time.time() - due_at)
-        return Sent(
-            late_s, await open_and_stream(client, scan.name, scan.declared, self._exposures, frames.read, due_at)
-        )
+        read = frames.read_once if self._frees else frames.read
+        return Sent(late_s, await open_and_stream(client, scan.name, scan.declared, self._exposures, read, due_at))
 
 
 def send(
@@ -124,7 +124,7 @@ def send(
     for scan in workload.series:
         by_settings[scan.settings].append(scan)
     memory_bytes /= len(by_settings)
-    detectors = [_Detector(scans, share, workload.flats_last, cores, memory_bytes) for scans in by_settings.values()]
+    detectors = [_Detector(scans, share, workload, cores, memory_bytes) for scans in by_settings.values()]
     start_at = agree_start()
 
     async def send_series() -> list[Sent]:

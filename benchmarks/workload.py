@@ -89,6 +89,7 @@ class Workload:
     scans: int = flag(1, "how many scans to stream")
     period_s: float | None = flag(None, "from one scan's start to the next (default: 7/6 of a scan's length)", float)
     same_noise: bool = flag(False, "give every scan the first one's seed, if senders cannot prepare frames in time")
+    free_frames: bool = flag(False, "senders free each frame once it is saved, if they share the nodes' memory")
     beamlines: float = flag(0.0, "stream four unlike beamlines instead, with this share of their rows")
     scale: float = flag(1.0, "of the columns, the frames and their rate, so that bytes shrink with its square")
 
@@ -96,6 +97,8 @@ class Workload:
         scan_path(f"{self.name}-{self.scans}")
         if min(self.scans, self.passes) < 1 or self.seed < 0:
             raise invalid("--scans and --passes must be 1 or more, and --seed 0 or more.")
+        if self.free_frames and self.same_noise:
+            raise invalid("--same-noise needs the frames again, so it cannot go with --free-frames.")
         if self.period_s is not None and not self.period_s >= 0:
             raise invalid("--period-s must be 0 or more.")
         self.series  # noqa: B018 (building the settings checks them)

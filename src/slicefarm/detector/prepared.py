@@ -47,12 +47,21 @@ class PreparedFrames:
         else:
             jobs[0]()
         if not self._memory:  # Populated now, so that sending meets no page faults.
-            self._memory = mmap.mmap(self._descriptor, self._size, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
+            self._memory = mmap.mmap(self._descriptor, self._size, mmap.MAP_SHARED | mmap.MAP_POPULATE)
 
     def read(self, kind: FrameKind, index: int) -> Pixels:
         shape = self._settings.rows, self._settings.columns
         pixel_type = np.dtype(self._settings.dtype).newbyteorder("<")
         return np.frombuffer(self._memory, pixel_type, math.prod(shape), self._offsets[kind, index]).reshape(shape)
+
+    def read_once(self, kind: FrameKind, index: int) -> Pixels:
+        """The frame's whole pages are freed once these pixels are dropped."""
+        pixels, offset = self.read(kind, index), self._offsets[kind, index]
+        start = offset + -offset % mmap.PAGESIZE
+        size = max(0, offset + pixels.nbytes - start) // mmap.PAGESIZE * mmap.PAGESIZE
+        if size and isinstance(self._memory, mmap.mmap):
+            weakref.finalize(pixels.base, self._memory.madvise, mmap.MADV_REMOVE, start, size)
+        return pixels
 
 
 def _write(path: Path, settings: ScanSettings, seed: int, offsets: _Offsets) -> None:

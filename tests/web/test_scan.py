@@ -118,6 +118,7 @@ def test_each_line_of_a_cut_shows_the_row_that_a_click_on_it_leads_to(farm, visi
     """In floating point, 1 / 49 * 49 is less than 1. Of 300 rows, 256 have a line."""
     farm.run(scan := random_scan(rows=rows, columns=32, angles=8))
     page, lines = visitor.open(farm, scan.name), min(rows, 256)
+    page.get_by_label("Every pixel").uncheck()
     expect(visitor.part("cutsDetail")).to_have_text(f"from {lines} of {rows} rows", timeout=150_000)  # A request each.
     visitor.set_grey_range(-0.05, 0.05)
     cut = page.get_by_label("The cut along x")
@@ -130,9 +131,10 @@ def test_each_line_of_a_cut_shows_the_row_that_a_click_on_it_leads_to(farm, visi
         expect(page.get_by_role("heading", name=f"Row {middles[line]}, final")).to_be_visible()
 
 
-def test_the_cuts_are_those_of_the_volume_and_move_without_requests(farm, visitor):
+def test_the_reduced_cuts_are_those_of_the_volume_and_move_without_requests(farm, visitor):
     farm.run(scan := random_scan(rows=21, columns=301))
     page = visitor.open(farm, scan.name)
+    page.get_by_label("Every pixel").uncheck()
     expect(page.get_by_text("from 21 of 21 rows")).to_be_visible()
     visitor.urls.clear()
     visitor.set_grey_range(-0.05, 0.05)

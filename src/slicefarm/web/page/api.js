@@ -76,9 +76,9 @@ export class Api extends EventTarget {
     }
   }
 
-  /** A slice or a preview. A failure may be the store's, so it says nothing about the coordinator. */
-  picture(path, signal) {
-    return this.#fetch(this.#endpoints[0] + path, {}, signal, PICTURE_ANSWER_MS, async (reply) => ({
+  /** A slice, a preview or a cut. A failure may be the store's, so it says nothing about the coordinator. */
+  picture(path, signal, answerMs = PICTURE_ANSWER_MS) {
+    return this.#fetch(this.#endpoints[0] + path, {}, signal, answerMs, async (reply) => ({
       ...parseNpy(await reply.arrayBuffer()),
       projections: Number(reply.headers.get("Slicefarm-Projections")),
       side: Number(reply.headers.get("Slicefarm-Columns")),

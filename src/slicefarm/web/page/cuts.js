@@ -1,5 +1,5 @@
-// The two vertical cuts. The page gathers a small copy of the volume, from the scan's overview and then from reduced
-// slices of a sample of rows, coarse first. So moving a cut costs the cluster nothing.
+// The two vertical cuts. Those of a complete volume come from the stores, with every pixel. Otherwise the page gathers a
+// small copy of the volume, from the scan's overview and then from reduced slices of a sample of rows, coarse first.
 
 import { fromTemplate, setMessage, setText } from "./dom.js";
 import { Loop } from "./loop.js";
@@ -19,6 +19,7 @@ const [TALLEST, WIDEST] = [0.5, 4]; // Beyond these shapes a cut is stretched, o
 const LEAST_REST_MS = 10;
 const RUNNING_REST_MS = 250;
 const REDRAW_MS = 150;
+const ENLARGED_PX = 900; // A narrower cut is enlarged by a whole factor.
 
 /** The row that each line of a cut stands for: the middle one of those that it covers. */
 function rowsOfLines(rows) {
@@ -51,6 +52,8 @@ export class Cuts {
   #triesInTheTail = OVERVIEW_TRIES;
   #nextAt = 0;
   #redraw = null;
+  #copyOf;
+  #exactFails = false;
 
   constructor(ui, watch, contrast, slice, signal) {
     this.#ui = ui;
@@ -62,6 +65,9 @@ export class Cuts {
     ui.cuts.style.setProperty("--aspect", clamp(watch.side / watch.status.rows, TALLEST, WIDEST));
     this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
+    this.#copyOf = watch.volume;
+    ui.exact.checked = watch.status.archive !== "done"; // Or a glance would read the whole volume from the archive.
+    ui.exact.addEventListener("change", () => this.scanChanged());
     this.#moveTo({ x: watch.side / 2, y: watch.side / 2 });
     slice.viewport.addEventListener("pick", ({ detail }) => this.#moveTo(detail));
     slice.addEventListener("row", () => this.#markRow());
@@ -70,6 +76,8 @@ export class Cuts {
   }
 
   scanChanged() {
+    if (this.#copyOf !== this.#watch.volume) this.#volume.clear();
+    this.#copyOf = this.#watch.volume;
     this.#draw();
     this.#loop.nudge();
   }
@@ -85,9 +93,16 @@ export class Cuts {
     // A click's own place is rounded down to whole pixels, which can be a line too high. A pointer's is not.
     ui.canvas.addEventListener("pointerup", ({ button, clientY }) => {
       if (button) return;
-      const [{ top, height }, lines] = [ui.canvas.getBoundingClientRect(), this.#lineRows.length];
+      const [{ top, height }, lines] = [ui.canvas.getBoundingClientRect(), this.#showsExact ? ui.canvas.height : this.#lineRows.length];
       const line = clamp(Math.floor(((clientY - top) * lines) / height), 0, lines - 1);
-      this.#slice.turnTo(this.#shown[line]?.row ?? this.#lineRows[line]);
+      this.#slice.turnTo(this.#showsExact ? line : (this.#shown[line]?.row ?? this.#lineRows[line]));
+    });
+    ui.enlarge.addEventListener("click", () => {
+      const [{ enlarged, enlargedTitle, enlargedCut }, { width, height }] = [this.#ui, ui.canvas];
+      Object.assign(enlargedCut, { width, height }).getContext("2d").drawImage(ui.canvas, 0, 0);
+      enlargedCut.style.width = `${width * Math.max(1, Math.floor(ENLARGED_PX / Math.max(width, height)))}px`;
+      setText(enlargedTitle, ui.place.textContent);
+      enlarged.showModal();
     });
     this.#ui.cuts.append(ui.root);
     return { ui, along, fixed };
@@ -98,7 +113,32 @@ export class Cuts {
     this.#place = { x: inside(x), y: inside(y) };
     for (const { ui, fixed } of this.#cuts) ui.slider.value = this.#place[fixed];
     this.#slice.viewport.markCuts(this.#place);
-    this.#draw();
+    this.scanChanged();
+  }
+
+  get #wantsExact() {
+    return this.#ui.exact.checked && this.#watch.status.state === "complete";
+  }
+
+  get #showsExact() {
+    return this.#wantsExact && !this.#exactFails && this.#cuts.some(({ picture }) => picture);
+  }
+
+  /** While a series is followed, the stores rest for as long as they have worked. */
+  async #fetchExact() {
+    const [watch, beganAt] = [this.#watch, performance.now()];
+    const stale = this.#cuts.filter((cut) => !this.#isCurrent(cut));
+    const outcomes = await Promise.allSettled(stale.map(async (cut) => (cut.picture = await watch.cut(cut.fixed, this.#place[cut.fixed]))));
+    const failure = outcomes.find(({ status }) => status === "rejected");
+    this.#exactFails = Boolean(failure);
+    if (stale.length) this.#draw();
+    if (failure) throw failure.reason;
+    if (watch.series && watch.chosen === null && isRunning(watch.series)) this.#nextAt = 2 * performance.now() - beganAt;
+    return stale.length ? 0 : Infinity;
+  }
+
+  #isCurrent({ picture, fixed }) {
+    return picture?.place === this.#place[fixed] && picture.volume === this.#watch.volume;
   }
 
   #markRow() {
@@ -111,6 +151,7 @@ export class Cuts {
     if (performance.now() < this.#nextAt) return this.#nextAt - performance.now();
     const lacking = this.#rows.filter((row) => watch.isFinal(row) && this.#volume.get(row)?.partial !== false);
     const batch = lacking.slice(0, isRunning(watch.status) ? 1 : ROWS_AT_ONCE);
+    if (this.#wantsExact && !(this.#exactFails && batch.length)) return this.#fetchExact();
     if (batch.length) {
       this.#rows = [...this.#rows.filter((row) => !batch.includes(row)), ...batch]; // A row that fails holds up no other.
       this.#nextAt = performance.now() + (isRunning(watch.status) ? RUNNING_REST_MS : 0);
@@ -138,6 +179,7 @@ export class Cuts {
   }
 
   #keep(picture) {
+    if (picture.volume !== this.#copyOf) return;
     if (this.#volume.get(picture.row)?.partial !== false) this.#volume.set(picture.row, picture);
     // A partial row gives way to a final one nearby, since it need not be among the rows that are gathered.
     const [all, near] = [[...this.#volume.values()], this.#watch.status.rows * NEAR_SHARE];
@@ -174,8 +216,29 @@ export class Cuts {
     return { width, height: slices.length, values };
   }
 
+  /** Until a cut at its new place has come, the old one stays, dimmed and with its own label. */
+  #drawExact() {
+    const range = this.#contrast.rangeFor(...this.#cuts.map(({ picture }) => picture).filter(Boolean));
+    for (const cut of this.#cuts.filter(({ picture }) => picture)) {
+      const { ui, along, fixed, picture } = cut;
+      const volume = this.#watch.series?.volumes > 1 ? `, volume ${picture.volume}` : "";
+      setText(ui.place, `Along ${along}, at ${fixed} = ${picture.place}${volume}`);
+      ui.stage.ariaBusy = picture.place !== this.#place[fixed];
+      ui.absent.hidden = ui.partial.hidden = true;
+      ui.rowLine.hidden = ui.enlarge.hidden = false;
+      const painting = JSON.stringify([picture.place, picture.volume, range]);
+      if (cut.painting !== painting) paint(ui.canvas, picture, range);
+      cut.painting = painting;
+    }
+    setMessage(this.#ui.cutsAssumed, "");
+    setText(this.#ui.cutsDetail, "");
+  }
+
   #draw() {
     const { status, side } = this.#watch;
+    this.#ui.exactLabel.hidden = status.state !== "complete";
+    if (this.#showsExact) return this.#drawExact();
+    for (const cut of this.#cuts) [cut.painting, cut.ui.enlarge.hidden, cut.ui.stage.ariaBusy] = [null, true, false];
     const slices = [...this.#volume.values()].sort((a, b) => b.width - a.width);
     const isPartial = status.state !== "complete" || slices.some((slice) => slice.partial);
     const reduction = slices.length ? reductionOf(slices[0], side) : 1;
@@ -186,7 +249,8 @@ export class Cuts {
       ui.absent.hidden = slices.length > 0;
       ui.rowLine.hidden = !slices.length;
       ui.partial.hidden = !(slices.length && isPartial);
-      setText(ui.absent, isRunning(status) || !isPartial ? "No data yet." : "No slice is final.");
+      setText(ui.absent, isRunning(status) ? "No data yet." : isPartial ? "No slice is final." : "On its way.");
+      if (!slices.length) ui.canvas.width = 1;
     }
     if (!slices.length) return;
     setMessage(this.#ui.cutsAssumed, slices.find(({ partial }) => partial)?.assumed.join(" ") ?? "");

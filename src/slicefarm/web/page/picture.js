@@ -3,11 +3,12 @@
 const SAMPLES = 40_000;
 const CLIPPED_SHARE = 0.003;
 
-/** Reads the only kind of `.npy` file that stores send: version 1, two axes, little-endian float32. */
+/** Reads the only kind of `.npy` file that stores send: version 1, little-endian float32. A cut has an axis of 1. */
 export function parseNpy(buffer) {
   const start = 10 + new DataView(buffer).getUint16(8, true);
   const header = new TextDecoder().decode(buffer.slice(10, start));
-  const [height, width] = header.match(/\((\d+), (\d+)\)/).slice(1).map(Number);
+  const [height, ...across] = header.match(/\(([\d, ]+)\)/)[1].split(",").map(Number);
+  const width = Math.max(...across);
   return { width, height, values: new Float32Array(buffer, start, width * height) };
 }
 

@@ -23,11 +23,12 @@ export function showProgress(ui, status) {
   setMessage(ui.archive, { asked: "archiving", done: "archived" }[status.archive] ?? "");
   const { frames: lostFrames = 0, slices: lostSlices = 0 } = status.lost ?? {};
   showCount(ui.frames, ui.framesBar, status.saved_frames - lostFrames, status.frames);
-  showCount(ui.slices, ui.slicesBar, status.final_slices - lostSlices, status.rows);
+  if (status.volumes == null) showCount(ui.slices, ui.slicesBar, status.final_slices - lostSlices, status.rows);
+  else showCount(ui.slices, ui.slicesBar, status.final_volumes, status.volumes, " volumes");
   setText(ui.left, isRunning(status) && status.time_left_s != null ? duration(status.time_left_s) : "–");
 }
 
-function showCount(label, bar, value, max) {
-  setText(label, `${count(value)} of ${count(max)}`);
+function showCount(label, bar, value, max, unit = "") {
+  setText(label, `${count(value)} of ${count(max)}${unit}`);
   Object.assign(bar, { max, value });
 }

@@ -9,14 +9,16 @@ import { showProgress } from "./progress.js";
 import { showReport } from "./report.js";
 import { Reruns } from "./reruns.js";
 import { asChosen, unusual } from "./settings.js";
+import { offerLink } from "./sharing.js";
 import { SlicePanel } from "./slice-panel.js";
+import { TimeSlider } from "./time-slider.js";
 import { Watch } from "./watch.js";
 
 const GONE = { 403: "This scan belongs to another group", 404: "No such scan", 410: "This scan was deleted" };
 
 export function showScan(context, scan) {
-  const { api, main, signal } = context;
-  const watch = new Watch(api, scan, signal);
+  const { api, main, signal, query } = context;
+  const watch = new Watch(api, scan, signal, /^\d{1,9}$/.test(query.get("volume")) ? Number(query.get("volume")) : null);
   let panels = new AbortController();
   let built = null;
   let goneCode = null;
@@ -50,6 +52,10 @@ function build(watch, context, earlier) {
   const panels = [slice, new Reruns(ui, watch, slice, context)];
   if (watch.status.is_sweep || watch.status.rows < 2) ui.cutsPanel.remove();
   else panels.push(new Cuts(ui, watch, contrast, slice, context.signal));
+  if (watch.series?.volumes > 1) panels.push(new TimeSlider(ui, watch, slice));
+  else ui.time.remove();
+  if (watch.series) setText(ui.slicesCaption, "Final");
+  offerLink(ui, watch);
 
   const { rerun_of, is_sweep } = watch.status;
   if (rerun_of) {
@@ -67,14 +73,14 @@ function build(watch, context, earlier) {
   });
 
   function redraw() {
-    const { status, recipe } = watch;
+    const [status, { recipe, volume }] = [watch.series ?? watch.status, watch];
     showProgress(ui, status);
     ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
     const warnings = status.warnings.filter((warning) => !watch.report.findings.some(({ detail }) => detail === warning));
     const notes = [!ui.cancel.hidden && failure, stateNote(status), ...warnings].filter(Boolean);
     showNotes(ui.notes, notes.map((note) => [note, "warn"]));
     showReport(ui, watch.report);
-    showFacts(ui.facts, facts(status, recipe));
+    showFacts(ui.facts, facts(status, recipe, volume));
     for (const panel of panels) panel.scanChanged();
   }
   return { redraw, slice, contrast };
@@ -93,16 +99,16 @@ function stateNote(status) {
   }[status.state];
 }
 
-function facts(status, { settings, search, origin, software }) {
+function facts(status, { settings, search, origin, software }, volume) {
   const angles = settings.angles_deg;
-  const [least, most] = [Math.min(...angles), Math.max(...angles)].map((angle) => significant(angle, 4));
+  const [least, most] = [Math.min(...angles), Math.max(...angles)].map((angle) => significant(angle, volume === null ? 4 : 8));
   const { row_range: range, sweep } = origin?.asked ?? {};
   const firstRow = range && range[0] - (range[0] % settings.bin);
   const spread = search?.spread ? ` ± ${significant(search.spread, 2)}` : "";
   const found = search && (search.doubt ? ", a guess" : `, found${spread}`);
   return [
     ["Centre", (!sweep || sweep.setting) && (status.center == null ? "still to be found" : `${column(status.center)}${found ?? ""}`)],
-    ["Projections", `${count(angles.length)}, ${least}° to ${most}°`],
+    [volume === null ? "Projections" : `Volume ${volume}`, `${count(angles.length)}${volume === null ? "" : " projections"}, ${least}° to ${most}°`],
     ["Flats, darks", `${settings.flats}, ${settings.darks}`],
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
     ["Detector rows", range && !sweep && `${firstRow} to ${firstRow + status.rows * settings.bin - 1}`],

@@ -74,13 +74,18 @@ export class SlicePanel extends EventTarget {
     this.#setRow(row);
     this.#isScrubbing = performance.now() - this.#turnedAt < SETTLE_MS;
     this.#turnedAt = performance.now();
+    this.keepAddress();
+    this.#loop.nudge();
+    this.dispatchEvent(new Event("row"));
+  }
+
+  keepAddress() {
     clearTimeout(this.#addressTimer); // Browsers limit how often the address may change.
-    const [before, address] = [location.hash, `${scanLink(this.#watch.scan)}?row=${this.row}`];
+    const { scan, chosen } = this.#watch;
+    const [before, address] = [location.hash, `${scanLink(scan)}?row=${this.row}${chosen === null ? "" : `&volume=${chosen}`}`];
     this.#addressTimer = setTimeout(() => {
       if (location.hash === before) history.replaceState(null, "", address); // A view hears late that it was left.
     }, SETTLE_MS);
-    this.#loop.nudge();
-    this.dispatchEvent(new Event("row"));
   }
 
   scanChanged() {
@@ -100,6 +105,10 @@ export class SlicePanel extends EventTarget {
     this.#ui.rowSlider.ariaValueText = this.#title(this.row);
     this.#ui.rowNumber.value = this.#sweep?.values[this.row] ?? this.row;
     this.#ui.stage.ariaBusy = this.#shown?.row !== this.row;
+  }
+
+  #isShown(row) {
+    return this.#shown?.row === row && this.#shown.volume === this.#watch.volume;
   }
 
   #title(row) {
@@ -128,7 +137,7 @@ export class SlicePanel extends EventTarget {
     const hurried = this.#isScrubbing && !this.#sweep && performance.now() - this.#turnedAt < SETTLE_MS;
     const size = Math.min(this.#size(Math.floor), hurried ? COARSE_SIZE : Infinity);
     const shown = this.#shown;
-    if (shown?.row !== row || shown.partial || shown.size < size) this.#show(await this.#watch.final(row, size));
+    if (!this.#isShown(row) || shown.partial || shown.size < size) this.#show(await this.#watch.final(row, size));
     return hurried ? SETTLE_MS : Infinity;
   }
 
@@ -174,7 +183,7 @@ export class SlicePanel extends EventTarget {
 
   /** An earlier picture of the same row stays, with its marks. That of another row must go. */
   #showNothingNew(row, reason) {
-    if (this.#shown?.row === row) return;
+    if (this.#isShown(row)) return;
     this.#show(null, row);
     setMessage(this.#ui.absent, reason);
   }
@@ -191,7 +200,9 @@ export class SlicePanel extends EventTarget {
     ui.partial.hidden = !picture?.partial;
     setMessage(ui.assumed, picture?.assumed.join(" ") ?? "");
     ui.incompleteMark.hidden = !(picture && status.incomplete);
-    setText(ui.sliceTitle, this.#title(row) + (picture ? (picture.partial ? ", partial" : ", final") : ""));
+    const { volume } = picture ?? this.#watch;
+    const title = this.#title(row) + (this.#watch.series?.volumes > 1 ? ` of volume ${volume}` : "");
+    setText(ui.sliceTitle, title + (picture ? (picture.partial ? ", partial" : ", final") : ""));
     if (!picture) return setText(ui.resolution, "");
     const reduction = reductionOf(picture, this.#watch.side);
     setText(ui.resolution, reduction > 1 ? `reduced ${reduction}×` : "full resolution");

@@ -18,35 +18,47 @@ const ENDING_S = 2;
 const BEHIND_S = 3;
 const BEHIND_FRAMES = 128;
 const CACHE_BYTES = 200e6;
+const CUT_ANSWER_MS = 120_000; // The first needs every slice decoded.
 const REPORT_MS = 1000;
 const PIXELS = { uint8: Uint8Array, uint16: Uint16Array, uint32: Uint32Array, float32: Float32Array };
 
+const emptyFeed = () => ({ rows: new Set(), seq: 0 });
+
 /** Sends "change" after each look at the scan, and "gone", with the problem, if it cannot be seen. */
 export class Watch extends EventTarget {
+  /** Of a series, its own status. `status` and `recipe` are then those of `volume`. */
+  series = null;
+  volume = null;
   status = null;
   recipe = null;
   report = null;
   #api;
   #signal;
   #loop;
-  #finalRows = new Set();
-  #lastSeq = 0;
+  #feed = emptyFeed();
   #recipeFor = "";
   #reportFor = "";
   #isBehind = false;
   #finals = new Map();
   #previewSide = null;
 
-  constructor(api, scan, signal) {
+  /** `chosen` is a volume of a series, or null for the latest. */
+  constructor(api, scan, signal, chosen) {
     super();
+    this.chosen = chosen;
     this.scan = scan;
     this.#api = api;
     this.#signal = signal;
     this.#loop = new Loop(signal, 200, () => this.#look());
   }
 
+  choose(volume) {
+    this.chosen = volume;
+    this.#loop.nudge();
+  }
+
   isFinal(row) {
-    return this.status.state === "complete" || this.#finalRows.has(row);
+    return this.status.state === "complete" || this.#feed.rows.has(row);
   }
 
   /** Of a slice. While a full turn's centre is still to be found, it is that of the previews, which assume one. */
@@ -94,16 +106,17 @@ export class Watch extends EventTarget {
 
   /** Gives `keep` each partial row of a small copy of the volume. A further try waits for the late rows alone. */
   async overview(size, tries, keep) {
-    const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`);
+    const { volume } = this;
+    const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`, volume);
     if (missing_rows.length && tries > 1) return this.overview(size, tries - 1, keep);
     for (const { url, ...about } of rows.filter(({ partial }) => partial)) {
-      keep({ ...(await this.#api.linked(url, this.#signal)), ...about, assumed });
+      keep({ ...(await this.#api.linked(url, this.#signal)), ...about, assumed, volume });
     }
     return { rows: rows.length, isWhole: !missing_rows.length };
   }
 
   async final(row, size) {
-    const key = `${row} ${size}`;
+    const key = `${this.volume} ${row} ${size}`;
     const picture = this.#finals.get(key) ?? (await this.#picture("slices", row, size));
     this.#finals.delete(key);
     this.#finals.set(key, picture);
@@ -122,9 +135,20 @@ export class Watch extends EventTarget {
     const missing = new Set((origin ?? this.status).missing_frames.projections);
     let index = settings.angles_deg.length + (origin ? missing.size : 0) - 1;
     while (missing.has(index)) index--;
-    if (index < 0) return null;
+    if (index < 0 || this.volume) return null;
     const pixels = new PIXELS[settings.dtype](await this.#api.pixels(`${scanPath(this.source)}/projections/${index}`, this.#signal));
     return { index, width: settings.columns, height: pixels.length / settings.columns, values: pixels };
+  }
+
+  /** Of a complete volume, every pixel at this `place` along the `fixed` axis. */
+  async cut(fixed, place) {
+    const { volume } = this;
+    const path = `${this.#path(volume)}/region?${fixed}=${place}:${place + 1}`;
+    return { ...(await this.#api.picture(path, this.#signal, CUT_ANSWER_MS)), place, volume };
+  }
+
+  link(expires_s) {
+    return this.#api.change("POST", `${scanPath(this.scan)}/links`, this.#signal, { expires_s });
   }
 
   async cancel() {
@@ -134,26 +158,37 @@ export class Watch extends EventTarget {
 
   async #picture(kind, row, size) {
     const query = size < this.side ? `?size=${size}` : "";
-    const picture = await this.#api.picture(`${scanPath(this.scan)}/${kind}/${row}${query}`, this.#signal);
-    return { ...picture, row, size };
+    const { volume } = this;
+    const picture = await this.#api.picture(`${this.#path(volume)}/${kind}/${row}${query}`, this.#signal);
+    return { ...picture, row, size, volume };
   }
 
-  #ask(path) {
-    return this.#api.ask(scanPath(this.scan) + path, this.#signal);
+  #path(volume) {
+    return scanPath(this.scan) + (volume === null ? "" : `/volumes/${volume}`);
+  }
+
+  #ask(path, volume = null) {
+    return this.#api.ask(this.#path(volume) + path, this.#signal);
   }
 
   async #look() {
     let status = null;
     try {
       status = await this.#ask("");
-      const recipeFor = `${status.state} ${status.center}`; // A recipe is long, and changes only with these.
-      if (recipeFor !== this.#recipeFor) this.recipe = await this.#ask("/recipe");
+      const series = status.volumes == null ? null : status;
+      const volume = series && Math.max(0, Math.min(this.chosen ?? series.latest_volume ?? 0, series.volumes - 1));
+      const stage = `${status.state} ${status.center}`;
+      const reportFor = isRunning(status) ? Math.floor(performance.now() / REPORT_MS) : stage;
+      if (series) status = await this.#ask("", volume);
+      const recipeFor = `${stage} ${volume}`; // A recipe is long, and changes only with these.
+      if (recipeFor !== this.#recipeFor) this.recipe = await this.#ask("/recipe", volume);
       this.#recipeFor = recipeFor;
-      const reportFor = isRunning(status) ? Math.floor(performance.now() / REPORT_MS) : recipeFor;
       if (reportFor !== this.#reportFor) this.report = await this.#ask("/report");
       this.#reportFor = reportFor;
-      if (status.state !== "complete" && status.final_slices > this.#finalRows.size) await this.#followPublications();
-      this.status = status;
+      const feed = volume === this.volume ? this.#feed : emptyFeed();
+      if (status.state !== "complete" && status.final_slices > feed.rows.size) await this.#follow(feed, volume);
+      this.#feed = feed;
+      Object.assign(this, { series, volume, status });
     } catch (problem) {
       if (problem.status === 503 && (status?.lost || status?.unreachable)) {
         // Its recipe is among what is missing. The status says why, and what to do.
@@ -166,13 +201,13 @@ export class Watch extends EventTarget {
       return problem.status === 404 ? UNKNOWN_REFRESH_MS : Infinity; // A link may be opened before its scan starts.
     }
     this.dispatchEvent(new Event("change"));
-    return isRunning(this.status) ? RUNNING_REFRESH_MS : RESTING_REFRESH_MS;
+    return isRunning(this.series ?? this.status) ? RUNNING_REFRESH_MS : RESTING_REFRESH_MS;
   }
 
-  async #followPublications() {
-    for (const { seq, row } of (await this.#ask(`/publications?after=${this.#lastSeq}`)).publications) {
-      this.#finalRows.add(row);
-      this.#lastSeq = seq;
+  async #follow(feed, volume) {
+    for (const { seq, row } of (await this.#ask(`/publications?after=${feed.seq}`, volume)).publications) {
+      feed.rows.add(row);
+      feed.seq = seq;
     }
   }
 }

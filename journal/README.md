@@ -116,6 +116,7 @@ showed, its cause, its fix and its test.
 - [spool-drafts](spool-drafts.md): Letting a bridge's frames outlast a kill.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
 - [marked-frames](marked-frames.md): Why neither timing nor brightness decides what a streamed frame is.
+- [viewers](viewers.md): Serving any part of a volume, whose slices decode only whole.
 - [synthetic-detector](synthetic-detector.md): How synthetic scans are made and sent.
 - [export](export.md): How exports are written and resumed.
 - [health](health.md): Judging the cluster once, and what a storm of refusals may cost.

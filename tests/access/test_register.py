@@ -71,4 +71,4 @@ async def test_an_answer_that_was_long_on_its_way_does_not_count_as_fresh(node):
     late = asyncio.create_task(node.register.in_force(HOLDER))
     await asyncio.sleep(0)
     node.ledger.answering.set()
-    assert (await early, await late) == (True, False)
+    assert await early and not await late

@@ -1,8 +1,9 @@
 """Neuroglancer itself, served from another origin on loopback, opens a link."""
 
-import subprocess
-import sys
-from subprocess import PIPE
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from importlib.metadata import distribution
 
 import pytest
 
@@ -14,19 +15,22 @@ VALUE_AT = "(at) => viewer.layerManager.managedLayers[0]?.layer?.renderLayers[0]
 
 
 @pytest.fixture
-def neuroglancer():
-    """The address of a page of it, from its own server."""
-    serve = "import neuroglancer, sys; print(viewer := neuroglancer.Viewer(), flush=True); sys.stdin.read()"
-    with subprocess.Popen([sys.executable, "-c", serve], stdin=PIPE, stdout=PIPE, text=True) as server:
-        yield server.stdout.readline().strip()
-        server.kill()
+def neuroglancer(tmp_path):
+    """Only its package's static files are used, and none of its Python. They expect a path like this one."""
+    (tmp_path / "v").mkdir()
+    (tmp_path / "v/1").symlink_to(distribution("neuroglancer").locate_file("neuroglancer/static/client"))
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}/v/1/"
+        server.shutdown()
 
 
 def test_neuroglancer_shows_a_links_voxels(browser, farm, neuroglancer):
     farm.run(scan := random_scan(rows=60, columns=100, pixel_size_um=1.5))
     layer = {"type": "image", "name": "scan", "source": link(farm, scan.name)}
-    state = {"layers": [layer], "layout": "xy", "position": [50.1, 60.1, 40.1], "crossSectionScale": 0.5}
+    state = {"layers": [layer], "layout": "xy", "position": [50.1, 60.1, 40.1]}
     with browser.new_context(viewport={"width": 400, "height": 300}) as context:
+        context.add_init_script("EventSource = class extends EventTarget {}")  # It would hear a Python program there.
         (page := context.new_page()).goto(neuroglancer)
 
         def shows_the_voxel():

@@ -4,6 +4,7 @@ A protocol decides what each frame is, and then does exactly one thing with it: 
 aside for a person to look at, or drops it.
 """
 
+import itertools
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -14,6 +15,7 @@ from slicefarm.model.scan import FRAME_KINDS, MAX_REFERENCE_FRAMES, FrameKind, S
 from slicefarm.model.selection import runs_of
 
 NEVER_CAME, NOT_HELD, DAMAGED = "never came", "could not be held", "came damaged"
+_SETTLE_EVERY = 256
 
 
 class Frame(msgspec.Struct, frozen=True, array_like=True):
@@ -37,7 +39,9 @@ class References(msgspec.Struct):
 
 
 class Geometry(msgspec.Struct, frozen=True, kw_only=True):
-    angles_deg: tuple[float, ...]
+    angles_deg: tuple[float, ...] = ()
+    turning: tuple[float, float, int] | None = None
+    """In their place for a series: the first angle, the step, and the most projections."""
     fps: float | None = None
     pixel_size_um: float | None = None
     saturation_value: float | None = None
@@ -68,6 +72,10 @@ class LiveScan(msgspec.Struct, kw_only=True):
     """It took some, and none of them is in a slot. It may borrow older ones, but does not lend those on."""
     placed: dict[FrameKind, dict[int, int | None]]
     """By index, the serial number of each frame that is to be sent, and None once it is saved or lost."""
+    settled: list[tuple[int, int]] = []
+    """In a series, runs of projections that are saved or lost, and have left `placed`. So its state stays small."""
+    may_lack_its_last: bool = False
+    """The bridge has lost track of the detector since its latest projection."""
     queue: list[tuple[FrameKind, int]] = []
     """Those that delivery has not taken up yet."""
     lost: dict[str, list[tuple[FrameKind, int]]] = {}
@@ -96,7 +104,25 @@ class LiveScan(msgspec.Struct, kw_only=True):
 
     @property
     def is_full(self) -> bool:
-        return not self.uncounted and all(len(self.placed[kind]) == count for kind, count in self.counts.items())
+        known = sum(map(len, self.placed.values())) + sum(last + 1 - first for first, last in self.settled)
+        return not self.uncounted and known == sum(self.counts.values())
+
+    @property
+    def projections_so_far(self) -> int:
+        """Up to the latest that came."""
+        return 1 + max([*self.placed["projections"], *(last for _, last in self.settled)], default=-1)
+
+    def knows(self, kind: FrameKind, index: int) -> bool:
+        runs = self.settled if kind == "projections" else ()
+        return index in self.placed[kind] or any(first <= index <= last for first, last in runs)
+
+    def settle(self) -> None:
+        placed, runs = self.placed["projections"], list[tuple[int, int]]()
+        for index in (done := [index for index, serial in placed.items() if serial is None]):
+            del placed[index]
+        for first, last in sorted([*self.settled, *map(tuple, runs_of(done))]):
+            runs.append((runs.pop()[0] if runs and runs[-1][1] + 1 == first else first, last))
+        self.settled = runs
 
     def unsaved(self) -> list[tuple[FrameKind, int, int]]:
         frames = ((kind, index, serial) for kind in FRAME_KINDS for index, serial in self.placed[kind].items())
@@ -128,8 +154,12 @@ class LiveScan(msgspec.Struct, kw_only=True):
             self.lose_all(kind)
 
     def absent(self) -> list[tuple[FrameKind, int]]:
-        """Slots of which nothing is known yet."""
-        slots = ((kind, index) for kind in FRAME_KINDS for index in range(self.counts[kind]))
+        """Slots of which nothing is known yet. In a series, only those before its latest projection count."""
+        stop = self.projections_so_far if self.geometry.turning else self.counts["projections"]
+        edges = itertools.pairwise([(-1, -1), *self.settled, (stop, stop)])
+        spans = [(kind, range(self.counts[kind])) for kind in FRAME_KINDS if kind != "projections"]
+        gaps: list[tuple[FrameKind, range]] = [("projections", range(a + 1, b)) for (_, a), (b, _) in edges]
+        slots = ((kind, index) for kind, span in (*spans, *gaps) for index in span)
         return [(kind, index) for kind, index in slots if index not in self.placed[kind]]
 
 
@@ -153,6 +183,10 @@ class Owner(msgspec.Struct, frozen=True):
     @property
     def group(self) -> str:
         return self.stem.partition("/")[0]
+
+    def takes_as_series(self, projections: int) -> bool:
+        """With `--window`, any scan that is longer than that."""
+        return projections > ((self.chosen or {}).get("window") or projections)
 
 
 class Assembly(msgspec.Struct):
@@ -185,6 +219,8 @@ class Assembly(msgspec.Struct):
     def lose_track(self) -> None:
         """Scans, flats or darks may have been taken unseen, so no later scan borrows from one that has begun by now."""
         self.unseen_after = self.taken
+        if self.open:
+            self.open.may_lack_its_last = True
 
     def begin(
         self,
@@ -202,7 +238,8 @@ class Assembly(msgspec.Struct):
         self.end()
         owner = owner or self.owner
         name = f"{owner.stem}-{label}"
-        counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": len(plan.angles_deg)}
+        projections = plan.turning[2] if plan.turning else len(plan.angles_deg)
+        counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": projections}
         placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
         scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
         self.taken += 1
@@ -238,10 +275,13 @@ class Assembly(msgspec.Struct):
     def place(self, kind: FrameKind, index: int, frame: Frame) -> None:
         """The scan ends by itself once every slot is accounted for."""
         index -= self.open.left_out.get(kind, 0) if self.open else 0
-        if (scan := self.open) is None or index in scan.placed[kind] or index >= scan.counts[kind]:
+        if (scan := self.open) is None or scan.knows(kind, index) or index >= scan.counts[kind]:
             self.set_aside(f"surplus/{kind}", [frame], f"their scan has no free slot for {kind} {index}")
             return
         scan.has_lost_flats &= kind != "flats"
+        scan.may_lack_its_last &= kind != "projections"
+        if scan.geometry.turning and index % _SETTLE_EVERY == 0:
+            scan.settle()
         if frame.shape != scan.shape:
             scan.lose(f"had another size or type than {scan.shape}", kind, index)
             self.set_aside(f"{scan.name}/misshapen", [frame], None)
@@ -267,6 +307,8 @@ class Assembly(msgspec.Struct):
         if scan := self.open:
             for kind, index in scan.absent():
                 scan.lose(NEVER_CAME, kind, index)
+            if scan.geometry.turning:  # It may end at any time.
+                scan.counts["projections"] = scan.projections_so_far
             scan.ended = True
 
     def set_aside(self, folder: str, frames: Sequence[Frame], why: str | None, is_loss: bool = True) -> None:

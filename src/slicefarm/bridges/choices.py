@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.bridges.assembly import LiveScan
+from slicefarm.bridges.assembly import Geometry, LiveScan
 from slicefarm.bridges.borrowing import Previous, lacking_frames
 from slicefarm.bridges.lenders import PREVIOUS
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
@@ -31,6 +31,8 @@ class Choices:
     flat_value: float | None = None
     deadline_s: float = 60.0
     fps: float | None = None
+    window: int | None = None
+    stride: int | None = None
 
     def __post_init__(self) -> None:
         """Whatever can be refused now is, since later there would be frames to lose."""
@@ -38,18 +40,28 @@ class Choices:
             raise invalid("Give either --center or --center-from.")
         if self.flat_value is not None and self.flats_from:
             raise invalid("Give either --flat-value or --flats-from.")
+        if self.stride and not self.window:
+            raise invalid("--stride is for a series. Give --window too.")
         for lender in self.named_lenders:
             scan_path(lender)
         ScanSettings(  # Of the size that allows the most.
             rows=MAX_SIDE,
             columns=min(max(self.recipe.get("slice_width") or MAX_SIDE, 2), MAX_SIDE),
-            angles_deg=(0,),
             flats=int(self.flat_value is None),
             flat_value=self.flat_value,
             fps=1 if self.fps is None else self.fps,
             deadline_s=self.deadline_s,
+            **self._rotation(
+                Geometry(turning=(0, 180 / self.window, self.window)) if self.window else Geometry(angles_deg=(0,))
+            ),
             **self.recipe,
         )
+
+    def _rotation(self, geometry: Geometry) -> dict[str, Any]:
+        if not geometry.turning:
+            return {"angles_deg": geometry.angles_deg}
+        turning = dict(zip(("angle_start_deg", "angle_step_deg", "max_projections"), geometry.turning, strict=True))
+        return {**turning, "window": self.window, "stride": self.stride or self.window}
 
     @property
     def named_lenders(self) -> set[str]:
@@ -97,7 +109,7 @@ class Choices:
             rows=scan.shape.rows,
             columns=scan.shape.columns,
             dtype=scan.shape.dtype,
-            angles_deg=geometry.angles_deg,
+            **self._rotation(geometry),
             darks=darks,
             flats=flats,
             flat_value=None if flats else flat_value,

@@ -51,14 +51,20 @@ class Report:
         self.count(scan)
         assert scan.settings
         lost = {cause: slots for cause, slots in scan.lost.items() if slots}
-        if not lost:
-            log.info("%s: All %d frames are saved.", scan.name, scan.settings.frames)
+        causes = [f"These {cause}: {_listed(slots)}." for cause, slots in lost.items()]
+        frames = scan.settings.frames - (left := scan.settings.angles - (taken := scan.counts["projections"]))
+        if left and scan.may_lack_its_last:
+            causes.append(f"The bridge was away at its end, so any projections from {taken} on are lost too.")
+        elif left:
+            log.info("%s: The series ended after %d of its %d projections.", scan.name, taken, scan.settings.angles)
+        if not causes:
+            log.info("%s: All %d frames are saved.", scan.name, frames)
             return
-        causes = " ".join(f"These {cause}: {_listed(slots)}." for cause, slots in lost.items())
         rerun = shlex.join(["slicefarm", "rerun", scan.name, f"{scan.name.partition('/')[2]}-incomplete"])
+        advice = f"Once it has, reconstruct it from the rest with: {rerun} --incomplete"
         text = (
-            f"{scan.name}: {sum(map(len, lost.values()))} of {scan.settings.frames} frames are lost. {causes} "
-            f"The scan will stall on the cluster. Once it has, reconstruct it from the rest with: {rerun} --incomplete"
+            f"{scan.name}: {sum(map(len, lost.values()))} of {frames} frames are lost. {' '.join(causes)} The scan "
+            f"will stall on the cluster. {'Its whole volumes turn final.' if scan.settings.is_series else advice}"
         )
         self.remark(Remark(text, is_loss=True))
 

@@ -103,6 +103,8 @@ class Uploader:
             await self._send(scan, settings)
             if scan.is_unsure:
                 await self._strike_saved_from_lost(scan, settings)
+            if (taken := scan.counts["projections"]) < settings.angles and not scan.may_lack_its_last:
+                await self._retrying(lambda: self._client.finish(scan.name, taken))
         except Problem as problem:
             is_unwanted = bool(scan.settings) and problem.code in ("cancelled", "deleted") and await self._is_over(scan)
             log.error("%s: %s%s", scan.name, problem, "" if is_unwanted else " Its frames are kept in the spool.")
@@ -181,6 +183,9 @@ class Uploader:
             if problem.code != "unknown_scan":
                 raise
             known = {slot for slots in scan.lost.values() for slot in slots}
+            while scan.settled:
+                first, last = scan.settled.pop()
+                scan.placed["projections"] |= dict.fromkeys(range(first, last + 1))
             for kind, placed in scan.placed.items():
                 for index in [index for index, serial in placed.items() if serial is None]:
                     if (kind, index) not in known:

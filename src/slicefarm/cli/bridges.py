@@ -15,7 +15,7 @@ from slicefarm.cli.connecting import Cluster
 from slicefarm.cli.flags import OF_ONE_SCAN, option, recipe_flags, takes
 from slicefarm.model.errors import invalid
 from slicefarm.model.processing import RECIPE
-from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
+from slicefarm.model.scan import FRAME_KINDS, MAX_PROJECTIONS, MAX_REFERENCE_FRAMES, FrameKind
 from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:
@@ -57,6 +57,8 @@ def _run(
     flat_value: Annotated[float | None, option(RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
     fps: Annotated[float | None, option(RECIPE, "Frames a second. Default: as the detector shows.")] = None,
     deadline_s: Annotated[float, option(RECIPE, "The tail to ask for.")] = 60,
+    window: Annotated[int | None, option(RECIPE, "Longer scans are series, with so many in a volume.", min=2)] = None,
+    stride: Annotated[int | None, option(RECIPE, "From one window to the next. Default: the window.", min=1)] = None,
     spool: Annotated[Path, option(_HOLDING, "Frames wait here.", metavar="FOLDER")] = Path("slicefarm-spool"),
     memory_mb: Annotated[int | None, option(_HOLDING, "For frames. Default: half of what is free.", min=1)] = None,
     drain_s: Annotated[float, option(_HOLDING, "After a signal, deliver for this long.", min=0, max=1e6)] = 10,
@@ -122,7 +124,7 @@ def pva(
     no_live_view: Annotated[
         bool, typer.Option("--no-live-view", help="For frames without ImageMode: the camera publishes only scans.")
     ] = False,
-    angles: Annotated[int | None, typer.Option(min=1, max=MAX_ANGLES, help="Projections in a scan.")] = None,
+    angles: Annotated[int | None, typer.Option(min=1, max=MAX_PROJECTIONS, help="Projections in a scan.")] = None,
     rotation_start: RotationStart = None,
     rotation_step: RotationStep = None,
     motor_resolution: Annotated[

@@ -45,7 +45,8 @@ class Feed:
         self._scan, self._is_whole = scan, not region
         self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
         self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
-        self._read_shape = region.bin if region else slab_rows, side, side
+        self._client, self._is_cut_at_stores = client, not stack and self._region.travels_sooner_cut(side)
+        self._read_shape = 0 if self._is_cut_at_stores else region.bin if region else slab_rows, side, side
         held_bytes = 4 * (math.prod(self._read_shape) + (slab_rows * math.prod(region.shape[1:]) if region else 0))
         self._room = asyncio.Semaphore(min(max(_HELD_BYTES // held_bytes, 2), STREAMS))
         self._idle: list[Image] = []
@@ -71,6 +72,10 @@ class Feed:
         """Has a thread do `work` on a slab, once its slices are published and have matched their digests."""
         await self.until_published(rows)
         async with self._room:
+            if self._is_cut_at_stores:
+                slab = _whole_pages((len(rows), *self._region.shape[1:]))
+                slab[:] = self._region.in_its_unit(await self._client.box(self._scan, self._region.box(rows)))
+                return await asyncio.wrap_future(self._writers.submit(work, slab))
             buffer = self._idle.pop() if self._idle else _whole_pages(self._read_shape)
             if self._is_whole:
                 await self._reader.read(dict(zip(rows, slab := buffer[: len(rows)], strict=True)))

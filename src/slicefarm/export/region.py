@@ -9,6 +9,7 @@ import numpy as np
 
 from slicefarm.blobs.strips import Image
 from slicefarm.model.errors import invalid
+from slicefarm.model.looking import MAX_BIN, Box
 from slicefarm.model.recipe import Recipe
 
 Unit = Literal["1/pixel", "1/cm"]
@@ -38,7 +39,18 @@ class Region(msgspec.Struct, frozen=True, kw_only=True):
         (_, top, left), (_, height, width), n = self.start, self.shape, self.bin
         part = slices[:, top : top + height * n, left : left + width * n].sum(axis=0, dtype=np.float64)
         sums = part.reshape(height, n, -1).sum(axis=1).reshape(height, width, n).sum(axis=2)
-        return np.asarray(sums * (self.scale / n**3), np.float32)
+        return self.in_its_unit(np.asarray(sums / n**3, np.float32))
+
+    def in_its_unit(self, means: Image) -> Image:
+        return means if self.scale == 1 else np.asarray(means * np.float64(self.scale), np.float32)
+
+    def box(self, planes: range) -> Box:
+        (_, top, left), (_, height, width) = self.start, self.shape
+        return Box((self.slices_of(planes).start, top, left), (len(planes), height, width), (self.bin, self.bin))
+
+    def travels_sooner_cut(self, side: int) -> bool:
+        """Its floats are fewer bytes than its whole slices, which are packed to about a byte a pixel."""
+        return 4 * math.prod(self.shape[1:]) < self.bin * side**2 and self.bin <= MAX_BIN
 
 
 def region_of(

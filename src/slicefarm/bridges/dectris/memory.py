@@ -1,6 +1,7 @@
 """What a Dectris bridge knows of the series so far. The spool keeps it, so that a restart can carry on."""
 
 import dataclasses
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -39,7 +40,8 @@ class Part(msgspec.Struct):
     """None for unmarked flats or darks, until their place shows which they are."""
     series_id: int
     label: str
-    ids: list[int]
+    listed: list[int] = msgspec.field(name="ids")
+    """Its image ids, or only the first if it is a `run`."""
     begun: bool = False
     first_slot: int | None = None
     """In the open scan, if the part belongs to it."""
@@ -50,6 +52,13 @@ class Part(msgspec.Struct):
     """How many series that are marked invalid have followed it. They take no place in the order."""
     levels: list[float] = []
     """Only in a spool of 0.8.0, for an unmarked series. Its kind was then a first guess."""
+
+    run: int = 0
+    """How many consecutive ids it has. A series may have millions."""
+
+    @property
+    def ids(self) -> Sequence[int]:
+        return range(self.listed[0], self.listed[0] + self.run) if self.run else self.listed
 
     def is_same(self, other: "Part") -> bool:
         return (self.label, self.ids[0]) == (other.label, other.ids[0])

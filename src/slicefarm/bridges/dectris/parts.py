@@ -62,7 +62,7 @@ def cut_by_markers(markers: Mapping[int, Marker], total: int) -> tuple[dict[Mark
     return ids, doubt
 
 
-def geometry_of(start: Start, ids: list[int], given: SeriesOptions) -> Geometry | str:
+def geometry_of(start: Start, ids: Sequence[int], given: SeriesOptions, is_series: bool) -> Geometry | str:
     """Of the projections with these image ids, or why there is none."""
     axes = start.goniometer
     names = [given.axis] if given.axis else [name for name, axis in axes.items() if axis.increment]
@@ -70,11 +70,17 @@ def geometry_of(start: Start, ids: list[int], given: SeriesOptions) -> Geometry 
         return "their series has no single moving axis. Give --axis or --rotation-step"
     axis = axes.get(names[0], Axis()) if len(names) == 1 else Axis()
     step = axis.increment if given.step_deg is None else given.step_deg
-    if given.start_deg is None:
-        angles = tuple(axis.start + image_id * step for image_id in ids)
-    else:
-        angles = tuple(given.start_deg + index * step for index in range(len(ids)))
+    origin, numbers = (axis.start, ids) if given.start_deg is None else (given.start_deg, range(len(ids)))
+    if is_series and numbers[-1] - numbers[0] >= len(ids):
+        return "other images lie among them, and a series turns in even steps. If it does, give --rotation-start"
+    angles = tuple(origin + number * step for number in (numbers[:1] if is_series else numbers))
     if not step or not all(map(math.isfinite, angles)):
         return "their series has no usable angles. Give --rotation-start and --rotation-step"
     fps, pixel_size_um = start.frame_time and 1 / start.frame_time, start.pixel_size_x and start.pixel_size_x * 1e6
-    return Geometry(angles_deg=angles, fps=fps, pixel_size_um=pixel_size_um, saturation_value=start.saturation_value)
+    return Geometry(
+        angles_deg=() if is_series else angles,
+        turning=(angles[0], step, len(ids)) if is_series else None,
+        fps=fps,
+        pixel_size_um=pixel_size_um,
+        saturation_value=start.saturation_value,
+    )

@@ -13,7 +13,7 @@ from slicefarm.bridges.dectris import leading
 from slicefarm.bridges.dectris.memory import Memory, Part, Series, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Marker, Message, Start
 from slicefarm.bridges.dectris.parts import Cut, cut_at_once, cut_by_markers, geometry_of, looks_like_references
-from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
+from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_PROJECTIONS, MAX_REFERENCE_FRAMES, FrameKind
 
 _MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
 _UNPLACED = (
@@ -51,8 +51,9 @@ class Sorter:
     def started(self, start: Start, when: str) -> None:
         series = self._open(start, start, when)
         series.owner, series.given = self._assembly.owner, self._options
-        if start.number_of_images > _MAX_IMAGES:
-            series.fault = f"their series has more than {_MAX_IMAGES} images"
+        most = MAX_PROJECTIONS if series.owner.takes_as_series(start.number_of_images) else _MAX_IMAGES
+        if start.number_of_images > most:
+            series.fault = f"their series has more than {most} images" + ". See --window" * (most == _MAX_IMAGES)
 
     def image(self, image: Image, frame: Frame, when: str) -> None:
         if (series := self.memory.series) is None or series.key != image.series:
@@ -155,7 +156,9 @@ class Sorter:
 
     def _sort_by_markers(self, series: Series, start: Start) -> None:
         markers = {image_id: marker for image_id, (marker, _) in series.unsorted.items()}
-        ids, doubt = cut_by_markers(markers, start.number_of_images)
+        ids, doubt = cut_by_markers(
+            markers, start.number_of_images if start.number_of_images <= _MAX_IMAGES else max(markers) + 1
+        )
         if doubt and self._given.start_deg is not None:
             series.fault = doubt
         invalid = [series.unsorted.pop(each)[1] for each in ids["invalid"] if each in series.unsorted]
@@ -220,7 +223,7 @@ class Sorter:
             series.fault = _UNPLACED
             return
         group = self._owner(series).group
-        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids, group=group))
+        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.listed, group=group, run=part.run))
         for earlier in leading.superseded(self.memory.waiting, self._given):
             self._give_up(earlier, "later ones took their place. If they end a scan, see --order")
 
@@ -238,7 +241,8 @@ class Sorter:
     def _begin_scan(self, series: Series, start: Start, part: Part, first: Frame, follows: bool) -> None:
         self._end_scan()
         self.memory.closed_unmarked = None
-        if isinstance(geometry := geometry_of(start, part.ids, self._given), str):
+        is_series = self._owner(series).takes_as_series(len(part.ids))
+        if isinstance(geometry := geometry_of(start, part.ids, self._given, is_series), str):
             series.fault = geometry
             return
         lead, notes = self._take_lead(series)
@@ -303,10 +307,11 @@ class Sorter:
 
 
 def _parts(series: Series, cut: Cut) -> list[Part]:
-    return [Part(kind, series.key[0], series.label, list(ids)) for kind, ids in cut]
+    runs = ((kind, ids, len(ids) * isinstance(ids, range)) for kind, ids in cut)
+    return [Part(kind, series.key[0], series.label, list(ids[:1] if run else ids), run=run) for kind, ids, run in runs]
 
 
 def _part_of(series: Series, image_id: int) -> tuple[Part, int]:
     """And the image's index in it. The parts cover the series."""
     places = ((part, bisect.bisect_left(part.ids, image_id)) for part in series.parts or ())
-    return next((part, index) for part, index in places if part.ids[index : index + 1] == [image_id])
+    return next((part, index) for part, index in places if image_id in part.ids[index : index + 1])

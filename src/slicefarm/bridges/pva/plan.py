@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from slicefarm.bridges.pixels import UnusableError
-from slicefarm.model.scan import MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
+from slicefarm.model.scan import MAX_ANGLES, MAX_PROJECTIONS, MAX_REFERENCE_FRAMES, FrameKind
 
 _Mode = Literal["Start", "End", "Both", "None"]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_REFERENCE_FRAMES)]
@@ -19,7 +19,7 @@ class _Common(msgspec.Struct, rename="pascal"):
     """The variables that every tomoscan has."""
 
     rotation_step: float
-    num_angles: Annotated[int, msgspec.Meta(ge=1, le=MAX_ANGLES)]
+    num_angles: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROJECTIONS)]
     rotation_start: float = 0.0
     num_dark_fields: _Count = 0
     num_flat_fields: _Count = 0

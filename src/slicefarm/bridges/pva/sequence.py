@@ -17,7 +17,7 @@ from slicefarm.bridges.pva.acquisition import Acquisition
 from slicefarm.bridges.pva.leftovers import Leftovers
 from slicefarm.bridges.pva.numbering import Numbering, Shot, Tick
 from slicefarm.bridges.pva.plan import Plan
-from slicefarm.model.scan import FrameKind
+from slicefarm.model.scan import MAX_ANGLES, FrameKind
 
 _ADD_COUNTER = "Add NumImagesCounter to the camera's attributes file"
 
@@ -128,6 +128,8 @@ class Sequencer:
             order = list(plan.before)
             self._set_lead_aside("their projections are not", order[order.index(kind) :])
             return Acquisition(kind, tick, plan.before[kind], self.numbering)
+        if plan.angles > MAX_ANGLES and not self._is_series(plan):
+            return f"a scan has {MAX_ANGLES} projections at most. For a series, give --window"
         acquisition = Acquisition(kind, tick, plan.angles, self.numbering)
         if not (tick.starts or tick.opens_run):
             return self._misfit(acquisition) or "the bridge did not see their scan begin, or had given it up"
@@ -237,7 +239,11 @@ class Sequencer:
     def _declare(self, projections: Acquisition, origin: int) -> _Scan:
         first, plan = projections.first, projections.first.plan
         geometry = Geometry(
-            angles_deg=plan.angles_deg, fps=projections.fps, dark_value=plan.dark_value, flat_value=plan.flat_value
+            angles_deg=() if self._is_series(plan) else plan.angles_deg,
+            turning=plan.rotation[:3] if self._is_series(plan) else None,
+            fps=projections.fps,
+            dark_value=plan.dark_value,
+            flat_value=plan.flat_value,
         )
         number = first.frame.number - (first.position - origin)
         source = f"From {self._source}, with the first projection at uniqueId {number} near time {first.stamp_s:.3f}."
@@ -250,6 +256,10 @@ class Sequencer:
         self._has_scan = True
         closing = {kind: self._assembly.expect(kind, count) for kind, count in plan.after.items()}
         return _Scan(plan, {"projections": 0, **closing}, projections.end)
+
+    def _is_series(self, plan: Plan) -> bool:
+        """Interlaced turns make one volume."""
+        return plan.turns == 1 and self._assembly.owner.takes_as_series(plan.angles)
 
     def _references(self, kind: FrameKind, plan: Plan, origin: int) -> References:
         """Without tomoscan, those after a scan that was cut short may be its closing ones. Running ids tell."""

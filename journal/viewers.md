@@ -1,0 +1,1 @@
+# Serving any part of a volume

@@ -37,8 +37,9 @@ def measure(plan: Repair) -> dict[str, float]:
         layout = LocalPlan(workers=4, stores=plan.stores, store_cores=plan.store_cores)
         file = stack.enter_context(local_cluster(folder / "farm", layout))
         client = stack.enter_context(Client.from_file(file))
-        for number in range(plan.scans):
-            _finish(_simulate(plan, file, f"g/old-{number}", fps=min(4000, 1e8 / plan.rows / plan.columns)))
+        fps = min(4000, 1e8 / plan.rows / plan.columns)
+        for detector in [_simulate(plan, file, f"g/old-{number}", fps) for number in range(plan.scans)]:
+            _finish(detector)
         _wait_until_tidy(client)
         figures = {"bare_stream_mb_s": _bare_stream_mb_s(folder / "bare")}
         if plan.beside_fps:

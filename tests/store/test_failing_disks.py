@@ -310,7 +310,7 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):
     monkeypatch.setattr("slicefarm.store.serving.peers._READ_TIMEOUT_S", 0.01)
     answered = threading.Event()
-    disk.read_whole = lambda *_, **__: answered.wait(10)
+    disk.read_small_frames = lambda *_, **__: answered.wait(10)
     request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(CopyRequest("5c", [NAME], "other"))))
     with pytest.raises(Problem, match="does not answer") as refusal:
         await PeerService(disk, None, None, None, None)._copy(request)

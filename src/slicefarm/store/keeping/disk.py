@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from slicefarm.blobs.bands import Place
-from slicefarm.blobs.format import Bytes, ReadAt, in_memory, read_index
+from slicefarm.blobs.format import Bytes, DamagedError, ReadAt, checked_size, in_memory, read_index
 from slicefarm.blobs.protocol import NO_COPY, SCAN_ID_PATTERN, UNREADABLE, Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import Problem, unavailable
@@ -213,6 +213,16 @@ class Disk(BlobSource):
         if state and names and not self._damaged and scan_id not in self._in_use:
             self._summaries[scan_id] = state, summary
         return summary
+
+    def read_small_frames(self, scan_id: str, names: list[str]) -> dict[str, Bytes]:
+        """Those of these that are such, and sound. It opens the pack once, and leaves all trouble to `read_whole`."""
+        (pack, places), frames = self.used_pack(scan_id).places(names), dict[str, Bytes]()
+        with contextlib.suppress(OSError, DamagedError), Path(pack).open("rb", buffering=0) as file:
+            for name, offset, size in places:
+                if 0 < size < DIRECT_BYTES and not name.startswith("slices."):
+                    blob = memoryview(os.pread(file.fileno(), size, offset))
+                    frames[name] = blob[: checked_size(name, blob)]
+        return frames
 
     def remains(self, scan_id: str, name: str) -> bytes:
         """A copy's bytes, unchecked, with zeros for the pages that cannot be read."""

@@ -99,8 +99,8 @@ class PeerService:
         return message_response(copied)
 
     def _read(self, scan_id: str, names: list[str]) -> BlobBatch | None:
-        blobs = {}
-        for name in names:
+        blobs = self._disk.read_small_frames(scan_id, names)
+        for name in (name for name in names if name not in blobs):
             with contextlib.suppress(NoCopyError):  # The disk has reported it.
                 blobs[name] = self._disk.read_whole(scan_id, name, prove=name.startswith("slices."))
         return BlobBatch.of(blobs) if blobs else None

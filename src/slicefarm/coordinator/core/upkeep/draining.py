@@ -1,7 +1,8 @@
 """Whether a node can be spared, and how a store gets rid of copies that nothing may drop."""
 
 from collections.abc import Collection, Container, Mapping
-from dataclasses import replace
+
+from msgspec.structs import replace
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.fleet import Fleet
@@ -46,9 +47,8 @@ def plan_hand_over(
         if len(staying) >= 2:
             done.add(blob)
         # Two copies are seldom damaged in the same place, so each gets its turn.
-        elif (sources := sorted(store for store in holders if store in draining) or sound) and (
-            copy := targets.next_copy(blob, sources[len(staying) % len(sources)], staying, listings)
-        ):
-            copies.append(replace(copy, is_damaged=not sound))
+        elif sources := sorted(store for store in holders if store in draining) or sound:
+            planned = targets.next_copies([blob], sources[len(staying) % len(sources)], staying, listings)
+            copies += [replace(copy, is_damaged=not sound) for copy in planned]
     held = {store: listings[store] for store in draining if store in listings}
     return copies, {store: it.summary for store, it in held.items() if done and it.sound | it.damaged <= done}

@@ -1,10 +1,10 @@
 """What to copy and what to drop, so that every record of a scan has its sound copies and nothing else remains."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
-from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.room import EVEN, MUCH_FULLER, Purpose
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
@@ -111,32 +111,39 @@ def plan_repairs(
     """
     plan = _Plan(listings, targets, ended, draining, awaited, running, balancing)
     slots = plan.slots_out_of_order(records)
-    held = {store: _of_slots(listing.sound | listing.damaged, slots) for store, listing in listings.items()}
-    found = defaultdict[str, list[str]](list)
-    for store, blobs in held.items():
-        for blob in listings[store].sound.intersection(blobs):
+    wanted = {blob_name(slot, record.digest): slot for slot, record in records.items() if slot in slots}
+    found, alike = defaultdict[str, list[str]](list), defaultdict[object, list[tuple[str, str]]](list)
+    for store, listing in listings.items():
+        for blob in wanted.keys() & listing.sound:
             found[blob].append(store)
-    wanted = {slot: blob_name(slot, record.digest) for slot, record in records.items() if slot in slots}
-    keepers = {slot: plan.keep(slot, records[slot], found[blob]) for slot, blob in wanted.items()}
-    # With no record yet, a copy may be one whose commit is under way. So it leaves a draining store like a saved one.
-    unrecorded = {blob for store in held if store in draining for blob in held[store] if blob_slot(blob) not in records}
-    moved = {blob for blob in sorted(unrecorded) if not ended and found[blob] and plan.has_moved(blob, found[blob])}
-    plan.repairs.copies += plan.moves
+    for blob, slot in wanted.items():
+        alike[slot.partition("/")[0], records[slot].holders, *found[blob]].append((slot, blob))
+    keepers = dict[str, list[str]]()
+    for some in alike.values():
+        (slot, blob), length = some[0], targets.run_length(some[0][0])
+        for run in (dict(some[first : first + length]) for first in range(0, len(some), length)):
+            keepers |= dict.fromkeys(run, plan.keep(run, records[slot], found[blob]))
 
-    for store, blobs in held.items():
-        for blob in sorted(blobs):
-            is_wanted = blob == wanted.get(slot := blob_slot(blob))
+    @functools.cache
+    def has_moved(blob: str) -> bool:
+        return plan.has_moved(blob, [store for store, listing in listings.items() if blob in listing.sound])
+
+    for store, listing in listings.items() if slots else ():
+        for blob in listing.sound | listing.damaged:
+            if (slot := wanted.get(blob) or blob_slot(blob)) not in slots:
+                continue
             if len(kept := keepers.get(slot, [])) >= 2:
-                needless = not is_wanted or store not in kept
-            else:
-                needless = (ended and not is_wanted) or (blob in moved and store in draining)
+                needless = blob not in wanted or store not in kept
+            elif ended:
+                needless = blob not in wanted
+            else:  # With no record yet, its commit may be under way. So it leaves a draining store like a saved one.
+                needless = store in draining and slot not in records and has_moved(blob)
             if needless:
                 plan.repairs.drops[store].append(blob)
+    for dropped in plan.repairs.drops.values():
+        dropped.sort()
+    plan.repairs.copies += plan.moves
     return plan.repairs
-
-
-def _of_slots(blobs: set[str], slots: set[str]) -> list[str]:
-    return [blob for blob in blobs if blob_slot(blob) in slots] if slots else []
 
 
 @dataclass
@@ -177,35 +184,40 @@ class _Plan:
             odd |= (listing.sound ^ expected[store]) | listing.damaged
         return set(map(blob_slot, odd))
 
-    def keep(self, slot: str, record: Record, found: list[str]) -> list[str]:
-        """Chooses among the stores that have a sound copy, and plans any further one."""
-        repairs, blob, moves = self.repairs, blob_name(slot, record.digest), len(self.moves)
+    def keep(self, run: dict[str, str], record: Record, found: list[str]) -> list[str]:
+        """Chooses among the stores that have a sound copy, and plans any further one.
+
+        `run` has blobs of one kind by their slots. They have the same holders, and were found on the same stores.
+        """
+        repairs, blobs, moves = self.repairs, list(run.values()), len(self.moves)
         if not (kept := place(self.members, self._wanted, [self._as_keeper(store, record) for store in found])):
-            self._miss(slot, record)
+            for slot in run:
+                self._miss(slot, record)
             return kept
         awaited = [store for store in record.holders if store in self._silent and store in self.awaited]
         staying = [store for store in kept if not self._must_leave(store)]
         if len(kept) == 1:
-            self._restore(blob, kept[0], staying, self._silent.intersection(self._holders(kept, awaited, record)))
+            self._restore(blobs, kept[0], staying, self._silent.intersection(self._holders(kept, awaited, record)))
         elif len(staying) < 2:  # Slices that are on their way to the tier had their room there from admission.
             purpose = Purpose.MOVE if self._tier.issuperset(kept) else Purpose.REPLACE
-            repairs.short += not self._move(self.targets.next_copy(blob, kept[0], staying, self.listings, purpose))
+            if not self._move(self.targets.next_copies(blobs, kept[0], staying, self.listings, purpose)):
+                repairs.short += len(blobs)
         elif awaited and len(kept) == len(staying) < self._wanted:
-            repairs.waiting += 1
+            repairs.waiting += len(blobs)
         elif self._tier.issuperset(staying) and self.members.racks(staying) == 1 < self._racks_listed:
-            kept = kept if self._spread(blob, staying) else staying
+            kept = kept if self._spread(blobs, staying) else staying
         elif len(staying) < self._wanted:
-            kept = kept if self._add_a_third(blob, staying) else staying
+            kept = kept if self._add_a_third(blobs, staying) else staying
         elif (
             self.balancing
             and len(found) == len(kept)
-            and slot != MANIFEST_SLOT
+            and MANIFEST_SLOT not in run
             and self.targets.spaces.keys() >= {*kept}
         ):
-            self._even_out(blob, kept)
+            self._even_out(blobs, kept)
         holders, is_settled = self._holders(kept, awaited, record), len(kept) > 1 and len(self.moves) == moves
         if not {*kept} <= {*record.holders} or (is_settled and {*holders} != {*record.holders}):
-            repairs.holders[slot] = holders
+            repairs.holders |= dict.fromkeys(run, holders)
         return kept
 
     def _holders(self, kept: list[str], awaited: list[str], record: Record) -> tuple[str, ...]:
@@ -213,16 +225,16 @@ class _Plan:
         named = min(self._wanted, len(kept) + len(awaited))
         return tuple(dict.fromkeys([*kept, *awaited, *record.holders]))[: max(2, named)]
 
-    def _add_a_third(self, blob: str, staying: list[str]) -> bool:
-        source = sorted(staying)[len(self.moves) // MOST_BLOBS % 2]
-        is_planned = self._move(self.targets.next_copy(blob, source, staying, self.listings, Purpose.MOVE))
+    def _add_a_third(self, blobs: list[str], staying: list[str]) -> bool:
+        source = sorted(staying)[len(self.moves) // len(blobs) % 2]
+        is_planned = self._move(self.targets.next_copies(blobs, source, staying, self.listings, Purpose.MOVE))
         self.repairs.only_twice |= not is_planned
         return is_planned
 
     def has_moved(self, blob: str, found: list[str]) -> bool:
         staying = place(self.members, 2, [Offer(store) for store in found if store not in self.draining])
-        if len(staying) < 2:
-            self._move(self.targets.next_copy(blob, (staying or found)[0], staying, self.listings))
+        if found and len(staying) < 2:
+            self._move(self.targets.next_copies([blob], (staying or found)[0], staying, self.listings))
         return len(staying) == 2
 
     def _must_leave(self, store: str) -> bool:
@@ -243,30 +255,30 @@ class _Plan:
         else:
             self.repairs.lost.append(slot)
 
-    def _restore(self, blob: str, source: str, staying: list[str], silent_holders: set[str]) -> None:
+    def _restore(self, blobs: list[str], source: str, staying: list[str], silent_holders: set[str]) -> None:
         if staying and not silent_holders.isdisjoint(self.awaited):
-            self.repairs.waiting += 1
+            self.repairs.waiting += len(blobs)
             return
         self.repairs.at_risk = True
         stands_in = staying and not self.running and silent_holders.difference(self.draining)
         purpose = Purpose.STAND_IN if stands_in else Purpose.REPLACE
-        if copy := self.targets.next_copy(blob, source, staying, self.listings, purpose):
-            self.repairs.copies.append(copy)
+        if copies := self.targets.next_copies(blobs, source, staying, self.listings, purpose):
+            self.repairs.copies += copies
         else:
-            self.repairs.short += 1
+            self.repairs.short += len(blobs)
             self.repairs.lacks_room |= self._machines_in_use > 1
 
-    def _spread(self, blob: str, kept: list[str]) -> bool:
+    def _spread(self, blobs: list[str], kept: list[str]) -> bool:
         def is_in_another_rack(store: str) -> bool:
             return self.members.racks([store, *kept]) == 2
 
-        if self._move(self.targets.next_copy(blob, kept[0], kept, self.listings, Purpose.MOVE, is_in_another_rack)):
+        if self._move(self.targets.next_copies(blobs, kept[0], kept, self.listings, Purpose.MOVE, is_in_another_rack)):
             self.repairs.at_risk = True
             return True
         self.repairs.in_one_rack = True
         return False
 
-    def _even_out(self, blob: str, kept: list[str]) -> None:
+    def _even_out(self, blobs: list[str], kept: list[str]) -> None:
         """The fullest keeper is relieved if it can be, and otherwise the next. The copies stay in two racks."""
         fill_of, racks = self.targets.fill_of, self.members.racks
 
@@ -275,13 +287,12 @@ class _Plan:
                 return fill_of(store) < fill_of(leaving) - EVEN and racks([store, *staying]) >= min(2, racks(kept))
 
             staying = [store for store in kept if store != leaving]
-            if copy := self.targets.next_copy(blob, leaving, staying, self.listings, Purpose.MOVE, will_do):
-                self.targets.will_leave(leaving, copy.size_bytes)
-            return self._move(copy)
+            if copies := self.targets.next_copies(blobs, leaving, staying, self.listings, Purpose.MOVE, will_do):
+                self.targets.will_leave(leaving, len(copies) * copies[0].size_bytes)
+            return self._move(copies)
 
         any(map(relieve, sorted(kept, key=fill_of, reverse=True)))
 
-    def _move(self, copy: Copy | None) -> bool:
-        if copy:
-            self.moves.append(copy)
-        return bool(copy)
+    def _move(self, copies: list[Copy]) -> bool:
+        self.moves += copies
+        return bool(copies)

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
+import msgspec
+
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.room import Purpose, Space
 from slicefarm.model.membership import Membership
@@ -12,10 +14,10 @@ from slicefarm.model.records import blob_slot
 
 _RUN_BYTES, _RUN_SHARE = 256e6, 0.01
 """Blobs that lie together get one target, up to so many bytes and such a share of its room."""
+_PLANNED_TOGETHER_BYTES = 8e6
 
 
-@dataclass(frozen=True)
-class Copy:
+class Copy(msgspec.Struct, frozen=True, gc=False):
     blob: str
     source: str
     target: str
@@ -46,29 +48,36 @@ class Targets:
     def will_leave(self, store: str, size_bytes: float) -> None:
         self._planned_bytes[store] -= size_bytes
 
-    def next_copy(
+    def run_length(self, slot: str) -> int:
+        """How many blobs of this kind may be planned as one."""
+        room_bytes = min((room for it in self.spaces.values() if (room := it.room_bytes[Purpose.MOVE]) > 0), default=0)
+        return max(1, int(min(_PLANNED_TOGETHER_BYTES, _RUN_SHARE * room_bytes) / max(1, self.size_of(slot))))
+
+    def next_copies(
         self,
-        blob: str,
+        blobs: list[str],
         source: str,
         staying: list[str],
         listings: Mapping[str, Listing],
         purpose: Purpose = Purpose.REPLACE,
         will_do: Callable[[str], bool] = lambda _: True,
-    ) -> Copy | None:
+    ) -> list[Copy]:
+        """All to one store, or none."""
+
         def offers(stores: Iterable[str]) -> Iterator[Offer]:
             for store in filter(will_do, filter(listings.__contains__, stores)):
                 room_bytes = self.spaces[store].room_bytes[purpose] - self._planned_bytes[store]
                 load = self._planned[store] + len(listings[store].sound)
                 yield Offer(store, (self.shunned.get(store, 0),), room_bytes=room_bytes, load=load)
 
-        size_bytes, key = self.size_of(blob_slot(blob)), frozenset(staying)
+        size_bytes, key = len(blobs) * (each_bytes := self.size_of(blob_slot(blobs[0]))), frozenset(staying)
         run, left_bytes = self._runs.get(key, ([], 0))
         if left_bytes <= 0 or not place(self.members, 1, offers(run), size_bytes, beside=staying):
             run = place(self.members, 1, offers(self.spaces), size_bytes, beside=staying)
             left_bytes = min([_RUN_BYTES, *(_RUN_SHARE * offer.room_bytes for offer in offers(run))])
         self._runs[key] = run, left_bytes - size_bytes
         for target in run:
-            self._planned[target] += 1
+            self._planned[target] += len(blobs)
             self._planned_bytes[target] += size_bytes
-            return Copy(blob, source, target, size_bytes, purpose)
-        return None
+            return [Copy(blob, source, target, each_bytes, purpose) for blob in blobs]
+        return []

@@ -22,9 +22,9 @@ from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
-from slicefarm.client.tasks import together
 from slicefarm.model.scan import MAX_DEADLINE_S, FrameKind
 from slicefarm.net.loops import Bell
+from slicefarm.net.tasks import together
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)

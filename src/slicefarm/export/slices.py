@@ -12,7 +12,6 @@ from typing import Any, TypeVar, get_args
 
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
-from slicefarm.client.tasks import all_of, together
 from slicefarm.export import grey
 from slicefarm.export.draft import Draft, Slab, drafting, sync_tree, unchanged, writing_to
 from slicefarm.export.feed import Feed, sized_recipe, volumes_of
@@ -27,6 +26,7 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.scan import volume_name
+from slicefarm.net.tasks import all_of, together
 
 T = TypeVar("T")
 

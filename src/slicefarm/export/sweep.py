@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from PIL import Image
 
 from slicefarm.client import AsyncClient
-from slicefarm.client.tasks import all_of
 from slicefarm.export.draft import contents, in_the_way, writing_to
 from slicefarm.export.feed import Feed
 from slicefarm.export.metadata import OnProgress
@@ -18,6 +17,7 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Sweep
 from slicefarm.model.scan import ScanSettings
+from slicefarm.net.tasks import all_of
 
 _FINEST_STEP = 0.01
 _SHOWN_QUANTILES = 0.001, 0.9995

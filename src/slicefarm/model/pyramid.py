@@ -10,12 +10,12 @@ from typing import Any
 
 import msgspec
 
+from slicefarm.model import ngff
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import CHUNK_SIDE, Box, Grey, Triple, dtype_of
 
 _SMALLEST_SIDE = 256
 _CHUNK_KEY = re.compile(r"(0|[1-9][0-9]{0,8})(/(0|[1-9][0-9]{0,8})){3,4}")
-_COMPRESSOR = {"id": "blosc", "cname": "lz4", "clevel": 5, "shuffle": 1, "blocksize": 0}
 
 
 def is_chunk(key: str) -> bool:
@@ -29,11 +29,10 @@ class Pyramid(msgspec.Struct, frozen=True, kw_only=True):
     declared_volumes: int = 0
     """Of a series. It may end with fewer than a viewer was told of, who must not draw the others as zeros."""
     is_sweep: bool = False
-    voxel_size: float = 1
-    first_voxel: tuple[float, float, float] = (0, 0, 0)
-    """Where its middle is."""
-    is_in_um: bool = False
-    """Otherwise, lengths are in the detector's pixels."""
+    bin: int = 1
+    first_row: int = 0
+    size_um: float | None = None
+    """These three are about the detector's pixels."""
 
     @property
     def levels(self) -> int:
@@ -80,35 +79,13 @@ class Pyramid(msgspec.Struct, frozen=True, kw_only=True):
         return [*space] if self.volumes is None else [time, *space]
 
     def _array(self, level: int, grey: Grey | None) -> dict[str, object]:
-        return {
-            "zarr_format": 2,
-            "shape": self._with_time(self.volumes, self._shape(level)),
-            "chunks": self._with_time(1, self._chunk_shape(level)),
-            "dtype": dtype_of(grey),
-            "compressor": _COMPRESSOR,
-            "fill_value": 0 if grey else "NaN",
-            "order": "C",
-            "filters": None,
-            "dimension_separator": "/",
-        }
+        shape, chunks = self._with_time(self.volumes, self._shape(level)), self._with_time(1, self._chunk_shape(level))
+        return ngff.array_document(shape, chunks, dtype_of(grey), 0 if grey else "NaN")
 
     def _multiscale(self) -> dict[str, object]:
-        def dataset(level: int) -> dict[str, object]:
-            """A coarse voxel lies at the middle of those that it stands for."""
-            deep, wide = self._bins(level)
-            scale = [self.voxel_size * factor for factor in (deep, wide, wide)]
-            shift = [first + (size - self.voxel_size) / 2 for first, size in zip(self.first_voxel, scale, strict=True)]
-            steps = {"scale": self._with_time(1.0, scale), "translation": self._with_time(0.0, shift)}
-            return {"path": str(level), "coordinateTransformations": [{"type": k, k: v} for k, v in steps.items()]}
-
-        space = [{"name": name, "type": "space"} | ({"unit": "micrometer"} if self.is_in_um else {}) for name in "zyx"]
-        return {
-            "version": "0.4",
-            "name": self.title,
-            "axes": self._with_time({"name": "t", "type": "time"}, space),
-            "datasets": [dataset(level) for level in range(self.levels)],
-            "type": "mean",
-        }
+        levels = ([self.bin * n for n in (deep, wide, wide)] for deep, wide in map(self._bins, range(self.levels)))
+        first = None if self.volumes is None else 0
+        return {"version": "0.4"} | ngff.multiscale(self.title, levels, (self.first_row, 0, 0), self.size_um, first)
 
 
 def _no_such_key() -> Problem:

@@ -77,24 +77,23 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
     series = scan if isinstance(scan, Series) else None
     settings, pyramid = series.centered.volume(0) if series else scan.settings, None
     if settings.knows_slice_columns:
-        size, middle = settings.pixel_size_um or 1.0, (settings.bin - 1) / 2
-        first_row = scan.origin.first_row // settings.bin * settings.bin if scan.origin else 0
         pyramid = Pyramid(
             title="INCOMPLETE " * (settings.lost_frames > 0) + scan.name,
             shape=(settings.slices, settings.slice_columns, settings.slice_columns),
             volumes=series.course.volumes.limit if series else None,
             declared_volumes=scan.declared.windowing.count,
             is_sweep=bool(scan.origin and scan.origin.asked.sweep),
-            voxel_size=size * settings.bin,
-            first_voxel=(size * (first_row + middle), size * middle, size * middle),
-            is_in_um=bool(settings.pixel_size_um),
+            bin=settings.bin,
+            first_row=scan.origin.first_row // settings.bin * settings.bin if scan.origin else 0,
+            size_um=settings.pixel_size_um,
         )
     members, leader = farm.fleet.members, term.fence.coordinator
     stores = [
         farm.config.url(members[name], "tier") if farm.fleet.is_up(name) else None for name in members.in_zone("tier")
     ]
-    standbys = {*farm.roll_call.coordinators} - {leader}
-    endpoint = random.choice([node.url for node in farm.config.coordinators if node.name in (standbys or {leader})])
+    urls = {node.name: node.url for node in members.coordinators}
+    standbys = [url for name, url in urls.items() if name != leader and name in farm.roll_call.coordinators]
+    endpoint = random.choice(standbys) if standbys else urls.get(leader) or next(iter(urls.values()))
     return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, endpoint))
 
 

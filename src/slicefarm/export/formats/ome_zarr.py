@@ -20,6 +20,7 @@ from slicefarm.export import grey
 from slicefarm.export.formats.volume import Band, Bands, Volume
 from slicefarm.export.metadata import Metadata
 from slicefarm.export.pieces import Piece
+from slicefarm.model import ngff
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import pretty_json
 
@@ -33,7 +34,6 @@ _MOST_SLAB_ROWS = 64
 _MOST_SLAB_BYTES = 1 << 28
 _BLOSC_SIZE = slice(12, 16)
 """Where a chunk's header gives the size of the whole chunk."""
-_COMPRESSOR = {"id": "blosc", "cname": "lz4", "clevel": 5, "shuffle": blosc.SHUFFLE, "blocksize": 0}
 
 
 class _Attributes(msgspec.Struct):
@@ -142,7 +142,7 @@ class OmeZarr(Volume):
         return self._in_time(len(self.volumes), sizes)
 
     def _array_3(self, level: int) -> dict[str, object]:
-        packing = {"cname": "lz4", "clevel": _COMPRESSOR["clevel"], "shuffle": "shuffle", "blocksize": 0}
+        packing = {"cname": "lz4", "clevel": ngff.BLOSC[1], "shuffle": "shuffle", "blocksize": 0}
         return {
             "zarr_format": 3,
             "node_type": "array",
@@ -162,44 +162,14 @@ class OmeZarr(Volume):
         }
 
     def _array_2(self, level: int) -> dict[str, object]:
-        return {
-            "zarr_format": 2,
-            "shape": self._shape(level),
-            "chunks": self._in_time(1, self._chunk_shape(level)),
-            "dtype": self.dtype.str,
-            "compressor": _COMPRESSOR,
-            "fill_value": 0,
-            "order": "C",
-            "filters": None,
-            "dimension_separator": "/",
-        }
+        return ngff.array_document(self._shape(level), self._in_time(1, self._chunk_shape(level)), self.dtype.str, 0)
 
     def _multiscale(self, metadata: Metadata) -> dict[str, object]:
-        size_um = self.settings.pixel_size_um
-        size, unit = size_um or 1.0, {"unit": "micrometer"} if size_um else {}
-
-        def dataset(level: int) -> dict[str, object]:
-            """A coarse voxel lies at the middle of those that it stands for, and z counts from detector row 0."""
-            factors = self.settings.bin * self.region.bin * np.array(self._factors(level))
-            corner = [metadata.first_row, *(self.settings.bin * start for start in self.region.start[1:])]
-            scale, shift = size * factors, size * ((factors - 1) / 2 + corner)
-            steps = [
-                {"type": "scale", "scale": self._in_time(1.0, scale.tolist())},
-                {"type": "translation", "translation": self._in_time(float(self.volumes.start), shift.tolist())},
-            ]
-            return {"path": str(level), "coordinateTransformations": steps}
-
-        return {
-            "name": self.request.title,
-            "axes": self._in_time(
-                {"name": "t", "type": "time"}, [{"name": name, "type": "space", **unit} for name in "zyx"]
-            ),
-            "datasets": [dataset(level) for level in range(self._levels)],
-            "type": "mean",
-            "metadata": {
-                "description": "The mean of 2 x 2 x 2 voxels of the level before, or of as many as there are."
-            },
-        }
+        """z counts from detector row 0."""
+        pixels, first = self.settings.bin * self.region.bin, self.volumes.start if self.request.volumes else None
+        levels = ([pixels * factor for factor in self._factors(level)] for level in range(self._levels))
+        corner = [metadata.first_row, *(self.settings.bin * start for start in self.region.start[1:])]
+        return ngff.multiscale(self.request.title, levels, corner, self.settings.pixel_size_um, first)
 
     def _display(self, metadata: Metadata) -> dict[str, object]:
         """The label and the contrast that a viewer starts with."""
@@ -225,7 +195,7 @@ def _packed(tile: Band, shape: list[int]) -> Iterator[bytes]:
     if tile.shape != chunk.shape:
         chunk.fill(0)  # A chunk at the edge is stored whole.
     chunk[tuple(map(slice, tile.shape))] = tile
-    yield blosc.compress(chunk, b"lz4", _COMPRESSOR["clevel"], blosc.SHUFFLE)
+    yield blosc.compress(chunk, *ngff.BLOSC)
 
 
 def _halved(band: Band) -> Band:

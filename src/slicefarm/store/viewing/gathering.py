@@ -17,6 +17,7 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.pictures import to_levels
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, Box, Held, Locate, Located, Look, dtype_of, first_store
+from slicefarm.model.ngff import BLOSC
 from slicefarm.net.tasks import all_of
 from slicefarm.store.viewing.pieces import Piece, planes_of, room_for
 
@@ -177,5 +178,5 @@ def _finished(look: Look, sums: NDArray[Any]) -> Bytes:
         return voxels.data.cast("B")
     if voxels.shape != look.chunk:  # A chunk at the edge is sent whole.
         voxels = np.pad(voxels, [(0, whole - size) for whole, size in zip(look.chunk, voxels.shape, strict=True)])
-    packed: bytes = blosc.compress(voxels, b"lz4", 5, blosc.SHUFFLE)
+    packed: bytes = blosc.compress(voxels, *BLOSC)
     return packed

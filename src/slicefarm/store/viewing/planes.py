@@ -13,9 +13,10 @@ from slicefarm.model.looking import Box
 from slicefarm.store.viewing import _native
 
 SKETCH_BIN = 8
-_MAPPED_BYTES = 1 << 20
-"""Smaller planes are on the heap, since a process may have only so many mappings."""
-_ENTRY_BYTES = 1024
+_MAPPED_BYTES = 1 << 15
+"""Smaller planes are on the heap."""
+_ENTRY_BYTES, _MOST_ENTRIES = 1024, 40_000
+"""A process may have only 65,530 mappings."""
 
 
 class Plane:
@@ -82,20 +83,23 @@ class Cache(Generic[T]):
     def keep(self, blob: str, value: T, now_s: float) -> None:
         self.drop(blob)
         self._entries[blob] = value, now_s
-        self.size_bytes += value.nbytes + _ENTRY_BYTES
+        self.size_bytes += self._cost(value)
         while self.size_bytes > self.limit_bytes:
             self.drop(next(iter(self._entries)))
 
     def drop(self, blob: str) -> None:
         if entry := self._entries.pop(blob, None):
-            self.size_bytes -= entry[0].nbytes + _ENTRY_BYTES
+            self.size_bytes -= self._cost(entry[0])
 
     def has_room(self, unused_since_s: float) -> bool:
         """For one more like the latest, in place of nothing that was used since then."""
         if not self._entries:
             return self.limit_bytes > 0
         (_, used_s), (latest, _) = next(iter(self._entries.values())), next(reversed(self._entries.values()))
-        return self.size_bytes + latest.nbytes + _ENTRY_BYTES <= self.limit_bytes or used_s < unused_since_s
+        return self.size_bytes + self._cost(latest) <= self.limit_bytes or used_s < unused_since_s
+
+    def _cost(self, value: T) -> int:
+        return max(value.nbytes + _ENTRY_BYTES, int(self.limit_bytes / _MOST_ENTRIES))
 
 
 def _memory(size_bytes: int) -> mmap.mmap | bytearray:

@@ -33,7 +33,7 @@ from slicefarm.net.front import Front, Pieces
 from slicefarm.net.keys import keys_of
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.memory_limit import total_bytes
+from slicefarm.net.memory_limit import allowed_bytes, total_bytes
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import checks, read_message
 from slicefarm.net.tls import authorities
@@ -131,7 +131,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
         os._exit(0)  # It keeps nothing, and a thread may hang on the disk.
 
     neighbours = sum(each.host == node.host for each in config.membership.values())
-    default_bytes = _MEMORY_SHARE * total_bytes() / max(1, neighbours)
+    default_bytes = _MEMORY_SHARE * min(total_bytes(), allowed_bytes()) / max(1, neighbours)
     cutter = Cutter(cores, default_bytes if node.view_cache_mb is None else 1e6 * node.view_cache_mb, find, fetch)
     gatherer, has_ended = Gatherer(locate, ask), asyncio.Event()
     routes = [web.post("/bands", give_band), web.post("/pieces", give_piece)]

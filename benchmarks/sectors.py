@@ -60,9 +60,9 @@ def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: in
     return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
 
 
-def trial(seed: int, order: str = "half", searched: bool = True) -> tuple[str, np.ndarray | None]:
+def trial(seed: int, order: str = "half", searched: bool = True, scale: int = 1) -> tuple[str, np.ndarray | None]:
     rng = np.random.default_rng(seed)
-    columns, has_phase = int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
+    columns, has_phase = scale * int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
     count = int(columns * rng.uniform(0.3, 1.6))
     phantom = Phantom(
         list(SAMPLES)[seed % len(SAMPLES)],
@@ -81,9 +81,9 @@ def trial(seed: int, order: str = "half", searched: bool = True) -> tuple[str, n
     return name + ", phase" * has_phase, late_error(phantom, settings, phantom.frames(), phantom.rows // 2)
 
 
-def errors(seeds: range, order: str, searched: bool) -> None:
+def errors(seeds: range, order: str, searched: bool, scale: int) -> None:
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        trials = list(pool.map(functools.partial(trial, order=order, searched=searched), seeds))
+        trials = list(pool.map(functools.partial(trial, order=order, searched=searched, scale=scale), seeds))
     for name, error in trials:
         print(f"{name}:", "the exact pass" if error is None else error.round(4))
     late = np.array([error for _, error in trials if error is not None])
@@ -147,8 +147,11 @@ if __name__ == "__main__":
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--order", choices=ORDERS, default="half")
     parser.add_argument("--center-given", action="store_true")
+    parser.add_argument("--scale", type=int, default=1, help="times 512 to 1,024 columns")
     flags = parser.parse_args()
     if flags.what == "times":
         times(flags.recipes, flags.shape, flags.order, flags.repeats)
     else:
-        errors(range(flags.first_seed, flags.first_seed + flags.seeds), flags.order, not flags.center_given)
+        errors(
+            range(flags.first_seed, flags.first_seed + flags.seeds), flags.order, not flags.center_given, flags.scale
+        )

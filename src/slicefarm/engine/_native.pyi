@@ -97,6 +97,7 @@ def spread_sheet(
     angles: int,
     samples: int,
     side: int,
+    lengths: np.ndarray,
     spectra: np.ndarray,
     factors: np.ndarray,
     lines: np.ndarray,

@@ -2,6 +2,7 @@
 #include <immintrin.h>
 
 #define FUSED _mm256_fmadd_ps
+#define WIDENED _mm256_cvtps_pd
 #define KERNELS avx2_kernels
 #define TARGET __attribute__((target("avx2,fma")))
 #define LANES 8

@@ -46,13 +46,22 @@ INLINE void convolve(const float *middle, int stride, int apart, const float *ta
     UNROLLED for (int v = 0; v < count; v++) to[v * to_stride] = fused(load(middle + v * apart), taps[0], sums[v]);
 }
 
+#ifndef WIDENED
+#define WIDENED(half) __builtin_convertvector(half, Doubles)
+#endif
+
 /* The second filter magnifies the rounding errors of the first. That matters near the origin, where cells are huge. */
 TARGET static Floats convolve_finely(const float *middle, int stride, const float *taps, int reach) {
-    typedef double Doubles __attribute__((vector_size(2 * sizeof(Floats))));
-    Doubles sum = {0};
-    for (int k = -reach; k <= reach; k++)
-        sum += __builtin_convertvector(load(middle + k * stride), Doubles) * (double)taps[abs(k)];
-    return __builtin_convertvector(sum, Floats);
+    typedef float Half __attribute__((vector_size(sizeof(Floats) / 2), aligned(sizeof(float)), may_alias));
+    typedef double Doubles __attribute__((vector_size(sizeof(Floats))));
+    Doubles sums[2] = {0};
+    for (int k = reach; k >= 0; k--)
+        UNROLLED for (int half = 0; half < 2; half++) {
+            const Half before = ((const Half *)(middle - k * stride))[half], after = ((const Half *)(middle + k * stride))[half];
+            sums[half] += (WIDENED(before) + WIDENED(after)) * (k ? taps[k] : taps[k] / 2.);
+        }
+    const Half halves[] = {__builtin_convertvector(sums[0], Half), __builtin_convertvector(sums[1], Half)};
+    return load(halves);
 }
 
 /* One line of a strip. Each of its vectors goes to a column of its own. */
@@ -102,8 +111,8 @@ INLINE void filter_down(const Flattening *task, const Floats *columns, size_t pl
         UNROLLED for (int at = 0; at < PATCH; at++) sum += flat[at * vectors + v] * flat[at * vectors + v];
         store(squares + v * LANES, sum);
     }
-    for (int half = PATCH * rows; half >= rows; half /= 2)
-        for (int at = 0; at < half; at++) squares[at] += squares[half + at];
+    for (ptrdiff_t half = PATCH * rows; half >= rows; half /= 2)
+        for (ptrdiff_t at = 0; at < half; at++) squares[at] += squares[half + at];
     memcpy(task->squares + place * task->rows, squares + task->first_row, task->rows * sizeof *squares);
     write_patch(task, (const float *)flat, place);
 }

@@ -14,7 +14,7 @@ TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row,
 }
 
 /* Multiplies each lane by one of the response's factors. The products are the same in a sweep and outside one. */
-INLINE Point filtered(Point a, const Complex *const responses[LANES], bool sweep, int factor) {
+INLINE Point filtered(Point a, const Complex *const responses[LANES], bool sweep, size_t factor) {
     if (!sweep) return times(a, responses[0][factor]);
 #define RE(lane) responses[lane][factor].re
 #define IM(lane) responses[lane][factor].im
@@ -29,7 +29,7 @@ typedef struct {
     int lines, rows;
 } Spectra;
 
-INLINE void store_in_bundle(const Spectra *to, int k, Point sample, const int rows) {
+INLINE void store_in_bundle(const Spectra *to, size_t k, Point sample, const int rows) {
     const int count = rows < LANES ? rows : LANES;
     UNROLLED for (int line = 0; line < LANES; line += count) {
         if (line >= to->lines) return;
@@ -39,22 +39,34 @@ INLINE void store_in_bundle(const Spectra *to, int k, Point sample, const int ro
     }
 }
 
-INLINE void store_sample(const Spectra *to, int k, Point sample) {
-    switch (to->rows) {
-        case 0: store_zipped(to->first + 2 * k * LANES, sample.re, sample.im); break;
-        case 1: store_in_bundle(to, k, sample, 1); break;
-        case 2: store_in_bundle(to, k, sample, 2); break;
-        case 4: store_in_bundle(to, k, sample, 4); break;
-        case 8: store_in_bundle(to, k, sample, 8); break;
-        default: store_in_bundle(to, k, sample, BUNDLE);
+INLINE void store_sample(const Spectra *to, size_t k, Point sample, const int rows) {
+    if (rows)
+        store_in_bundle(to, k, sample, rows);
+    else
+        store_zipped(to->first + 2 * k * LANES, sample.re, sample.im);
+}
+
+/* A frequency and its mirror image need the same two points. */
+INLINE void store_spectra(const Spectra to, const Fft fft, const Point *points, const Complex *const responses[LANES],
+                          Point weights, const bool sweep, const int rows) {
+    for (size_t k = 0, size = fft.size; 2 * k <= size; k++) {
+        const size_t both[] = {k, k ? size - k : 0};
+        const Point *first = points + fft.place[k], *second = points + fft.place[both[1]];
+        const Point pair[] = {{first->re, first->im}, {second->re, second->im}};
+        UNROLLED for (int n = 0; n < 2; n++) {
+            const Point own = filtered(pair[n], responses, sweep, 2 * both[n]);
+            const Point sample = plus(own, filtered(conjugate(pair[1 - n]), responses, sweep, 2 * both[n] + 1));
+            store_sample(&to, both[n], (Point){sample.re * weights.re, sample.im * weights.im}, rows);
+        }
     }
+    for (size_t k = fft.size; k < to.samples; k++) store_sample(&to, k, (Point){0}, rows);
 }
 
 /* A line's even samples are the real parts and its odd samples the imaginary parts. Packing two lines into one
  * transform instead would make the rounding of each depend on the other. */
 TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int lines, void *workspace) {
     const Plan *plan = chunk->plan;
-    const int size = plan->line_fft.size, *place = plan->line_fft.place, stride = (int)line_floats(plan);
+    const int size = plan->line_fft.size, stride = (int)line_floats(plan);
     Point *points = workspace;
     Floats *samples = workspace, re_weights = {0}, im_weights = {0};
     float *logarithms = (float *)(points + size) + MAX_LANES;
@@ -87,10 +99,13 @@ TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int li
 
     const int rows = chunk->sums ? 0 : chunk->frames.rows, row = rows ? first_line % rows : 0;
     const Spectra to = {(float *)(chunk->spectra + (first_line - row) * plan->samples) + row, plan->samples, lines, rows};
-    for (int k = 0; k < size; k++) {
-        Point own = filtered(points[place[k]], responses, sweep, 2 * k);
-        Point sample = plus(own, filtered(conjugate(points[place[k ? size - k : 0]]), responses, sweep, 2 * k + 1));
-        store_sample(&to, k, (Point){sample.re * re_weights, sample.im * im_weights});
+#define STORE(sweep, rows) store_spectra(to, plan->line_fft, points, responses, (Point){re_weights, im_weights}, sweep, rows)
+    switch (rows) {
+        case 0: sweep ? STORE(true, 0) : STORE(false, 0); break;
+        case 1: STORE(sweep, 1); break;
+        case 2: STORE(sweep, 2); break;
+        case 4: STORE(sweep, 4); break;
+        case 8: STORE(sweep, 8); break;
+        default: sweep ? STORE(true, BUNDLE) : STORE(false, BUNDLE);
     }
-    for (int k = size; k < plan->samples; k++) store_sample(&to, k, (Point){0});
 }

@@ -31,6 +31,7 @@ typedef struct {
 typedef struct {
     Sheet sheet;
     int first_angle, angles, samples;
+    const int32_t *lengths; /* For each of the plan's rays, how many of its samples are wanted. Or NULL. */
     int first_bunch;        /* Those before it have factors of zero. */
     int side;               /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
     const float *spectra;   /* (angle, sample, 2, row), or NULL. */

@@ -64,16 +64,18 @@ static bool run_on_team(Team *team, Piece work, const void *task, size_t count, 
 PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     Desk desk;
     Spreading task = {0};
-    Py_buffer spectra, factors, lines, mix;
-    if (!PyArg_ParseTuple(arguments, "O&iiiiy*y*y*y*i", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
-                          &task.side, &spectra, &factors, &lines, &mix, &task.group))
+    Py_buffer lengths, spectra, factors, lines, mix;
+    if (!PyArg_ParseTuple(arguments, "O&iiiiy*y*y*y*y*i", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
+                          &task.side, &lengths, &spectra, &factors, &lines, &mix, &task.group))
         return NULL;
     const Plan *plan = (task.sheet = desk.sheet).plan;
     const int rows = desk.sheet.rows;
     task.spectra = or_null(&spectra), task.factors = or_null(&factors), task.lines = or_null(&lines), task.mix = mix.buf;
+    task.lengths = or_null(&lengths);
     bool done =
         require(task.first_angle >= 0 && task.angles >= 1 && task.angles <= plan->angles - task.first_angle &&
-                    task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1 && task.group >= 1,
+                    task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1 && task.group >= 1 &&
+                    (!lengths.len || holds(&lengths, plan->angles, sizeof(int32_t))),
                 "The angles and samples must be among the plan's") &&
         require((!spectra.len || holds(&spectra, (size_t)task.angles * task.samples * rows, sizeof(Complex))) &&
                     (!factors.len || holds(&factors, task.samples, sizeof(Complex))) &&
@@ -83,7 +85,7 @@ PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     for (int k = 0; done && task.factors && k < task.samples && !task.factors[k].re && !task.factors[k].im;)
         task.first_bunch = ++k / BUNCH;
     done = done && run_on_team(desk.team, desk.kernels->sectors.spread, &task, count_of(&desk.slots, sizeof(int32_t)), CACHE_LINE);
-    release((Py_buffer *[]){&desk.slots, &desk.pool, &spectra, &factors, &lines, &mix, NULL});
+    release((Py_buffer *[]){&desk.slots, &desk.pool, &lengths, &spectra, &factors, &lines, &mix, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
 

@@ -37,32 +37,57 @@ INLINE void add_bunch(const Bunch *bunch, const Bunch *later, const int rows) {
     }
 }
 
+/* For as many of a sample's rows at once as the `Type` holds. */
+#define MAKE_SAMPLE(Type)                                                                                  \
+    UNROLLED for (size_t re = 0, count = rows * sizeof(float) / sizeof(Type), im = count; re < count; re++, im++) { \
+        Type x = {0}, y = {0};                                                                             \
+        if (own) x = ((const Type *)own)[re], y = ((const Type *)own)[im];                                 \
+        if (source->steady) {                                                                              \
+            const Type *a = (const Type *)(source->steady + at), *b = (const Type *)(source->changing + at); \
+            const Type *mix = (const Type *)source->mix;                                                   \
+            x += a[re] * mix[re] + b[re] * mix[im], y += source->side * (a[im] * mix[re] + b[im] * mix[im]); \
+        }                                                                                                  \
+        ((Type *)to)[re] = x, ((Type *)to)[im] = y;                                                        \
+        if (is_whole) continue;                                                                            \
+        ((Type *)to)[re] = x * factor.re - y * factor.im;                                                  \
+        ((Type *)to)[im] = x * factor.im - y * -factor.re;                                                 \
+    }
+
+/* What one ray's samples are made of. */
+typedef struct {
+    const float *spectrum, *steady, *changing, *mix;
+    const Complex *factors;
+    size_t floats;
+    float side;
+} Source;
+
+INLINE Source source_of(const Spreading *task, size_t angle, int side, const int rows) {
+    Source source = {.factors = task->factors, .floats = (size_t)task->samples * 2 * rows, .side = side};
+    if (task->spectra) source.spectrum = task->spectra + angle * source.floats;
+    if (!task->lines) return source;
+    source.steady = task->lines + groups_before(task, angle) * source.floats;
+    source.changing = task->lines + groups_in(task) * source.floats, source.mix = task->mix + angle * 2 * rows;
+    return source;
+}
+
 /* Returns where the sample is. */
-INLINE const float *take_sample(const Spreading *task, size_t angle, int sample, float side, float *restrict to, const int rows) {
-    const size_t line = (size_t)task->samples * 2 * rows;
-    const bool is_whole = !task->factors || (task->factors[sample].re == 1 && task->factors[sample].im == 0);
-    if (task->spectra) {
-        const float *from = task->spectra + angle * line + sample * 2 * rows;
-        __builtin_prefetch(from), __builtin_prefetch(from + rows);
-        __builtin_prefetch(from + line, 0, 2), __builtin_prefetch(from + line + rows, 0, 2);
-        if (is_whole && !task->lines && 2 * rows >= LANES) return from;
-        memcpy(to, from, 2 * rows * sizeof *to);
+INLINE const float *take_sample(const Source *source, size_t sample, float *restrict to, const int rows) {
+    typedef Floats __attribute__((aligned(sizeof(float)), may_alias)) Unaligned;
+    const size_t at = sample * 2 * rows;
+    const float *own = source->spectrum ? source->spectrum + at : NULL;
+    Complex factor = source->factors ? source->factors[sample] : (Complex){1, 0};
+    const bool is_whole = !memcmp(&factor, &(Complex){1, 0}, sizeof factor);
+    if (own) {
+        __builtin_prefetch(own), __builtin_prefetch(own + rows);
+        __builtin_prefetch(own + source->floats, 0, 2), __builtin_prefetch(own + source->floats + rows, 0, 2);
+        if (is_whole && !source->steady && 2 * rows >= LANES) return own;
+    }
+    factor.im *= source->side;
+    if (rows >= LANES) {
+        MAKE_SAMPLE(Unaligned)
     } else {
-        memset(to, 0, 2 * rows * sizeof *to);
+        MAKE_SAMPLE(float)
     }
-    if (task->lines) {
-        const float *mix = task->mix + angle * 2 * rows, *first = task->lines + sample * 2 * rows;
-        const float *steady = first + groups_before(task, angle) * line, *changing = first + groups_in(task) * line;
-        for (int row = 0; row < rows; row++) to[row] += steady[row] * mix[row] + changing[row] * mix[rows + row];
-        for (int row = 0; row < rows; row++)
-            to[rows + row] += side * (steady[rows + row] * mix[row] + changing[rows + row] * mix[rows + row]);
-    }
-    if (is_whole) return to;
-    const Complex factor = {task->factors[sample].re, side * task->factors[sample].im};
-    float re[BUNDLE], im[BUNDLE];
-    memcpy(re, to, rows * sizeof *to), memcpy(im, to + rows, rows * sizeof *to);
-    for (int row = 0; row < rows; row++) to[row] = re[row] * factor.re - im[row] * factor.im;
-    for (int row = 0; row < rows; row++) to[rows + row] = re[row] * factor.im - im[row] * -factor.re;
     return to;
 }
 
@@ -75,8 +100,11 @@ INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const in
         const Ray ray = plan->rays[task->first_angle + angle];
         const int side = ray.im_weight < 0 ? -1 : 1;
         int first = task->first_bunch, end = side == -task->side ? first : task->samples / BUNCH;
+        if (task->lengths) end = larger(first, smaller(end, task->lengths[task->first_angle + angle] / BUNCH));
         clip(ray.across, tile.across, &first, &end);
         clip(ray.down, tile.down, &first, &end);
+        if (first == end) continue;
+        const Source source = source_of(task, angle, side, rows);
         const bool inwards = (task->first_angle + angle) % 2; /* So each ray begins with cells that are still cached. */
         const int new_row = (ray.down < 0) == inwards ? 2 * rows * (WINDOW - 1) * SIDE : 0;
         const int new_column = inwards ? 0 : 2 * rows * (WINDOW - 1), onwards = inwards ? -BUNCH : BUNCH;
@@ -86,7 +114,7 @@ INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const in
             if (cell < 0) continue;
             next->cells = cells + 2 * rows * cell;
             next->new_row = next->cells + new_row, next->new_column = next->cells + new_column;
-            UNROLLED for (int n = 0; n < BUNCH; n++) next->samples[n] = take_sample(task, angle, sample + n, side, next->made[n], rows);
+            UNROLLED for (int n = 0; n < BUNCH; n++) next->samples[n] = take_sample(&source, sample + n, next->made[n], rows);
             if (++listed - added == LISTED) add_bunch(list + added++ % LISTED, next, rows);
         }
     }

@@ -2,7 +2,7 @@
  *
  *   TARGET, LANES     the functions' attribute, and the size of a register
  *   EACH_LANE(f)      f(0), f(1) and so on
- *   FUSED             its fused multiply-add, if it has one
+ *   FUSED, WIDENED    its fused multiply-add, and its conversion to doubles, if it has them
  *
  * Lanes are only ever moved, never combined, so their number changes no result.
  */

@@ -13,10 +13,15 @@ from slicefarm.engine.sectors.noise import binned_power
 
 _RESIDUAL_SHARE, _OTHERS_SHARE = 1 / 90, 1 / 33
 """Of the noise: for the rounding of late lines, and for the errors below. Together they are under a 30th."""
+_BIN_GAIN = 12
+"""Binning by 16 lessens white errors by more than this."""
 _SLIGHT_SHARE = 1 / 50
 """Errors under this leave room for others."""
 _DECODER_SHARE = 0.005
 """Of late lines, from interpolating their spectra."""
+_RIPPLE, _EDGE_SAMPLES = 0.5, 32
+"""A sharp edge leaks about this share of one sample's energy into the circle. That is a mean of so many."""
+_WALL = 1.25
 PAIRS = 32
 _WRAPPED, _OUTSIDE_CORE = 0.29, 0.05
 _OWN, _OF_THE_BULK = 1.9e-6, 0.1
@@ -32,21 +37,26 @@ def watched_pairs(plan: Plan) -> np.ndarray:
     )
 
 
-def residual_change(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
-    """Where other errors leave room, late lines are rounded more coarsely, since they cross the link in the tail."""
-    left = np.square(_SLIGHT_SHARE * noise[0]) - np.square(errors[0])
-    return np.asarray(np.sqrt(np.fmax(left, np.square(_RESIDUAL_SHARE * noise[0]))))
+def residual_changes(errors: np.ndarray, noise: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """For rounding late lines: near the origin, where binning leaves errors as they are, and farther out.
+
+    There they get whatever room the other errors leave, since they cross the link in the tail.
+    """
+    least, left = _RESIDUAL_SHARE * noise, np.square(_SLIGHT_SHARE * noise[0]) - np.square(errors[0])
+    return np.minimum(least[0], _BIN_GAIN * least[1]), np.sqrt(np.fmax(left, np.square(least[0])))
 
 
 def are_slight(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
     return np.asarray((errors <= _SLIGHT_SHARE * noise).all(axis=0))
 
 
-def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray) -> np.ndarray:
-    """Whether two late lines are so weak that the decoder's own errors in them cannot matter."""
+def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray, radius: float) -> np.ndarray:
+    """Whether two late lines are so weak that the decoder's own errors in them cannot matter, and nor can the ripple
+    from leaving out their streaks within this radius."""
     energies = budget.energies(plan, spectra, spectra * np.array([1, 1 / 12])[:, None, None, None], 1)
-    outside_core = budget.total(energies[core_samples(plan.samples) - 1 :])
-    return np.asarray(_DECODER_SHARE * np.sqrt(outside_core) <= _RESIDUAL_SHARE * noise[0])
+    outside_core, edge = budget.total(energies[core_samples(plan.samples) - 1 :]), int(radius / plan.step_cells)
+    ripple = _RIPPLE * sum(energies[edge:][:_EDGE_SAMPLES]) / _EDGE_SAMPLES
+    return np.asarray(np.sqrt(_DECODER_SHARE**2 * outside_core + ripple) <= _RESIDUAL_SHARE * noise[0])
 
 
 def are_within(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
@@ -68,6 +78,18 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget,
     detail = np.maximum(spent.inner - (1 - _OF_THE_BULK) * spent.bulk, 0) + spent.outer
     own, outer = _OWN * np.sqrt(angles * detail), (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer)
     return np.stack([own + wrapped + outer, own + wrapped * (_OUTSIDE_CORE if is_moved else 1)])
+
+
+def of_wall(plan: Plan, shift: float, lines: np.ndarray, centers: list[float]) -> np.ndarray:
+    """A wall along the slice's rim, as of a tube, is shifted from where the window is no longer flat."""
+    mean, side = (np.cumsum(lines, axis=0)[-1] / len(lines)).astype(float), plan.slice_columns
+    outwards, squares = np.arange(-4 * (width := side // 64), 2 * width), np.zeros(len(centers))
+    for sign in (-1, 1):
+        places = (np.array(centers)[:, None] + sign * (side / 2 + outwards)).astype(int).clip(0, mean.shape[1] - 1)
+        levels = np.take_along_axis(mean, places, 1).reshape(len(mean), -1, width).cumsum(axis=2)[..., -1] / width
+        squares += budget.total(np.square(np.diff(levels, 2)).T)
+    samples = core_samples(plan.samples)
+    return np.asarray(_WALL * min(1, 100 * abs(shift) / side) * np.sqrt(squares) / (side * samples * samples))
 
 
 def of_spectra(plan: Plan, spectra: np.ndarray) -> np.ndarray:

@@ -50,9 +50,9 @@ class Budget:
         pairs = zip(np.sqrt(self.inner + self.outer).tolist(), np.sqrt(roughness).tolist(), strict=True)
         return self.steps_for(CELLS_SHARE * np.array([allowed_change(self._tolerance, *pair) for pair in pairs]))
 
-    def steps_for(self, change: np.ndarray) -> np.ndarray:
-        """If all cells had them, they would change the slices by this RMS."""
-        return np.asarray(change * math.sqrt(12 / (CHANGE_OF_A_SQUARE * PATCH_FLOATS * self._patches)))
+    def steps_for(self, change: np.ndarray, patches: int = 0) -> np.ndarray:
+        """If all patches had them, or so many, they would change the slices by this RMS."""
+        return np.asarray(change * math.sqrt(12 / (CHANGE_OF_A_SQUARE * PATCH_FLOATS * (patches or self._patches))))
 
 
 def inner_energies(plan: Plan, spectra: np.ndarray) -> np.ndarray:

@@ -31,7 +31,7 @@ BUNDLE = 16
 """As in native/sectors.h."""
 INNER_SAMPLES = 32
 """No cell within these is finished early."""
-_CORE_SHARE, _LEAST_CORE_SAMPLES = 10, 96
+_CORE_SHARE, _LEAST_CORE_SAMPLES = 10, 128
 
 
 def bundles_of(count: int) -> Iterator[slice]:
@@ -141,11 +141,14 @@ class Bundle:
         """Spreads the late lines exactly, and codes what these rows' `rings` miss of them, to within this RMS."""
         sheet, name = self._sheet(schedule), self._threads.instruction_set
         tables = {row: (each.table(self._plan.cells, name), each.arcs) for row, each in rings.items()}
+        factors = _outside_core(self._plan).copy()
+        factors[: schedule.first_sample] = 0
+        steps = self.budget.steps_for(change, 0 if schedule.lengths.size else schedule.patches)
         for start, end in itertools.pairwise([0, *schedule.ends]):
             for mix in mixes(start, end):
-                sheet.spread(mix, NONE, _outside_core(self._plan))
+                sheet.spread(mix, NONE, factors)
             if (cells := sheet.cut()).runs:
-                self._code(cells, self.budget.steps_for(change), tables)
+                self._code(cells, steps, tables)
 
     def open_cells(self, row: int, shift: float, summed: int) -> list[Cells]:
         """What a preview needs besides the sectors."""

@@ -10,10 +10,10 @@ from slicefarm.engine.lines import Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.sectors import bounds
-from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, tables_about
+from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, core_samples, tables_about
 from slicefarm.engine.sectors.codec import Rings
-from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of
-from slicefarm.engine.sectors.schedule import schedule_for, schedule_near
+from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of, streaks_from
+from slicefarm.engine.sectors.schedule import Schedule, schedule_beyond, schedule_near
 from slicefarm.engine.sectors.sheet import Mix
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines
@@ -85,6 +85,7 @@ class Corrections:
         sums, plan, noise = bundle.sums, self._plan, self._noise[:, bundle.sums]
         lines = self._lines[:, self._row_of[sums]] * self._good[self._pairs, sums, None]
         shifting = bounds.of_shift(shift, len(plan.sides), lines, bundle.budget, bundle.movable_from is not None)
+        shifting += bounds.of_wall(plan, shift, lines, centers)
         errors = np.sqrt(np.square(shifting) + np.square(self._errors[:, sums]))
         hopeless |= ~bounds.are_within(errors, noise)
         if not late or hopeless.all():
@@ -96,14 +97,22 @@ class Corrections:
         lines, arcs = -FlatField.of_gain(factors[0] * 0 + 1).logarithms(factors), arcs_of(plan, late.shares)
         rings = [rings_of(lines[:, k], center, plan, self._settings, arcs) for k, center in enumerate(centers)]
 
-        # In most scans the rings are right except along a few rays, which saves most work.
-        reach, seams, change = bundle.flattening.reach, seams_of(plan), bounds.residual_change(errors, noise)
-        is_usual = self._good[:, sums].all(axis=0) & bounds.are_faint(plan, spectra, noise) & ~self._wobbles[sums]
+        is_usual = self._good[:, sums].all(axis=0) & bounds.are_faint(plan, spectra, noise, streaks_from(plan))
+        is_usual &= ~self._wobbles[sums]
         for usual in (True, False):
-            if rows := np.flatnonzero((is_usual & bool(seams) == usual) & ~hopeless).tolist():
-                schedule = schedule_near(plan, reach, seams) if usual else schedule_for(plan, reach)
-                bundle.code_residual(schedule, mixes, {row: rings[row] for row in rows}, change)
+            rows = {row: rings[row] for row in np.flatnonzero((is_usual == usual) & ~hopeless).tolist()}
+            changes = bounds.residual_changes(errors, noise)
+            for schedule, change in zip(self.schedules(bundle, usual), changes, strict=True) if rows else ():
+                if schedule.patches:
+                    bundle.code_residual(schedule, mixes, rows, change)
         return rings
+
+    def schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
+        """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks."""
+        plan, reach, seams = self._plan, bundle.flattening.reach, seams_of(self._plan) if usual else ()
+        disc = core_samples(plan.samples) * plan.step_cells + reach
+        radius = max(disc, streaks_from(plan)) if seams else disc
+        return schedule_near(plan, reach, seams, disc, radius), schedule_beyond(plan, reach, radius)
 
     def _mixes(self, late: LateLines, sums: slice, tables: Tables, start: int, end: int) -> Iterator[Mix]:
         """The late lines of these projections."""

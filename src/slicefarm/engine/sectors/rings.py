@@ -6,6 +6,7 @@ import math
 import numpy as np
 
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.medians import middle
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import passed
 from slicefarm.engine.sectors.bundle import in_core
@@ -14,8 +15,9 @@ from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 
 _JUMP_DEG, _MOST_ARCS = 5, 16
-_DENSE, _EVEN = 1.0, 0.002
-"""With so many angles to a column, streaks are outside the circle, if the steps differ by no more than this share."""
+_EVEN = 0.002
+"""Steps and weights that differ by no more than this share are even."""
+_BEYOND_RIM = 1.1
 
 
 def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSettings, arcs: bytes) -> Rings:
@@ -26,22 +28,38 @@ def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSetting
 
 @functools.lru_cache(16)
 def seams_of(plan: Plan) -> tuple[int, ...]:
-    """If the angles are one dense and even pass, the rays beside which `Rings` are not near the truth. Else none."""
-    steps, count = (np.diff(plan.directions_deg) + 90) % 180 - 90, len(plan.sides)
-    if (
-        count < _DENSE * plan.slice_columns
-        or np.ptp(steps) > _EVEN * abs(steps[0])
-        or abs(steps[0]) * (count - 2) > 180
-    ):
+    """If the angles are a few even stretches, the rays beside which `Rings` are not near the truth. Else none."""
+    steps, breaks = _steps_deg(plan), _breaks(plan)
+    seams = np.unique(np.r_[0, breaks, breaks + 1, len(steps)])
+    if len(breaks) >= _MOST_ARCS:
         return ()
-    return (0, *np.flatnonzero(np.diff(plan.sides)).tolist(), count - 1)
+    steps, weights = np.delete(steps, breaks), np.delete(plan.weights, seams)
+    return tuple(seams.tolist()) if all(np.ptp(some) < _EVEN * some[0] for some in (steps, weights)) else ()
+
+
+def streaks_from(plan: Plan) -> float:
+    """In cells from the origin. Even steps leave streaks too, but those of lower frequencies are outside the circle."""
+    step = math.radians(middle(_steps_deg(plan))[0])
+    return plan.cells / (_BEYOND_RIM * plan.slice_columns / 2 * step) if step else 0
+
+
+def _steps_deg(plan: Plan) -> np.ndarray:
+    return np.asarray(np.abs((np.diff(plan.directions_deg) + 90) % 180 - 90))
+
+
+def _directions_deg(plan: Plan) -> np.ndarray:
+    """A ray at 180 degrees is not mirrored."""
+    return np.asarray(plan.directions_deg + 180 * ((plan.directions_deg < 45) & (plan.headings[1] > 0)))
+
+
+def _breaks(plan: Plan) -> np.ndarray:
+    """The rays that end a smooth stretch, but for the last."""
+    return np.flatnonzero((np.abs(np.diff(_directions_deg(plan))) > _JUMP_DEG) | (np.diff(plan.sides) != 0))
 
 
 def arcs_of(plan: Plan, shares: np.ndarray) -> bytes:
     """One for each smooth stretch of the angles. `shares` are the projections' amounts of the changing line."""
-    degrees = plan.directions_deg + 180 * ((plan.directions_deg < 45) & (plan.headings[1] > 0))  # 180 is not mirrored.
-    breaks = (np.abs(np.diff(degrees)) > _JUMP_DEG) | (np.diff(plan.sides) != 0)
-    stretches, arcs = np.split(np.arange(len(shares)), np.flatnonzero(breaks) + 1), []
+    degrees, stretches, arcs = _directions_deg(plan), np.split(np.arange(len(shares)), _breaks(plan) + 1), []
     for rays in sorted(stretches, key=len)[-_MOST_ARCS:]:
         directions = degrees[rays] / 180
         if not (span := float(np.ptp(directions))):

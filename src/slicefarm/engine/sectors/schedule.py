@@ -50,7 +50,9 @@ class Schedule:
         ends: Sequence[int],
         only: np.ndarray | None = None,
     ) -> None:
-        self.plan, self.ends = plan, ends
+        self.plan, self.ends, self.first_sample = plan, ends, 0
+        self.lengths = np.empty(0, np.int32)
+        """How many samples of each ray are needed, unless all are."""
         patches, tiles = _patches(plan, rays, samples, reach), _tiles(plan, rays, samples)
         if only is not None:
             patches.last[~only] = -1
@@ -87,11 +89,22 @@ def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Sch
 
 
 @functools.lru_cache(16)
-def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...]) -> Schedule:
-    """For only the patches that these rays reach."""
+def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], disc: float, radius: float) -> Schedule:
+    """For only the patches in a disc about the origin, and those within this radius that these rays reach."""
+    every, patches = np.arange(len(plan.sides)), _patches(plan, np.array(rays, int), plan.samples, reach)
+    only = ((patches.last >= 0) & ~patches.beyond(radius)) | ~patches.beyond(disc)
+    schedule = Schedule(plan, every, plan.samples, reach, [len(every)], only)
+    schedule.lengths = _lengths(plan, patches.middles[only], reach)
+    return schedule
+
+
+@functools.lru_cache(16)
+def schedule_beyond(plan: Plan, reach: int, radius: float) -> Schedule:
     every = np.arange(len(plan.sides))
-    reached = _patches(plan, np.array(rays), plan.samples, reach).last >= 0
-    return Schedule(plan, every, plan.samples, reach, [len(every)], reached)
+    only = _patches(plan, every[:1], plan.samples, reach).beyond(radius)
+    schedule = Schedule(plan, every, plan.samples, reach, schedule_for(plan, reach).ends, only)
+    schedule.first_sample = max(0, int((radius - 1.5 * (PATCH / 2 + reach + _KERNEL_REACH)) / plan.step_cells))
+    return schedule
 
 
 def count_patches(runs: bytes) -> int:
@@ -116,6 +129,14 @@ class _Visits(NamedTuple):
     last: np.ndarray
     across: int
     down: int
+
+    @property
+    def middles(self) -> np.ndarray:
+        """If the squares are patches."""
+        return np.asarray(PATCH * (np.moveaxis(np.indices(self.last.shape), 0, 2) + 0.5) - 0.5 + self[2:])
+
+    def beyond(self, radius: float) -> np.ndarray:
+        return np.asarray(np.square(self.middles).sum(axis=2) > radius * radius)
 
 
 def _patches(plan: Plan, rays: np.ndarray, samples: int, reach: int) -> _Visits:
@@ -153,6 +174,17 @@ def _visits(
         np.minimum.at(first, squares, numbers := np.repeat(some[ray], counts))
         np.maximum.at(last, squares, numbers)
     return _Visits(first.reshape(shape), last.reshape(shape), *origin)
+
+
+def _lengths(plan: Plan, middles: np.ndarray, reach: int) -> np.ndarray:
+    """Where each ray leaves the last of the patches with these middles, in samples."""
+    half, lengths = PATCH / 2 + reach + _KERNEL_REACH, np.zeros(len(plan.sides))
+    per_cell = 1 / np.where(plan.headings == 0, 1e-9, plan.headings)
+    for middle in middles:
+        along, within = middle[:, None] * per_cell, half * np.abs(per_cell)
+        enters, leaves = np.maximum(*(along - within)), np.minimum(*(along + within))
+        np.maximum(lengths, leaves * (enters <= leaves), out=lengths)
+    return np.asarray(lengths / plan.step_cells + 2 * grid.BUNCH, np.int32)
 
 
 def _pieces(rays: np.ndarray) -> Iterator[np.ndarray]:

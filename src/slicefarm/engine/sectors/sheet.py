@@ -47,7 +47,18 @@ class Sheet:
         """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty."""
         shape = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
         first_angle, lines, amounts, group = mix
-        _native.spread_sheet(self._fields, first_angle, *shape, self._side, spectra, factors, lines, amounts, group)
+        _native.spread_sheet(
+            self._fields,
+            first_angle,
+            *shape,
+            self._side,
+            self.schedule.lengths,
+            spectra,
+            factors,
+            lines,
+            amounts,
+            group,
+        )
 
     def cut(self) -> Cells:
         """Takes out what this stage's rays have finished, and goes on to the next."""

@@ -18,6 +18,7 @@ from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import _SWEEP_S, IDLE_S, TICK_S, Connection, Connections
 from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
+from slicefarm.net.loops import run_together
 from slicefarm.net.openssl import answering
 from slicefarm.net.pool import Answer, Pool
 from slicefarm.net.server import CALLER_LEFT, checks
@@ -108,6 +109,26 @@ async def test_a_large_body_that_trickles_in_is_not_taken_for_silence(server, mo
             writer.write(b"x")
         writer.write(bytes(MOST_BYTES - 20))
         assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+
+
+async def test_an_upload_that_a_relay_has_swallowed_outlasts_its_timeout_while_the_server_gets_more(server):
+    async def relay(reader, writer):
+        async def carry(source, target, pause_s):
+            while piece := await source.read(1000):
+                target.write(piece)
+                await asyncio.sleep(pause_s)
+
+        far_reader, far_writer = await asyncio.open_connection(server.node.host, server.node.port)
+        with contextlib.closing(writer), contextlib.closing(far_writer), contextlib.suppress(ConnectionError):
+            await run_together(carry(reader, far_writer, 0.05), carry(far_reader, writer, 0))
+        ended.set()
+
+    ended, body = asyncio.Event(), os.urandom(40_000)
+    async with await asyncio.start_server(relay, "127.0.0.1", 0) as listener:
+        url = f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
+        async with contextlib.aclosing(Pool(lambda _: "")) as pool:
+            assert await pool.request("PUT", url, "/echo/a", body, timeout_s=1, may_trickle=True) == b"a" + body
+        await ended.wait()
 
 
 async def test_the_status_for_a_caller_that_has_left_can_be_written(server):

@@ -8,7 +8,7 @@ import pytest
 
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net import hedging
-from slicefarm.net.hedging import Hedger
+from slicefarm.net.hedging import ON_UPLOAD, Hedger
 
 
 class Peers:
@@ -167,3 +167,19 @@ async def test_two_answers_that_come_at_once_from_one_machine_count_as_one():
 
     with pytest.raises(Problem, match="full"):
         await Hedger(least_delay_s=0.001, machine_of=lambda peer: peer[0]).ask(["a1", "a2", "b1"], ask, 1, need=2)
+
+
+@pytest.mark.parametrize(("moves", "other_is_quick", "winner"), [(1, 0, "a"), (0, 0, "b"), (1, 1, "b")])
+async def test_behind_one_link_a_moving_upload_is_hedged_only_once_another_way_is_quick(moves, other_is_quick, winner):
+    async def upload(peer):
+        for _ in range(100 if peer == "a" else 1):
+            await asyncio.sleep(0.01)
+            if moves:
+                ON_UPLOAD.get()()
+
+    hedger = Hedger(0.05, shares_a_link=True)
+    asking = asyncio.create_task(hedger.ask(["a", "b"], upload, 1000))
+    await asyncio.sleep(0.2)
+    if other_is_quick:
+        await hedger.ask(["b"], upload, 1000)
+    assert list(await asking) == [winner]

@@ -15,6 +15,7 @@ from slicefarm.blobs import format as blob_format
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
 from slicefarm.store.joining.drafts import Draft
+from slicefarm.store.keeping import lines
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 
@@ -361,3 +362,14 @@ def test_an_erasure_that_fails_says_so(disk, monkeypatch):
     monkeypatch.setattr(os, "unlink", Mock(side_effect=OSError(errno.EROFS, "Read-only file system")))
     with pytest.raises(Problem, match="Read-only"):
         disk.erase("5c")
+
+
+def test_a_scan_at_rest_is_summarised_from_its_index_again_only_once_its_files_change(tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.keeping.pack._SETTLED_S", -1)
+    monkeypatch.setattr(lines, "parse", parse := Mock(wraps=lines.parse))
+    Disk(tmp_path, print, print).write("5c", {"slices.0.a": b"one"})
+    disk = Disk(tmp_path, print, print)
+    first, parsed = disk.summary("5c"), parse.call_count
+    assert (disk.summary("5c"), parse.call_count) == (first, parsed)
+    Disk(tmp_path, print, print).write("5c", {"slices.1.a": b"two"})
+    assert first != disk.summary("5c") == disk.listing("5c").summary

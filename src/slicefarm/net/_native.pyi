@@ -22,3 +22,6 @@ def send(session: bytes, socket: int, sealed: bytes, pieces: _Pieces, last: int,
 
 def size_of(pieces: _Pieces, /) -> int:
     """In bytes."""
+
+def waking_bytes(lacking: int, /) -> int:
+    """How many bytes the socket should have before it wakes someone who lacks so many."""

@@ -35,7 +35,7 @@ RECEIVING_HEADER = "Slicefarm-Receiving"
 _UNREAD_BYTES = 1 << 16
 """The most that a head may have. Once this much is unread, the rest waits in the kernel."""
 _PIECE_BYTES = 1 << 20
-_MOVING_THREADS = 16
+_MOVING_THREADS = 32
 _CLOSING_S = 60
 IDLE_S, _SWEEP_S = 3600, 15
 """Connections that may be silent for so long are looked at only that often, since there may be thousands."""
@@ -150,6 +150,7 @@ class Connection:
     def age(self, seconds: float) -> None:
         self.silent_s += seconds
         self.look_at_upload()
+        self.transport.sleep_until(1)  # Or a slow body would pass for silence.
         if self.silent_s > _CLOSING_S and self.transport.is_closing():
             self.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
         if self.silent_s > self.timeout_s:

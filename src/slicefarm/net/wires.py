@@ -1,8 +1,8 @@
 """A socket on the event loop, with or without TLS.
 
 asyncio's transports enter Python for every TLS record of 16 kB, and copy each several times. A wire makes one native
-call for all that the socket has or takes. For a large body, it lends the socket to a thread, which waits for the
-network without the interpreter's lock. So one process can move bytes on many cores, while its loop only decides.
+call for all that the socket has or takes. For a large body, a busy process lends the socket to a thread, which
+waits for the network without the interpreter's lock. So one process can move bytes on many cores.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 Bytes = bytes | bytearray | memoryview
 
 _HANDSHAKE_S, _HANDSHAKE_BYTES = 60, 1 << 14
-_LENT_BYTES = 1 << 19
+_LENT_BYTES = 1 << 18
 """Less is moved sooner than a thread wakes."""
 _LOAN_MS = 100
 """Then the loop sees what has moved, and the other direction has a turn."""
@@ -62,12 +62,21 @@ def _hang_up(plain: socket.socket, session: "Session | None") -> None:
             plain.send(session.to_say())
 
 
+def _stop_pacing_if_local(plain: socket.socket) -> None:
+    """Within one machine nothing can be congested, and the timers of BBR would cost a sender a fifth more CPU."""
+    with contextlib.suppress(OSError):
+        if plain.family != socket.AF_UNIX and plain.getsockname()[0] == plain.getpeername()[0]:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
 class Wire:
     """It begins with reading paused. Its methods are those of asyncio's transports."""
 
     def __init__(self, plain: socket.socket, session: "Session | None", owner: Owner, threads: Threads) -> None:
         plain.setblocking(False)
         self.socket, self._number, self._session, self._owner = plain, plain.fileno(), session, owner
+        _stop_pacing_if_local(plain)
+        self._waking_bytes = 1
         self._addresses = session.addresses if session else b""
         self._loop, self._threads = asyncio.get_running_loop(), threads
         self._sealed, self._pieces, self._unsealed_bytes = b"", list[Bytes](), 0
@@ -94,6 +103,12 @@ class Wire:
         if not (self._is_reading or self._is_closing):
             self._is_reading = True
             self._loop.call_soon(self._read)  # The session may hold bytes that the socket no longer shows.
+
+    def sleep_until(self, count: int) -> None:
+        """The kernel keeps quiet until it has that many bytes."""
+        if count != self._waking_bytes and not self._is_lost:
+            self._waking_bytes = count
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, count)
 
     def write(self, data: Bytes) -> None:
         self.writelines([data])
@@ -149,13 +164,17 @@ class Wire:
         else:
             self._room = room = self._owner.room()
             receive = functools.partial(_native.receive, self._addresses, self._number, room)
-            self._move(receive, len(room) >= _LENT_BYTES, self._took)
+            if is_long := len(room) >= _LENT_BYTES and not is_calm():
+                self.sleep_until(1)
+            self._move(receive, is_long, self._took)
 
     def _took(self, count: int, outcome: int) -> None:
         room = self._room
         del self._room
         if count:
             self._owner.received(room, count)
+        if self._waking_bytes > 1 or len(room) >= _LENT_BYTES:
+            self.sleep_until(_native.waking_bytes(len(room) - count))
         if outcome == _native.ENDED:
             self.close()
         elif self._is_reading and outcome == _native.FULL:

@@ -22,7 +22,7 @@ enum { SCRATCH_BYTES = 288 << 10 };
 enum { LONG_WORK_BYTES = 1 << 17 };
 /* After so much, the event loop's other connections have a turn. */
 enum { TURN_BYTES = 6 << 20 };
-/* A thread sleeps until so much has come. Waking for each packet costs more than its bytes do. */
+/* A receiver sleeps until so much has come. Waking for each packet costs more than its bytes do. */
 enum { WAKING_BYTES = 1 << 20 };
 typedef enum { DRY, FULL, ENDED } Outcome;
 
@@ -80,9 +80,10 @@ static bool wait_for(const Move *move, short event) {
 }
 
 /* The end of a body may have left the kernel already, and wait in the session for the rest of its record. */
+static int waking_for(size_t lacking) { return lacking > RECORD_BYTES ? least(lacking - RECORD_BYTES, WAKING_BYTES) : 1; }
+
 static bool wait_for_bytes(const Move *move, size_t lacking) {
-    const size_t held = move->tls.ssl ? RECORD_BYTES : 0;
-    const int wanted = move->wait_ms && lacking > held ? least(lacking - held, WAKING_BYTES) : 1, usual = 1;
+    const int wanted = move->wait_ms ? waking_for(lacking) : 1, usual = 1;
     if (wanted > usual) setsockopt(move->socket, SOL_SOCKET, SO_RCVLOWAT, &wanted, sizeof wanted);
     const bool has_waited = wait_for(move, POLLIN);
     if (wanted > usual) setsockopt(move->socket, SOL_SOCKET, SO_RCVLOWAT, &usual, sizeof usual);
@@ -243,10 +244,16 @@ static PyObject *size_of(PyObject *module, PyObject *list) {
     return PyLong_FromSsize_t(size);
 }
 
+static PyObject *waking_bytes(PyObject *module, PyObject *number) {
+    const size_t lacking = PyLong_AsSize_t(number);
+    return PyErr_Occurred() ? NULL : PyLong_FromLong(waking_for(lacking));
+}
+
 static PyMethodDef methods[] = {
     {"receive", receive, METH_VARARGS},
     {"send", send_pieces, METH_VARARGS},
     {"size_of", size_of, METH_O},
+    {"waking_bytes", waking_bytes, METH_O},
     {NULL},
 };
 

@@ -6,7 +6,6 @@ ahead. Readers go step by step, in what all those leave over.
 """
 
 import asyncio
-import bisect
 import contextlib
 import math
 import random
@@ -79,8 +78,10 @@ class Gate:
         self._bytes, self._counts = [0] * len(Priority), [0] * len(Priority)
         self._serving: dict[str, int] = {}
         """By scan, its turns in the window."""
-        self._yielding: list[Turn] = []
-        """They are in the window, and have yet to begin."""
+        self._places: dict[str, int] = {}
+        """Those scans' order, as of the last look."""
+        self._yielding: dict[str, deque[Turn]] = {}
+        """By scan. They are in the window, and have yet to begin."""
         self._service_s, self._busy_share, self._looked_s = 0.0, 1.0, -math.inf
         """How long a turn takes once it has begun, and for how much of the last second the window was in use."""
         self._arriving: set[Turn] = set()
@@ -108,10 +109,14 @@ class Gate:
         self._needs_review.set()
         if kept := self._kept.get(turn.scan_id):
             kept.popleft()
-        if not self._queues and len(self._serving) < _ABREAST and self._has_room(turn.priority):
-            self._admit(turn)
-        else:
+        if self._queues or not self._has_room(turn.priority):
             await self._wait(turn, deque.append)
+        else:
+            self._admit(turn)
+            if turn.is_counted and self._yield_s(turn.scan_id):
+                turn.granted = asyncio.get_running_loop().create_future()
+                self._yielding.setdefault(turn.scan_id, deque()).append(turn)
+                await turn.granted
 
     async def arrived(self, turn: Turn) -> None:
         self._stop_arriving(turn)
@@ -176,8 +181,8 @@ class Gate:
     def review(self) -> None:
         """Passes over slow senders, refuses those that have waited too long, and takes up the leader's latest order."""
         now_s = self._clock()
-        kept_out = self._kept_out()
-        for turn in self._arriving.difference(self._yielding):
+        kept_out, self._places = self._kept_out(), {}
+        for turn in self._arriving.difference(*self._yielding.values()):
             if now_s - turn.begins_s > (_IN_THE_WAY_S if turn.group and kept_out - {turn.group} else _SLOW_S):
                 self._arriving.remove(turn)
                 self._uncount(turn)
@@ -235,7 +240,7 @@ class Gate:
                     self._passed_over.append(turn)
                 else:
                     self._admit(turn)
-                    self._yielding.append(turn)
+                    self._yielding.setdefault(turn.scan_id, deque()).append(turn)
         if self._yielding:
             self._begin_those_due()
         # Early layers take only what is spare, so their wait shows no shortage.
@@ -244,17 +249,23 @@ class Gate:
         self._admit_steps()
 
     def _begin_those_due(self) -> None:
-        """Senders with few connections may never fill the window. Without this, all would then get the same share."""
-        now_s, queue_s = self._clock(), self._window.queueing_s(self._service_s)
-        ranks, yielding, self._yielding = sorted(map(self._urgency.rank, self._serving)), self._yielding, []
-        for turn in yielding:
-            if turn.granted and not turn.granted.done():
-                ahead = bisect.bisect_left(ranks, self._urgency.rank(turn.scan_id)) // _ABREAST
-                if turn.is_counted and now_s - turn.since_s < min(ahead * queue_s, _SLOW_S / 2):
-                    self._yielding.append(turn)
-                else:
+        now_s = self._clock()
+        for scan_id, turns in list(self._yielding.items()):
+            admitted_by_s = now_s - self._yield_s(scan_id)
+            while turns and turns[0].since_s <= admitted_by_s:
+                if (turn := turns.popleft()).granted and not turn.granted.done():
                     turn.begins_s = now_s
                     turn.granted.set_result(True)
+            if not turns:
+                del self._yielding[scan_id]
+
+    def _yield_s(self, scan_id: str) -> float:
+        """Senders with few connections may never fill the window. Without this, all would then get the same share."""
+        if len(self._serving) <= _ABREAST:
+            return 0
+        if self._places.keys() != self._serving.keys():
+            self._places = {each: place for place, each in enumerate(sorted(self._serving, key=self._urgency.rank))}
+        return min(self._places.get(scan_id, 0) // _ABREAST * self._window.queueing_s(self._service_s), _SLOW_S / 2)
 
     def _look_at_use(self) -> None:
         now_s, is_busy = self._clock(), bool(self._serving)
@@ -292,7 +303,8 @@ class Gate:
     def _kept_from(self, scan_id: str) -> int:
         """Or each freed place would go to yet another scan, and every frame would need a batch of its own."""
         rank = self._urgency.rank
-        return sum(size for other, kept in self._kept.items() if rank(other) < rank(scan_id) for _, size in kept)
+        earlier = [kept for other, kept in self._kept.items() if kept and rank(other) < rank(scan_id)]
+        return sum([len(kept) * kept[-1][1] for kept in earlier])  # A scan's requests are all of about one size.
 
     def _has_room(self, priority: Priority, share: float = 1) -> bool:
         """Nothing waits for the bytes of a lower priority. The delay that it adds to them makes the window shrink."""

@@ -1,7 +1,6 @@
 """Taking frames from a detector. The coordinator plays no part."""
 
 import asyncio
-import contextlib
 import itertools
 import math
 import time
@@ -93,12 +92,20 @@ class Ingest:
         priority = timetable.priority(kind, index, time.monotonic(), age_s)
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
-        with contextlib.ExitStack() as in_service:
-            in_service.callback(self._gate.leave, turn)
+        frames, counted_bytes, has_left = list[Frame](), 0, False
+
+        def leave() -> None:
+            nonlocal has_left
+            if not has_left:
+                has_left = True
+                frames.clear()
+                self._tally.under_way_bytes -= counted_bytes
+                self._gate.leave(turn)
+
+        try:
             await self._gate.enter(turn)
-            in_service.enter_context(self._tally.under_way(layout.pixel_bytes))
+            self._tally.under_way_bytes += (counted_bytes := layout.pixel_bytes)
             frames = await self._receive(request, turn, layout, slots)
-            in_service.callback(frames.clear)
             digests = [frame.digest for frame in frames]
             if angles[0] is not None:
                 frames = [frame._replace(angle_deg=angle) for frame, angle in zip(frames, angles, strict=True)]
@@ -111,7 +118,9 @@ class Ingest:
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = self._gate.patience_s(turn.group) == math.inf
-            saved = await self._save_at_home(header, frames, in_service.close if is_patient else frames.clear)
+            saved = await self._save_at_home(header, frames, leave if is_patient else frames.clear)
+        finally:
+            leave()
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
         if phase not in ("active", "stalled"):
             self._scans.pop(name, None)

@@ -62,7 +62,7 @@ class Intake:
             ledger, self._saver, self.gate, self.urgency, self.tally, self._packers, stores, Allowance()
         )
         # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
-        self.receiver = Receiver(self.gate, self.tally, writer, Allowance(ratio=_RATIO_OF_ROLES))
+        self.receiver = Receiver(self.gate, self.tally, writer, Allowance(ratio=_RATIO_OF_ROLES), self._packers)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())))
         self.context = answering(node, keys) if node.uses_tls else None
 

@@ -1,6 +1,7 @@
 """Taking batches from other nodes, if there is memory for them, and saving them in turn."""
 
 import contextlib
+import functools
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -14,15 +15,18 @@ from slicefarm.model.roles import forbidden
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Pieces, Request, route
 from slicefarm.net.server import ROLE, message_response, parse
+from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.gate import Gate, Turn
 from slicefarm.store.saving.copies import CopyWriter
 
+_CHECKED_BYTES_PER_S = 8e9
 BATCH_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
 
 
 class Receiver:
-    def __init__(self, gate: Gate, tally: Tally, writer: CopyWriter, allowance: Allowance) -> None:
+    def __init__(self, gate: Gate, tally: Tally, writer: CopyWriter, allowance: Allowance, checkers: Threads) -> None:
+        self._checkers = checkers
         self._gate, self._tally, self._writer, self._allowance = gate, tally, writer, allowance
 
     def routes(self) -> list[web.RouteDef]:
@@ -51,7 +55,7 @@ class Receiver:
         request.check_size(MAX_BLOB_BYTES)
         size_bytes = request.content_length or MAX_BLOB_BYTES
         with self._allowance.holding(f"{request[ROLE]}s", size_bytes), self._tally.under_way(size_bytes):
-            scan_id, batch = request.match_info["scan_id"], await read_batch(request)
+            scan_id, batch = request.match_info["scan_id"], await self._read_batch(request)
             if not (text := request.headers.get(PRIORITY_HEADER)):
                 yield scan_id, batch
                 return
@@ -63,12 +67,13 @@ class Receiver:
             finally:
                 self._gate.leave(turn)
 
-
-async def read_batch(request: Request) -> BlobBatch:
-    try:
-        return BlobBatch.checked(request.match_info["label"], await request.read_body(MAX_BLOB_BYTES))
-    except DamagedError as error:
-        raise unavailable(f"Damaged on the way: {error}.") from error
+    async def _read_batch(self, request: Request) -> BlobBatch:
+        label, body = request.match_info["label"], await request.read_body(MAX_BLOB_BYTES)
+        try:
+            check = functools.partial(BlobBatch.checked, label, body)
+            return await self._checkers.run_briefly(check, len(body) / _CHECKED_BYTES_PER_S)
+        except DamagedError as error:
+            raise unavailable(f"Damaged on the way: {error}.") from error
 
 
 def require_kind(request: web.Request, kind: str) -> None:

@@ -211,7 +211,7 @@ def _widest_jump(numbers: Sequence[int]) -> int | None:
 
 def fields(names: Sequence[PurePath]) -> list[NameField]:
     """The numbers that differ in every name, read as angles would be."""
-    parts = [_NUMBER.split(_stem(PurePath(name.name))) for name in names]
+    parts = [_NUMBER.split(_stem(name).rpartition("/")[2]) for name in names]
     columns, found = list(zip(*parts, strict=False)), []
     for k in range(1, len(columns), 2):
         if len(set(values := list(map(float, columns[k])))) == len(names) > 1:

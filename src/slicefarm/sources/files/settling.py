@@ -110,8 +110,10 @@ class SettledTiffs:
         self._selection, self._files, self._now_s = selection, dict[str, _File](), 0.0
 
     def refresh(self, folder: Path) -> dict[str, Stamp]:
-        """It lists the folder twice, a moment apart, so that files which are new and at rest count at once."""
-        self._list(folder)
+        """New files are listed again a moment later, so that they count at once if they are at rest."""
+        stamps = self._list(folder)
+        if all(file.since_s <= self._now_s - _REST_S for file in self._files.values()):
+            return stamps
         time.sleep(_REST_S)
         return self._list(folder)
 

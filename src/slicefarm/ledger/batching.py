@@ -25,7 +25,7 @@ class Batcher(Generic[Item, Result]):
 
         While several items are under way, batches are `gather_s` apart.
         """
-        self._step, self._overtake_after_s, self._gather_s = step, overtake_after_s, gather_s
+        self._step, self._overtake_after_s, self.gather_s = step, overtake_after_s, gather_s
         self._waiting: list[tuple[float, Item, asyncio.Future[Result | Problem]]] = []
         self._due, self._sooner = math.inf, Bell()
 
@@ -51,8 +51,8 @@ class Batcher(Generic[Item, Result]):
                 batch, self._waiting, self._due = sorted(self._waiting, key=lambda each: each[0]), [], math.inf
                 if wanted := [(item, future) for _, item, future in batch if not future.cancelled()]:
                     await asyncio.wait([steps.create_task(self._answer(wanted))], timeout=self._overtake_after_s)
-                if self._gather_s and len(wanted) + len(self._waiting) > 1:
-                    await asyncio.sleep(self._gather_s)
+                if self.gather_s and len(wanted) + len(self._waiting) > 1:
+                    await asyncio.sleep(self.gather_s)
 
     async def _answer(self, batch: list[tuple[Item, asyncio.Future[Result | Problem]]]) -> None:
         for (_, future), result in zip(batch, await self._step([item for item, _ in batch]), strict=True):

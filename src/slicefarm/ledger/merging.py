@@ -22,6 +22,8 @@ from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.errors import Problem, unavailable
 
 _REMEMBERED_BLOCKS = 4096
+_ENTRIES_A_GAP, _MOST_GAPS = 256, 4
+"""A write costs etcd about the same however large it is, so a flood is gathered for longer."""
 _MOST_TRIES = 20
 """Each that fails is another member's success. The callers try again, unless they have left by then."""
 
@@ -39,6 +41,7 @@ class Merger:
         self._had_to_read = False
         """If so, the next transaction will probably have to as well."""
         self._batcher = Batcher(self._answer_all, gather_s=gather_s)
+        self._gather_s = gather_s
         self.run = self._batcher.run
 
     async def apply(self, request: Request) -> Reply:
@@ -59,6 +62,8 @@ class Merger:
                 replies |= dict.fromkeys(group.keys() - replies.keys(), problem)
         for key in list(self._blocks)[: -_REMEMBERED_BLOCKS // 2] if len(self._blocks) > _REMEMBERED_BLOCKS else ():
             del self._blocks[key]
+        entries = sum(len(block) for request in requests for block in request.txn.add.values())
+        self._batcher.gather_s = self._gather_s * min(_MOST_GAPS, 1 + entries // _ENTRIES_A_GAP)
         return [replies[place] for place in range(len(requests))]
 
     def _next_group(self, waiting: deque[tuple[int, Request]]) -> dict[int, Request]:

@@ -42,10 +42,7 @@ class Frames:
 
     def seen(self, scan: Scan, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
-        new = {slot: record for slot, record in records.items() if slot in scan.unsaved}
-        for slot, record in new.items():
-            scan.remember(slot, record)
-        if not new:
+        if not (new := scan.take_new(records)):
             return
         scan.silent_since_s = self._fleet.now_s
         holders = set[str]().union(*{record.holders for record in new.values()})

@@ -206,6 +206,13 @@ class ScanRecords:
     def saved_projections(self) -> int:
         return self.settings.angles - self.unsaved.count_from(self.settings.position("projections", 0))
 
+    def take_new(self, frames: Mapping[str, Record]) -> Mapping[str, Record]:
+        """Remembers those that it lacks, and returns them."""
+        new = {place: record for place, record in frames.items() if place in self.unsaved}
+        for place, record in new.items():
+            self.remember(place, record)
+        return new
+
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""
         known, position = place in self.records, self.unsaved.position(place)

@@ -42,9 +42,10 @@ class Unsaved(Collection[str]):
     def count_from(self, position: int) -> int:
         return self.lacking.count(1, position)
 
-    def strike(self, position: int) -> None:
-        self._count -= self.lacking[position]
-        self.lacking[position] = 0
+    def strike(self, *positions: int) -> None:
+        for position in positions:
+            self._count -= self.lacking[position]
+            self.lacking[position] = 0
 
     def shorten(self, positions: int) -> None:
         """The others will never come."""

@@ -5,8 +5,9 @@ A frame that has set out is saved even if its sender leaves, so that a resend fi
 """
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -14,6 +15,7 @@ from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
 from slicefarm.blobs.sending import Frame
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
+from slicefarm.net.loops import Bell
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.saving.commits import Commit, Saved
 from slicefarm.store.saving.copies import CopyWriter
@@ -23,6 +25,8 @@ _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 _FEW_FRAMES, _FEW_FRAMES_GAPS = 8, 2.5
 """A batch costs as much as several frames. So a scan with fewer than that many waits for up to that many gaps."""
 _BATCH_BYTES = 4 << 20
+_MOST_UNRECORDED = 1024
+"""Frames. Writing further ahead of the ledger makes its calls so large that they time out, and all is sent again."""
 _STRAINED_GAPS = 6
 """A strained process gathers for so many times its lateness. In the usual gaps it would take in only one frame."""
 
@@ -41,6 +45,7 @@ class Saver:
         self._writer, self._commit, self._strain = writer, commit, strain
         self._gathering: dict[str, _PendingBatch] = {}
         self._wanted = asyncio.Event()
+        self._unrecorded_frames, self._recorded, self._in_turn = 0, Bell(), asyncio.Lock()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
 
     async def save(self, scan_id: str, frames: list[Frame], written: Callable[[], object] = lambda: None) -> Saved:
@@ -81,12 +86,24 @@ class Saver:
 
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         try:
-            outcome: Saved | Problem = await self._commit(Commit(scan_id, await self._write(scan_id, batch)))
+            async with self._unrecorded(len(batch.frames)):
+                outcome: Saved | Problem = await self._commit(Commit(scan_id, await self._write(scan_id, batch)))
         except Problem as problem:
             outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
         for waiter in batch.waiters:
             if not waiter.done():
                 waiter.set_result(outcome)
+
+    @contextlib.asynccontextmanager
+    async def _unrecorded(self, frames: int) -> AsyncIterator[None]:
+        async with self._in_turn:
+            await self._recorded.until(lambda: self._unrecorded_frames < _MOST_UNRECORDED or None)
+            self._unrecorded_frames += frames
+        try:
+            yield
+        finally:
+            self._unrecorded_frames -= frames
+            self._recorded.ring()
 
     async def _write(self, scan_id: str, batch: _PendingBatch) -> dict[str, Record]:
         frames, batch.frames = batch.frames, []

@@ -32,6 +32,15 @@ class Segment(Scan):
         for place, record in records.items():
             self.remember(place, record)
 
+    def take_new(self, frames: Mapping[str, Record]) -> Mapping[str, Record]:
+        if not self.records.keys().isdisjoint(frames):
+            frames = {place: record for place, record in frames.items() if place not in self.records}
+        start = self.extent.start
+        self.unsaved.strike(*[int(place.removeprefix("projections/")) - start for place in frames])
+        self.records.update(frames)
+        self.compacted &= not frames
+        return frames
+
     def remember(self, place: str, record: Record) -> None:
         is_known, number = place in self.records, int(place.partition("/")[2])
         if is_known:

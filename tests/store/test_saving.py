@@ -176,3 +176,19 @@ def test_a_report_stays_small_however_long_no_coordinator_leads():
         outbox.frames_saved("5c", {f"projections/{first + n}": Record("aa", ()) for n in range(5000)})
     saved = outbox.take_saved()
     assert len(saved) == 4 and "projections/99999" in saved[-1].records and not outbox.take_saved()
+
+
+async def test_a_store_writes_only_so_far_ahead_of_a_ledger_that_does_not_answer(store, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.saving.saver._MOST_UNRECORDED", 2 * MOST_BLOBS)
+    answers, add = asyncio.Event(), store.ledger.add
+
+    async def slow_add(*arguments):
+        await answers.wait()
+        return await add(*arguments)
+
+    store.ledger.add = slow_add
+    saving = asyncio.create_task(store.save(*[("5c", index, "abc") for index in range(5 * MOST_BLOBS)]))
+    await asyncio.sleep(5)
+    assert sum(len(names) for _, _, names in store.peers.batches) == 2 * MOST_BLOBS
+    answers.set()
+    assert all(saved.created for saved in await saving)

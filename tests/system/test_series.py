@@ -15,6 +15,7 @@ from slicefarm.model.recipe import Rerun, Sweep
 from slicefarm.model.scan import ScanSettings, volume_name
 from slicefarm.model.segments import SEGMENT_RECORDS
 from tests.plans import STATED
+from tests.system.commands import slicefarm
 from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_retention import archived, blobs_on
@@ -291,3 +292,10 @@ def test_rival_resends_and_killed_nodes_leave_one_winner_for_each_frame_and_slic
         assert sorted((each["row"], each["digest"]) for each in published) == [
             *enumerate(map(slice_digest, one.reference))
         ]
+
+
+def test_simulate_streams_a_series_and_rerun_takes_other_windows_of_it(farm):
+    name, cluster = random_scan().name, ("--cluster", farm.file)
+    shape = ("--rows", 4, "--columns", 64, "--angles", 50, "--projections", 200, "--stride", 25, "--fps", 500)
+    assert "All 28 slices" in slicefarm("simulate", *cluster, "--scan", name, *shape, "--find-center").stdout
+    assert "All 8 slices" in slicefarm("rerun", name, f"{name}-2", *cluster, "--window", 100).stdout

@@ -47,6 +47,10 @@ async def rerun(
     ] = None,
     incomplete: _Incomplete = False,
     at_once: Annotated[bool, typer.Option("--at-once", help="With --incomplete: do not wait for it to stall.")] = False,
+    window: Annotated[int | None, typer.Option(help="Of a series: projections in each volume.")] = None,
+    stride: Annotated[int | None, typer.Option(help="Of a series: from one volume to the next.")] = None,
+    first_projection: Annotated[int | None, typer.Option(help="Of a series: where volume 0 begins.")] = None,
+    volumes: Annotated[int | None, typer.Option(help="Of a series: make no more than so many.")] = None,
     as_json: Json = False,
 ) -> None:
     """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was."""
@@ -63,13 +67,17 @@ async def rerun(
         row_range=chosen,
         incomplete=incomplete,
         at_once=at_once,
+        window=window,
+        stride=stride,
+        first_projection=first_projection,
+        volumes=volumes,
         angles_deg=angles_deg,
         flats_from=flats_from,
         metadata=metadata,
     )
     done = await _run_again(client, scan, name, asked)
     lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
-    answer(as_json, done, f"All {done.rows:,} slices of {done.name} are final.{lost}")
+    answer(as_json, done, f"All {done.final_slices:,} slices of {done.name} are final.{lost}")
 
 
 @takes(recipe=recipe_flags(lists=True))

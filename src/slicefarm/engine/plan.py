@@ -1,6 +1,5 @@
 """The tables that all the sums of one scan share."""
 
-import functools
 from itertools import accumulate
 
 import numpy as np
@@ -9,6 +8,7 @@ from slicefarm.engine import _native, grid
 from slicefarm.engine.angles import angle_weights, cos_sin
 from slicefarm.engine.fourier import twiddles
 from slicefarm.engine.full_turn import redundancy_weights
+from slicefarm.engine.tables import shared
 from slicefarm.model.sectors import in_order
 
 _RAY = np.dtype([("across", "i8"), ("down", "i8"), ("re_weight", "f4"), ("im_weight", "f4"), ("unpaired", "f8")])
@@ -76,4 +76,4 @@ def _rays(degrees: np.ndarray, weights: np.ndarray, unpaired: np.ndarray, step_c
     return rays
 
 
-plan_for = functools.lru_cache(maxsize=16)(Plan)
+plan_for = shared(Plan)

@@ -4,7 +4,6 @@ The native code convolves the *differences* of a line with the filter's *step re
 line with its edge values repeated for ever, so the length of the FFT adds no offset to the slice.
 """
 
-import functools
 import math
 from itertools import accumulate
 
@@ -13,13 +12,14 @@ import numpy as np
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.fourier import Complex, product, sinc, spectrum
 from slicefarm.engine.grid import points_for
+from slicefarm.engine.tables import shared
 from slicefarm.model.processing import FilterName
 
 ROLL_OFF_FROM = 0.3
 """In cycles per pixel. From here, about as much noise passes as with linear interpolation."""
 
 
-@functools.lru_cache(maxsize=16)
+@shared
 def response(name: FilterName, sharp: bool, slice_columns: int, center: float, movable: bool = False) -> np.ndarray:
     """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are.
 
@@ -56,7 +56,7 @@ def passed(name: FilterName, sharp: bool, frequency: np.ndarray) -> np.ndarray:
     return np.asarray(_window(name, frequency) * (1 if sharp else _roll_off(frequency)))
 
 
-@functools.lru_cache(maxsize=16)
+@shared
 def _shared_by_centers(name: FilterName, sharp: bool, points: int) -> tuple[np.ndarray, np.ndarray, Complex]:
     frequency = np.arange(points) / (2 * points)
     gain = passed(name, sharp, frequency) / (4 * points)
@@ -64,7 +64,7 @@ def _shared_by_centers(name: FilterName, sharp: bool, points: int) -> tuple[np.n
     return frequency, gain, cos_sin(360 * frequency)
 
 
-@functools.lru_cache(maxsize=16)
+@shared
 def _ramp(points: int, first_lag: int) -> Complex:
     lags = np.arange(2 * points) + first_lag
     taps = np.empty(len(lags))

@@ -37,7 +37,7 @@ _LEAST_MEASURED_S = 0.02
 """Shorter steps measure overheads and not the cores. Sweeps, whose rows share no work, do not count either."""
 _LARGE_STEP_SAMPLES = 250_000
 """Such a step counts however quick it was. If only the unlucky ones did, the speed would sink from scan to scan."""
-_CACHED_BYTES = 1 << 21
+_CACHED_BYTES = 1 << 22
 _FUEL = bytes(1 << 18)
 
 

@@ -256,6 +256,10 @@ class Conveyor(Generic[Pixels]):
                 return each
         return None
 
+    def link_keeps_up(self, job: Job[Pixels]) -> bool:
+        """Some of its slices are back, and none waits to be sent."""
+        return bool(job.told_rows) and not any(each.slices and not each.is_sending for each in self.returns)
+
     def returned(self, done: Return[Pixels]) -> None:
         self.returns = [each for each in self.returns if each is not done]
 

@@ -54,6 +54,8 @@ class _Sending:
     pairs: dict[int, Pair] = field(default_factory=dict)
     """By lot, for rows that are still to begin."""
     under_way_bytes: int = 0
+    had_a_window: bool = False
+    """The leader has judged that its sectors are worth their room."""
     idle_at: int = -1
     """The job's position when it last had nothing to send."""
 
@@ -83,6 +85,7 @@ class Courier:
         """Within the scan's early window. It must be passed to `deliver`."""
         sendings = {job: self._sending(job) for job in jobs if job.in_sectors and not job.scan.sweep}
         for job, sending in sendings.items():
+            sending.had_a_window |= job.scan.windows.early > 0
             under_way_bytes = sum(each.under_way_bytes for other, each in sendings.items() if other.scan is job.scan)
             if under_way_bytes < _window_bytes(job) and sending.idle_at != job.position:
                 if parcel := self._fill(job, sending):
@@ -118,21 +121,23 @@ class Courier:
         job.cutting.difference_update(rows)
         return saved
 
-    def last_part(self, job: Job[Pixels], number: int, closed: Closed) -> tuple[Packed, Pair] | None:
-        """With the stores that have the earlier ones. If None, the slice must go whole, as it does the next time.
+    def last_part(
+        self, job: Job[Pixels], number: int, closed: Closed, link_keeps_up: bool
+    ) -> tuple[Packed, Pair] | None:
+        """With the stores that have the earlier ones, which it then forgets. If None, the slice must go as pixels.
 
-        Any thread may call this.
+        Those are fewer bytes than most of its sectors, but take a core's time to pack. Any thread may call this.
         """
-        sending = self._jobs.get(job)
-        row = sending.rows.pop(number, None) if sending else None
-        row = replace(row) if row else _Row()  # A parcel may still change the original.
-        rest = closed.chunks[row.count :]
-        if not (rest and self._is_of_use(job, number, row, closed.chunks)):
+        if not (closed.chunks and (sending := self._jobs.get(job))):
             return None
-        if SECTORS_FACTOR * sum(map(len, rest)) >= sum(map(len, closed.chunks)):
+        row = replace(sending.rows.pop(number, _Row()))  # A parcel may still change the original.
+        row = row if self._is_of_use(job, number, row, closed.chunks) else _Row()
+        rest, image = closed.chunks[row.count :], closed.final.image
+        is_smaller = SECTORS_FACTOR * sum(map(len, rest)) < sum(map(len, closed.chunks))
+        if not (is_smaller or (link_keeps_up and sending.had_a_window)):
             return None
-        image = closed.final.image
-        return pack_sectors(job.scan.slice_slot(number, KIND), rest, len(image), row.base, image), row.pair
+        slot = job.scan.slice_slot(number, KIND if row.saved else "slices")
+        return pack_sectors(slot, rest, len(image), row.base, image), row.pair
 
     def _sending(self, job: Job[Pixels]) -> _Sending:
         if job not in self._jobs:

@@ -221,9 +221,11 @@ class _Worker:
                 if not (closed := self._computer.final_slice(batch.job, row)):
                     return None
                 job, final = batch.job, closed.final
-                last = self._courier.last_part(job, row, closed) or self._layering.last_layer(job, row, final)
+                last = self._courier.last_part(job, row, closed, link_keeps_up)
+                last = last or self._layering.last_layer(job, row, final)
                 return last or (pack_slice(job.scan.slice_slot(row), *final), ())
 
+        link_keeps_up = self._conveyor.link_keeps_up(batch.job)
         packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
         self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
         self._conveyor.packed(batch, {row: each for row, each in packed.items() if each})

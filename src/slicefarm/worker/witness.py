@@ -34,6 +34,7 @@ class Witness:
     def __init__(self) -> None:
         self._busy, self._lock = Counter[Work](), threading.Lock()
         self._notes: int | None = None
+        self._noted: Work = None
 
     @contextlib.contextmanager
     def watching(self, last_words: bytes) -> Iterator[None]:
@@ -65,8 +66,9 @@ class Witness:
     def _note(self, work: Work, change: int) -> None:
         with self._lock:
             self._busy += {work: change}
-            if self._notes is not None:
-                suspect = next(iter(self._busy)) if len(self._busy) == 1 else None
+            suspect = next(iter(self._busy)) if len(self._busy) == 1 else None
+            if self._notes is not None and suspect != self._noted:
+                self._noted = suspect
                 os.pwrite(self._notes, json.dumps(suspect).encode().ljust(_SUSPECT_BYTES), 0)
 
 

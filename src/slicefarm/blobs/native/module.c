@@ -75,7 +75,7 @@ static PyObject *is_sound(PyObject *module, PyObject *arguments) {
     Shape shape;
     Py_buffer band;
     if (!PyArg_ParseTuple(arguments, "O&O&IIy*", to_seed, &seed, to_shape, &shape, &first, &count, &band)) return NULL;
-    PyThreadState *state = leave_python(band.len);
+    PyThreadState *state = leave_python(band.len / 8); /* It is so much quicker than packing. */
     const bool sound = rows_are_sound(shape, seed, first, count, band.buf, band.len);
     enter_python(state);
     PyBuffer_Release(&band);

@@ -4,13 +4,13 @@ The grid holds the spectrum of the slice times a window, which falls 120-fold to
 pixels would magnify the cells' rounding as much. The taps are by distance, and were fitted by least squares.
 """
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
 
 from slicefarm.engine import grid
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.tables import shared
 
 _ROUGH = (
     26.23506, -22.35531, 16.5406, -11.18883, 6.975188, -3.945418, 1.94255, -0.7587048, 0.1815674,
@@ -35,7 +35,7 @@ class Flattening(NamedTuple):
         return len(self.taps) - 1
 
 
-@functools.lru_cache(16)
+@shared
 def flattening_for(columns: int, finely: bool) -> Flattening:
     unblur = grid.unblur(columns)
     taps = (np.array(_FINE if finely else _ROUGH) * unblur[0]).astype(np.float32)

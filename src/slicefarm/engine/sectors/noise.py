@@ -3,7 +3,6 @@
 Noise and roughness are mean squares over all the slice's pixels.
 """
 
-import functools
 import math
 
 import numpy as np
@@ -13,6 +12,7 @@ from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import scatter
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import passed
+from slicefarm.engine.tables import shared
 from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 
@@ -55,7 +55,7 @@ def binned_power(frequency: np.ndarray) -> np.ndarray:
     return np.asarray(1 / (1 + np.square(np.square(2 * _BIN * frequency))))
 
 
-@functools.lru_cache(16)
+@shared
 def _gains(name: FilterName, sharp: bool, decay: float) -> np.ndarray:
     """For white noise in one projection of unit weight."""
     frequency = (np.arange(_FREQUENCIES) + 0.5) / (2 * _FREQUENCIES)

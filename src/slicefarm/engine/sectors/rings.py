@@ -1,6 +1,5 @@
 """What the decoder needs to add two late lines by itself: one that is steady, and one that changes with the scan."""
 
-import functools
 import math
 
 import numpy as np
@@ -11,6 +10,7 @@ from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import passed
 from slicefarm.engine.sectors.bundle import in_core
 from slicefarm.engine.sectors.codec import KNOT_CELLS, Rings
+from slicefarm.engine.tables import shared
 from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 
@@ -26,7 +26,7 @@ def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSetting
     return Rings(center - 0.5, differences, _gains(plan, settings.filter, settings.sharp), arcs)
 
 
-@functools.lru_cache(16)
+@shared
 def seams_of(plan: Plan) -> tuple[int, ...]:
     """If the angles are a few even stretches, the rays beside which `Rings` are not near the truth. Else none."""
     steps, breaks = _steps_deg(plan), _breaks(plan)
@@ -73,7 +73,7 @@ def arcs_of(plan: Plan, shares: np.ndarray) -> bytes:
     return np.array(arcs, "<f4").tobytes()
 
 
-@functools.lru_cache(16)
+@shared
 def _gains(plan: Plan, name: FilterName, sharp: bool) -> bytes:
     """Dense rays cancel the ramp. What is left is the filter's window, and undoing the differences."""
     cells = np.maximum(np.arange(plan.cells // 2 // KNOT_CELLS + 2) * KNOT_CELLS, 1)

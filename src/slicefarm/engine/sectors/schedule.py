@@ -1,6 +1,5 @@
 """When each patch of the grid is finished, and for how long each tile needs memory. The angles alone decide."""
 
-import functools
 import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -12,6 +11,7 @@ from slicefarm.engine.bad_projections import OPENING
 from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.sectors.codec import FIRST_ACROSS, MAX_RUN, PATCH
+from slicefarm.engine.tables import shared
 
 CUT_AT = (1 / 8, 2 / 8, 3 / 8, 4 / 8, 5 / 8, 6 / 8, 0.86, 0.94, 0.975, 0.993)
 """Shares of the last pass over the directions. Sectors shrink, so that each can cross the link before the end."""
@@ -80,7 +80,7 @@ class Schedule:
         self.patches = sum(stage.patches for stage in self.stages)
 
 
-@functools.lru_cache(32)
+@shared
 def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Schedule:
     """For the rays of one side, or all. If only so many `samples` of each are summed, they make one sector."""
     rays = np.flatnonzero(plan.sides != -side)
@@ -88,7 +88,7 @@ def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Sch
     return Schedule(plan, rays, samples or plan.samples, reach, ends)
 
 
-@functools.lru_cache(16)
+@shared
 def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], disc: float, radius: float) -> Schedule:
     """For only the patches in a disc about the origin, and those within this radius that these rays reach."""
     every, patches = np.arange(len(plan.sides)), _patches(plan, np.array(rays, int), plan.samples, reach)
@@ -98,7 +98,7 @@ def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], disc: float, ra
     return schedule
 
 
-@functools.lru_cache(16)
+@shared
 def schedule_beyond(plan: Plan, reach: int, radius: float) -> Schedule:
     every = np.arange(len(plan.sides))
     only = _patches(plan, every[:1], plan.samples, reach).beyond(radius)
@@ -111,7 +111,7 @@ def count_patches(runs: bytes) -> int:
     return int(np.frombuffer(runs, "<i2")[2::3].sum())
 
 
-@functools.lru_cache(16)
+@shared
 def _ends(plan: Plan, reach: int, by_side: bool) -> list[int]:
     """No sector ends within the opening, which may have to be summed again."""
     angles = len(plan.sides)

@@ -82,6 +82,8 @@ showed, its cause, its fix and its test.
 - [returning-early](returning-early.md): Returning results before the scan ends to finishers, which was not adopted.
 - [sectors](sectors.md): Returning finished cells of the spectrum during the scan, and correcting them late.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
+- [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
+- [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, and what page faults and the interpreter cost a worker.
 - [layers](layers.md): Sending most of each slice before the scan ends, and workers in the tier.
 - [crowding](crowding.md): Slow stores, windows that did not bind, and a second cut that lost.
 - [sums-memory](sums-memory.md): Making the memory for sums ready when a worker starts.

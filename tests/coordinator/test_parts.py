@@ -46,3 +46,28 @@ def test_spare_cores_are_not_bought_with_margins_that_the_link_cannot_carry():
     optics = {"paganin": 80, "energy_kev": 22, "distance_mm": 70, "pixel_size_um": 2.5}
     scan = Stage().accept("g/a", settings(160, 640, 900, fps=30, **optics))
     assert fewest_shares(scan, 160, 160, worker_report("w", gups=0.512), [0] * 6, 7.3e6) == 4
+
+
+def test_it_is_searched_before_its_closing_flats_and_takes_those_even_if_it_has_no_centre():
+    stage, scan = begun()
+    *most, last = (slot for slot in scan.unsaved if slot not in CLOSING)
+    stage.save(scan, [*most, "flats/19"])
+    assert not scan.searchers
+    stage.save(scan, [last])
+    assert scan.searchers
+    stage.farm.lifecycle.search_ended(scan, "No overlap.")
+    stage.wait(0.2)
+    assert scan.header.phase == "active"
+    stage.save(scan, list(scan.unsaved))
+    stage.wait(0.2)
+    assert (scan.header.phase, scan.reason) == ("failed", "No overlap.")
+
+
+def test_a_worker_that_lags_far_behind_its_team_may_fetch_more():
+    stage, scan = begun()
+    backlogs = {"w0": 1e9, "w1": 2e6}
+    stage.workers = {name: {"waiting_bytes": {scan.id: (backlogs.get(name, 1e6), 0)}} for name in stage.workers}
+    stage.wait(0.2)
+    fleet, usual = stage.farm.fleet, stage.farm.fleet.windows_of(scan).fetching
+    shares = {worker.report.name: fleet.windows_of(scan, worker).fetching / usual for worker in fleet.workers.values()}
+    assert (round(shares["w0"]), shares["w1"], shares["w2"]) == (3, 1, 1)

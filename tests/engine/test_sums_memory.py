@@ -60,3 +60,11 @@ def test_sums_need_no_advice_to_be_named_by_python_or_taken_by_the_kernel(monkey
     memory.zeros(5000)[:] = 1
     memory.lend()
     assert not memory.zeros(5000).any()
+
+
+def test_scratch_keeps_its_pages_through_smaller_uses_until_sums_need_them():
+    memory = SumsMemory()
+    for floats in (5000, 10, 4000):
+        memory.empty(floats)[:] = 1
+        assert memory.mapped_bytes == 20_000
+    assert not memory.zeros(6000).any() and memory.mapped_bytes == 24_000

@@ -1,0 +1,46 @@
+# From an ordinary scan's last frame to its last slice
+
+## The problem
+
+With [sectors](sectors.md) and [parts](parts.md), a scaled ordinary scan had a tail of 3.1 to 3.4 s, and 9 to 12 s with phase retrieval. The targets are 3 and 6.
+That scan has 900 angles of 160 x 640 in 30 s. Six workers of one core are capped so that it takes 64% of their time, behind 7.3 MB/s.
+
+Each step of each worker was logged with its start and end. All figures here are single runs on six cores of a machine at a load of 25 to 57.
+
+## What the trace showed
+
+| Loss | Cause | Change |
+|---|---|---|
+| Workers were 1.4 s behind near the end, so two sectors fell into the tail | They waited up to a second for a whole chunk until 2 s before the end. A busy worker makes that up at a third of real time | The wait is a twelfth of the time to the nearer end of the scan |
+| Computing began 1.8 s after the start | The same wait. At 96% of its cores, a worker never made it up | The same |
+| A request for frames waited 0.3 s | It queued behind parts | Half the early window in the last 4 s, in smaller parcels |
+| The search ended after 1.9 s | It began after the closing flats, and fetched 11 MB in six round trips. Eight threads took 0.74 s over what one does in 0.33 | It needs only the opening flats, and reads five blocks in one round trip if they agree. It ends after 0.8 s |
+| With phase retrieval, one worker ended 5.6 s after another | Shares at the detector's edges have one margin, and the others two, but all had the same window | A worker gets up to three windows, by how far it lags behind its team's median |
+
+| After | Ordinary, s | With phase retrieval, s |
+|---|---|---|
+| Nothing | 3.0 | 8.3, without three rows that took the exact pass |
+| The search, the wait near the end and the early window | 2.5 | 7.8 |
+| The wait at the start, and windows for those that lag | | 6.2 |
+
+The changes in one row were not timed apart. By itself the search's CPU fell from 0.33 to 0.08 s, and for the Kestrel scan from 0.60 to 0.17. Its centres moved by 0.01 columns.
+
+## The floor
+
+An ordinary row still has 102 kB to return after its last frame, which is 2.2 s of that link. Most of it is the strip of cells that the first and the last rays both reach. That share shrinks with the width.
+
+With phase retrieval, four shares with their margins need 33 s of the link for a scan of 30 s. Three shares would need 38 s of their cores, and five 36 s of the link.
+When all four ended together, their last parts then queued for 2.3 s. So a worker gains a window only once it lags by more than three, and the edge shares return while the others still fetch.
+
+## Faults at the end
+
+These have 900 angles of 128 x 640 in 10 s, with four uncapped workers behind 17.5 MB/s. The lost worker held half of the rows, and their frames need 2.9 s of that link.
+
+| Fault, 0.05 s before the last frame | Killed, s | Paused, s |
+|---|---|---|
+| None | 2.1 | |
+| A store | 1.9 | 3.1 |
+| The leader, with its ledger member | 3.1 | 3.0 |
+| A worker | 5.5 | 5.2 |
+
+In each, 78 or 79 MB were returned, so a successor repeats no saved sector. A worker that was made ten times slower gave 5.3 s.

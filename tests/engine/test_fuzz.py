@@ -119,3 +119,40 @@ def test_any_plan_that_is_accepted_is_safe_to_use(name, origin, rays, tiles, poi
     image = np.ones((16, 16), np.float32)
     _native.invert(name, plan, sums, 1.0, image, _aligned(_native.workspace_floats(plan)))
     assert not image.any()
+
+
+@fuzz
+@given(st.data(), kernels, st.integers(1, 40), st.integers(0, 12))
+def test_running_medians_are_those_of_sorting(data, name, columns, reach):
+    padded, medians = data.draw(floats(2, columns + 2 * reach)), np.empty((2, columns), np.float32)
+    _native.running_medians(*(arguments := (name, padded, columns, reach, medians)))
+    windows = np.lib.stride_tricks.sliding_window_view(padded, 2 * reach + 1, axis=1)
+    np.testing.assert_array_equal(medians, np.sort(windows, kind="stable")[..., reach])
+    survives(_native.running_medians, with_one_spoilt(data, arguments))
+
+
+@settings(fuzz, max_examples=60)
+@given(st.data(), kernels, st.integers(2, 40))
+def test_totals_are_those_of_the_good_lines(data, name, columns):
+    given_ = data.draw(frames(3, 2, columns)), *data.draw(floats(2, 2, columns)), data.draw(floats(2))
+    good, lines, totals = (
+        data.draw(arrays.arrays(bool, (3, 2))),
+        np.empty((3, 2, columns), "f4"),
+        np.zeros((2, columns)),
+    )
+    _native.correct(name, *given_, lines)
+    _native.total_lines(*(arguments := (name, *given_, good, totals)))
+    assert np.array_equal(totals, sum(lines.astype(float) * good[..., None]))
+    survives(_native.total_lines, with_one_spoilt(data, arguments))
+
+
+@settings(fuzz, max_examples=60)
+@given(st.data(), st.integers(1, 4), st.integers(1, 20))
+def test_any_parts_match_alike_everywhere(data, parts, columns):
+    lines = [data.draw(floats(*shape)) for shape in ((parts, columns + 18), (parts, columns), (3, columns))]
+    arguments, found = ((parts, columns), *lines, np.float32([-4.9, 0.25, 4.9]), b"\x01\x03"), set()
+    for name in instruction_sets():
+        _native.match_parts(name, *arguments, matches := np.zeros((2, parts, columns), np.uint8))
+        found.add(matches.tobytes())
+    assert len(found) == 1
+    survives(_native.match_parts, with_one_spoilt(data, (name, *arguments, matches)))

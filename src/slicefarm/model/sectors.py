@@ -21,6 +21,8 @@ MOST_SHIFT = 0.025
 CENTRED_WITHIN = 0.02
 """Of the width, from the middle. What a full turn sees only once is then the slice's outermost rim."""
 OVERLAP_FROM_ARC_DEG = 190
+BUNDLE = 16
+"""So many rows are summed side by side, as in native/sectors.h. Fewer cost more for each."""
 SECTORS_FACTOR = 1.5
 """About the bytes of a slice's sectors, over those of its whole pixels."""
 
@@ -33,7 +35,7 @@ def in_sectors(settings: ScanSettings) -> bool:
         return False
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
-    if (guess := assumed_center(settings)) is None and not in_order(settings.chosen.angles_deg):
+    if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES:
         return False
     middle, known = (settings.columns - 1) / 2, [center for center in (settings.center, guess) if center is not None]
     is_centred = all(abs(center - middle) <= CENTRED_WITHIN * settings.columns for center in known)
@@ -57,11 +59,11 @@ def can_shift(settings: ScanSettings, center: float | None) -> bool:
 
 
 def has_opposite_views(settings: ScanSettings) -> bool:
-    return _about_angles(settings.chosen.angles_deg)[1]
+    return _about(settings)[1]
 
 
 def passes(settings: ScanSettings) -> float:
-    return _about_angles(settings.chosen.angles_deg)[0]
+    return _about(settings)[0]
 
 
 def is_corrected_late(settings: ScanSettings) -> bool:
@@ -95,6 +97,12 @@ def late_flats(settings: ScanSettings) -> int:
     """So many of the last flats are needed only to close a slice."""
     has_both = 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats
     return (settings.closing_flats or 0) if has_both and (has_linear_flats(settings) or in_sectors(settings)) else 0
+
+
+def _about(settings: ScanSettings) -> tuple[float, bool]:
+    """It is kept as a cached property would be, since even hashing the angles is too slow for the scheduler."""
+    kept: dict[str, tuple[float, bool]] = vars(settings)
+    return kept.get("_about") or kept.setdefault("_about", _about_angles(settings.chosen.angles_deg))
 
 
 @functools.lru_cache(64)

@@ -5,13 +5,18 @@ import math
 import msgspec
 
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import BUNDLE, in_sectors, is_corrected_late, late_flats, passes
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
 _LEAST_SLICE_S = 0.002
 """However small, a slice takes a worker's time to pack, check and send."""
 _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
-"""What corrections cost, as shares of adding a row."""
+"""What corrections cost, as shares of adding a row in the exact pass. See benchmarks/sectors.py."""
+_SECTORS, _LATE, _WATCHING, _A_BUNDLE = 0.75, 0.2, 0.1, 1.6
+"""Likewise in sectors: adding and coding, getting ready for late corrections, watching stripes, and each bundle."""
+_CORRECTING, _STREAKS, _WOBBLE = 0.35, 0.7, 1.5
+"""After the last frame: late corrections, those of few or unordered angles, and at worst those of phase retrieval."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
 _RESAMPLING, _TILTING = 0.1, 0.3
@@ -25,10 +30,16 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     """Under a `gups` cap, which stands for an engine whose cost follows updates."""
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
-        correcting = settings.remove_rings * (_RINGS + _RING_STRENGTH * ((settings.ring_strength or 1) - 1))
+        if (sectored := in_sectors(settings)) or late_flats(settings):
+            correcting = settings.remove_rings * _WATCHING
+        else:
+            correcting = settings.remove_rings * (_RINGS + _RING_STRENGTH * ((settings.ring_strength or 1) - 1))
+            correcting += bool(settings.closing_flats) * _CLOSING_FLATS
         correcting += settings.remove_zingers * _ZINGERS
-        correcting += bool(settings.closing_flats) * _CLOSING_FLATS
         work = rows * (1 + correcting)
+        if sectored:
+            bundles = rows // BUNDLE + math.ceil(rows % BUNDLE).bit_count()
+            work = rows * (_SECTORS + _LATE * is_corrected_late(settings) + correcting) + bundles * _A_BUNDLE
         if settings.paganin:
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)
         if settings.bin > 1 or settings.tilt_deg:
@@ -36,11 +47,19 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         by_engine_s = work * angles * settings.slice_columns / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
+    def finishing_s(self, settings: ScanSettings) -> float:
+        """For one slice, after the last frame. Making, packing and sending a pixel costs about as much as a sample."""
+        side, flats = settings.slice_columns, bool(late_flats(settings))
+        late = flats * 1.0
+        if in_sectors(settings) and is_corrected_late(settings):
+            has_streaks = settings.angles < passes(settings) * side
+            late = _CORRECTING + (_WOBBLE if flats and settings.paganin else has_streaks * _STREAKS)
+        return (side + late * settings.angles) * side / self.samples_per_s
+
     def whole_scan_s(self, settings: ScanSettings) -> float:
-        """Finishing, packing and sending a pixel of a slice costs about as much as adding a sample."""
-        side, slices = settings.slice_columns, settings.slices
-        with_finishing_s = slices * (settings.angles + side) * side / self.samples_per_s
-        return max(with_finishing_s, slices * _LEAST_SLICE_S, self.adding_s(settings, slices, settings.angles))
+        slices, angles = settings.slices, settings.angles
+        by_engine_s = Speed(self.samples_per_s).adding_s(settings, slices, angles) + slices * self.finishing_s(settings)
+        return max(by_engine_s, slices * _LEAST_SLICE_S, self.adding_s(settings, slices, angles))
 
     def gups(self, columns: int) -> float:
         return min(self.updates_per_s, self.samples_per_s * columns) / 1e9

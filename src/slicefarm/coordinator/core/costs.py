@@ -55,8 +55,7 @@ class Costs:
 
     @property
     def finishing_s(self) -> float:
-        """For one slice. Inverting and packing a pixel costs about as much as adding a sample."""
-        return self.settings.slice_columns**2 / self.speed.samples_per_s
+        return self.speed.finishing_s(self.settings)
 
     @property
     def returning_s(self) -> float:

@@ -24,11 +24,10 @@ from slicefarm.engine.sectors.schedule import Schedule, schedule_for
 from slicefarm.engine.sectors.sheet import Cells, Mix, Sheet
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import BUNDLE as BUNDLE
 
 Tables = tuple[np.ndarray, np.ndarray]
 """The filter's responses, and the columns' shares."""
-BUNDLE = 16
-"""As in native/sectors.h."""
 INNER_SAMPLES = 32
 """No cell within these is finished early."""
 _CORE_SHARE, _LEAST_CORE_SAMPLES = 10, 128

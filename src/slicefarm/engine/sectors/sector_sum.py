@@ -48,7 +48,7 @@ class SectorSum(Summing):
     ) -> None:
         guess = None if len(centers) else assumed_center(settings)
         about = centers if len(centers) else [settings.known_center if guess is None else guess]
-        super().__init__(as_summed(settings), rows, threads, first, about)
+        super().__init__(settings if len(centers) else as_summed(settings), rows, threads, first, about)
         self.center, self._shifts = settings.center, guess is not None
         own = self._settings
         self._plan = plan_for(own.columns, own.slice_columns, own.angles_deg, False)

@@ -229,7 +229,10 @@ class _Deal:
         """The unit in which rows are shared out, and the most rows in a task."""
         if self._settings.margin_rows:
             return height, height
-        unit, row_s = _GROUP_ROWS, usual.speed.adding_s(self._settings, 1, self._settings.angles)
+        unit, row_s = (
+            _GROUP_ROWS,
+            usual.speed.adding_s(self._settings, _GROUP_ROWS, self._settings.angles) / _GROUP_ROWS,
+        )
         while unit > 1 and (_UNITS_A_SHARE * unit > height or unit * row_s > _TASK_S):
             unit //= 2
         at_once = self._settings.angles if self._scan.is_cold else self._ready_angles

@@ -92,7 +92,8 @@ def readable(frames: np.ndarray) -> np.ndarray:
     """Laid out as the native code needs them."""
     if not frames.flags.aligned or frames.strides[2] != frames.itemsize:
         frames = frames.copy()
-    return frames.view(frames.dtype.name)  # Drops an explicit byte order, as h5py gives.
+    is_explicit = frames.dtype.byteorder in "<>"  # As h5py gives it.
+    return frames.view(frames.dtype.name) if is_explicit else frames
 
 
 def no_references(rows: int, columns: int) -> dict[FrameKind, list[np.ndarray]]:

@@ -20,7 +20,8 @@ class Hindsight:
 
     def watch(self, first: int, frames: np.ndarray, readings: np.ndarray) -> None:
         self._readings[first:][: len(frames)] = readings
-        if not frames.max() < self._assumed.ceiling.min():
+        may_clip = readings["mended"].any() or frames.shape[1] > self._own.stop - self._own.start
+        if may_clip and not frames.max() < self._assumed.ceiling.min():
             self._clipped |= np.fmax.reduce(frames) >= self._assumed.ceiling
 
     def has_other_pixels(self, field: FlatField, margin: int) -> np.ndarray:

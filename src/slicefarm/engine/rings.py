@@ -8,6 +8,7 @@ With a strength over 1, what still stands far out is taken from each of those pa
 That follows stripes which are wider, which come and go, or which belong to a column that does not respond.
 """
 
+import functools
 import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -92,7 +93,9 @@ class Stripes:
         return self._survey
 
     def _surveyed(self, threads: Threads) -> _Survey:
-        totals, counts = (some.reshape(-1, self._splits, *some.shape[1:]).cumsum(axis=1)[:, -1] for some in self._sums)
+        totals, counts = (
+            functools.reduce(np.add, (some[k :: self._splits] for k in range(self._splits))) for some in self._sums
+        )
         reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
         found = _lasting(
             np.stack(threads.map(lambda part: _standing_out(part, reach), list(_means(totals, counts))), -1)

@@ -1,6 +1,7 @@
 """Rounding a slice to one uniform step, so that it packs well. See docs/engine.md."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -33,33 +34,47 @@ class Rounded(NamedTuple):
     """Each pixel is the float32 product of this and a whole number. It is 0 if the image was left as it was."""
 
 
-def rounded(image: NDArray[np.float32], tolerance: float, spent: float = 0, coded_rms: float = 0) -> Rounded:
+class Coded(NamedTuple):
+    """About an image that was decoded from sectors."""
+
+    squares: float
+    spent: float
+    """The RMS by which their rounding has changed it."""
+    rms: float
+    """That of what was coded."""
+    again: Callable[[], object]
+    """Decodes it once more."""
+
+
+def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = None) -> Rounded:
     """With the coarsest step whose measured change keeps both bounds, or else not at all.
 
-    The rounding of sectors has already changed the image by an RMS of `spent`. If that leaves too little, the
-    tolerance is taken of the RMS that was coded, of which much has then cancelled in the slice.
+    A `coded` image is rounded in place. If too little of its tolerance is left, that is taken of the RMS that was
+    coded, of which much has then cancelled in the slice.
     """
     if not tolerance:
         return Rounded(image, 0)
     image = np.ascontiguousarray(image, np.float32)
-    if not 0 < (rms := math.sqrt(_native.sum_of_squares(image) / image.size)) < math.inf:
+    if not 0 < (rms := math.sqrt((coded.squares if coded else _native.sum_of_squares(image)) / image.size)) < math.inf:
         return Rounded(image, 0)
     allowed = allowed_change(tolerance, rms, roughness := noise_of(image))
-    if spent:
+    if coded and (spent := coded.spent):
         earlier = _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms)
         if earlier > _MOST_SPENT * allowed * allowed:
-            allowed = allowed_change(tolerance, max(rms, min(coded_rms, 1.2 * spent / tolerance)), roughness)
+            allowed = allowed_change(tolerance, max(rms, min(coded.rms, 1.2 * spent / tolerance)), roughness)
         allowed = math.sqrt(max(0, allowed * allowed - earlier))
-    result = np.empty_like(image)
+    result = image if coded else np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:
             break
         step = float(np.float32(factor * allowed))
         squares, most, most_steps = _native.round_to_step(image, step, result)
+        if most_steps < _MOST_STEPS and max(math.sqrt(squares / image.size), most / 2) * step <= _MARGIN * allowed:
+            return Rounded(result, step)
+        if coded:
+            coded.again()
         if not most_steps < _MOST_STEPS:
             break
-        if max(math.sqrt(squares / image.size), most / 2) * step <= _MARGIN * allowed:
-            return Rounded(result, step)
     return Rounded(image, 0)
 
 

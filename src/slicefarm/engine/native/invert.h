@@ -56,7 +56,8 @@ TARGET static void complete_columns(const Plan *plan, const Pair *pairs, int fir
 static inline bool in_circle(int columns, int x, int y) { return 4 * (x * x + y * y) <= columns * columns; }
 
 TARGET static void write_columns(const Plan *plan, const Point *points, int first_column, float scale, float step,
-                                 float *slice) {
+                                 float *slice, float *squares) {
+    Floats sums[2] = {0};
     const int columns = plan->slice_columns, size = plan->grid_fft.size;
     const int x = first_column - columns / 2, count = smaller(2 * LANES, columns - first_column);
     for (int row = 0; row < columns; row++) {
@@ -67,12 +68,18 @@ TARGET static void write_columns(const Plan *plan, const Point *points, int firs
         __builtin_prefetch(to + AHEAD * columns, 1, 2), __builtin_prefetch(to + AHEAD * columns + 2 * LANES - 1, 1, 2);
         if (LANES == MAX_LANES) __builtin_prefetch(to + AHEAD * columns + LANES, 1, 2);
         if (count == 2 * LANES && in_circle(columns, x, y) && in_circle(columns, x + count - 1, y)) {
+            store_zipped(pixels, point.re, point.im);
             store_zipped(to, point.re, point.im);
+        } else if (!in_circle(columns, x > 0 ? x : smaller(0, x + count - 1), y)) {
+            memset(to, 0, count * sizeof *to);
             continue;
+        } else {
+            store_zipped(pixels, point.re, point.im);
+            for (int next = 0; next < count; next++) to[next] = pixels[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
         }
-        store_zipped(pixels, point.re, point.im);
-        for (int next = 0; next < count; next++) to[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
+        UNROLLED for (int v = 0; v < 2; v++) sums[v] += load(pixels + v * LANES) * load(pixels + v * LANES);
     }
+    if (squares) memcpy(squares + first_column, (Floats[]){sums[0], sums[1]}, count * sizeof *squares);
 }
 
 /* `pairs` are (column / (2 * LANES), cell), from this strip's first cell on. */
@@ -82,13 +89,13 @@ TARGET static void invert_strip(const Plan *plan, Point *points, int cells, Pair
         turn_strip(plan, points, column, pairs, pairs + 2 * cells);
 }
 
-/* With a step, the pixels are rounded to it. */
+/* With a step, the pixels are rounded to it. Any `squares` get the sum for each column. */
 TARGET static void invert_columns(const Plan *plan, const Pair *pairs, int first_across, int cells, Point *points,
-                                  float scale, float step, float *slice) {
+                                  float scale, float step, float *slice, float *squares) {
     for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells) {
         complete_columns(plan, pairs, first_across, cells, points);
         transform(&plan->grid_fft, points);
-        write_columns(plan, points, column, scale, step, slice);
+        write_columns(plan, points, column, scale, step, slice, squares);
     }
 }
 
@@ -100,5 +107,5 @@ TARGET static void invert(const Plan *plan, const float *sum, float scale, float
         gather_strip(plan, sum, cell - WINDOW, points);
         invert_strip(plan, points, cells, pairs + cell);
     }
-    invert_columns(plan, pairs, -WINDOW, cells, points, scale, 0, slice);
+    invert_columns(plan, pairs, -WINDOW, cells, points, scale, 0, slice, NULL);
 }

@@ -23,14 +23,14 @@ INLINE double squares_of(const float *values, size_t count) {
     return total(sums);
 }
 
-INLINE Change round_all(const float *restrict values, size_t count, float step, float *restrict rounded) {
+INLINE Change round_all(const float *values, size_t count, float step, float *rounded) {
     enum { PIECE = 1024 };
     const float whole = 0x1.8p23f; /* Adding it drops the fraction of anything below 2^22, and the sign of a zero. */
     int32_t most_steps = 0, most_change = 0; /* The bits of floats that are not negative sort as the floats do. */
     double squares = 0;
     for (size_t first = 0; first < count; first += PIECE) {
         const size_t size = count - first < PIECE ? count - first : PIECE;
-        float changes[PIECE];
+        float changes[PIECE], results[PIECE];
         for (size_t at = 0; at < size; at++) {
             const float value = values[first + at], steps = value / step, nearest = (steps + whole - whole) * step;
             const float sizes[] = {fabsf(steps), changes[at] = fabsf(nearest - value) / step};
@@ -38,8 +38,9 @@ INLINE Change round_all(const float *restrict values, size_t count, float step, 
             memcpy(&bits[0], &sizes[0], sizeof *bits), memcpy(&bits[1], &sizes[1], sizeof *bits);
             most_steps = bits[0] > most_steps ? bits[0] : most_steps;
             most_change = bits[1] > most_change ? bits[1] : most_change;
-            rounded[first + at] = nearest;
+            results[at] = nearest;
         }
+        memcpy(rounded + first, results, size * sizeof *results);
         squares += squares_of(changes, size);
     }
     Change change = {.squares = squares};

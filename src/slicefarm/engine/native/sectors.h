@@ -81,6 +81,7 @@ typedef struct {
     float scale, step;
     Sector *sectors, *end;
     Rings rings;
+    float *squares; /* Of the pixels, for each column. */
 } Decoding;
 
 typedef struct {

@@ -173,7 +173,8 @@ static void *with_places(Fft *fft, size_t workspace_bytes) {
 
 PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
     const Kernels *kernels;
-    Decoding task = {0};
+    float squares[MAX_COLUMNS];
+    Decoding task = {.squares = squares};
     Plan *plan = &task.plan;
     PyObject *twiddles, *sectors;
     Py_buffer unblur, table, arcs, slice;
@@ -202,7 +203,9 @@ PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
     for (size_t at = 0; held && at < 4 * count; at++) PyBuffer_Release(held + at);
     free_workspace(workspace), free(task.sectors), free(held);
     release((Py_buffer *[]){&unblur, &table, &arcs, &slice, NULL});
-    return done ? Py_NewRef(Py_None) : NULL;
+    double total = 0;
+    for (int column = 0; done && column < columns; column++) total += squares[column];
+    return done ? PyFloat_FromDouble(total) : NULL;
 }
 
 PyObject *tabulate_rings(PyObject *module, PyObject *arguments) {

@@ -82,7 +82,7 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget,
 
 def of_wall(plan: Plan, shift: float, lines: np.ndarray, centers: list[float]) -> np.ndarray:
     """A wall along the slice's rim, as of a tube, is shifted from where the window is no longer flat."""
-    mean, side = (np.cumsum(lines, axis=0)[-1] / len(lines)).astype(float), plan.slice_columns
+    mean, side = np.asarray(sum(lines) / len(lines), float), plan.slice_columns
     outwards, squares = np.arange(-4 * (width := side // 64), 2 * width), np.zeros(len(centers))
     for sign in (-1, 1):
         places = (np.array(centers)[:, None] + sign * (side / 2 + outwards)).astype(int).clip(0, mean.shape[1] - 1)

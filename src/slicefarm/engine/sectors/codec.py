@@ -93,13 +93,13 @@ def closing_of(chunk: bytes | memoryview) -> Closing:
 
 def decode(
     sectors: Sequence[bytes | memoryview], closing: Closing, image: NDArray[np.float32], instruction_set: str = ""
-) -> None:
-    """Raises `ValueError` for what is not of this form."""
+) -> float:
+    """Returns the sum of the pixels' squares. Raises `ValueError` for what is not of this form."""
     name, rings = instruction_set or instruction_sets()[0], closing.rings
     opened = tuple(_opened(chunk, closing) for chunk in sectors)
     table, arcs = (rings.table(closing.size, name), rings.arcs) if rings else (_NO_TABLE, b"")
     tables = closing.columns, _twiddles(closing.size), closing.unblur
-    _native.decode_sectors(name, *tables, closing.scale, closing.step, opened, table, arcs, image)
+    return _native.decode_sectors(name, *tables, closing.scale, closing.step, opened, table, arcs, image)
 
 
 def _opened(chunk: bytes | memoryview, closing: Closing) -> tuple[float, float, bytes, bytes, bytes, memoryview]:

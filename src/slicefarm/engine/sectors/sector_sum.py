@@ -1,8 +1,9 @@
 """Sums that give their sectors as the projections come, and take the centre, closing flats and rings at the end."""
 
+import functools
 import math
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +15,7 @@ from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.rings import Stripes
-from slicefarm.engine.rounding import Rounded, rounded
+from slicefarm.engine.rounding import Coded, Rounded, rounded
 from slicefarm.engine.sectors import codec
 from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of
 from slicefarm.engine.sectors.codec import Closing, Rings
@@ -89,10 +90,10 @@ class SectorSum(Summing):
         if self.needs_exact_pass(row):
             return None
         bundle, closing, sectors = self._bundle_of(row), self._closings[row], self.sectors(row)
-        image = self._decoded(sectors, closing)
+        image, decode = self._decoding(sectors, closing)
         energies = bundle.budget.spent, bundle.budget.coded
         spent, coded_rms = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
-        final = rounded(image, self._settings.tolerance, spent, coded_rms)
+        final = rounded(image, self._settings.tolerance, Coded(decode(), spent, coded_rms, decode))
         if not final.step and (spent or image.any()):
             return None
         return Closed(final, [*sectors, codec.packed(replace(closing, step=final.step))])
@@ -111,7 +112,9 @@ class SectorSum(Summing):
         for floats, runs, side, _ in open_cells:
             step = _PREVIEW_STEP * math.sqrt(_native.sum_of_squares(floats) / floats.size)
             sectors.append(codec.encoded(floats, runs, step, side, self._threads.instruction_set)[0])
-        return self._decoded(sectors, closing), projections
+        image, decode = self._decoding(sectors, closing)
+        decode()
+        return image, projections
 
     @property
     def _defers_flats(self) -> bool:
@@ -218,10 +221,9 @@ class SectorSum(Summing):
         plan, unblur = self._plan, bundle.flattening.unblur
         return Closing(plan.slice_columns, plan.cells, unblur, float(scale), float(self._shift_to(self.center)), rings)
 
-    def _decoded(self, sectors: list[bytes], closing: Closing) -> np.ndarray:
+    def _decoding(self, sectors: list[bytes], closing: Closing) -> tuple[np.ndarray, Callable[[], float]]:
         image = np.empty((closing.columns,) * 2, np.float32)
-        codec.decode(sectors, closing, image, self._threads.instruction_set)
-        return image
+        return image, functools.partial(codec.decode, sectors, closing, image, self._threads.instruction_set)
 
     def _bundle_of(self, row: int) -> Bundle:
         self._check_row(row)

@@ -13,7 +13,7 @@ from slicefarm.model.api import ClusterStatus, WorkerStatus
 
 
 def family_cpu_s(node: psutil.Process) -> float:
-    """With its children, such as etcd or a store's helpers."""
+    """With its children, such as etcd."""
     return sum(sum(member.cpu_times()[:2]) for member in (node, *node.children(recursive=True)))
 
 

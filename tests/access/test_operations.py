@@ -59,7 +59,7 @@ def test_metrics_count_what_happened_and_only_the_leader_speaks_for_the_cluster(
         assert total(standby + leader, "http_requests_total", route="unknown", status="404") == 3
         assert "hidden" not in repr([leader, standby])
 
-    @passes_eventually  # A store's helper processes tell their counts a few times a second.
+    @passes_eventually
     def _():
         stores = [sample for url in farm.ingest for sample in scrape(farm, url)]
         frames, size = "PUT /v1/scans/{group}/{name}/{kind}/{index}", scan.frames["darks"][0].nbytes

@@ -19,6 +19,7 @@ showed, its cause, its fix and its test.
 - [bulk-path](bulk-path.md): The roofline from sender to worker, and what each step towards it gained.
 - [cpu-of-a-scan](cpu-of-a-scan.md): Where a Kestrel scan's CPU goes with layers and TLS, and what was taken off.
 - [store-overload](store-overload.md): How a busy store puts earlier scans first.
+- [one-process](one-process.md): Threads in place of a store's helper processes, and what that cost.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.
 - [store-front](store-front.md): A store's own HTTP server, and threads against processes.
 - [store-memory](store-memory.md): Sharing a store's memory among groups.

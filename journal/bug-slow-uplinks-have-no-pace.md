@@ -63,3 +63,11 @@ Each has a test in `tests/coordinator/test_lateness.py`.
 Six workers behind 100 kB/s, with 32 slices of 140 kB, had 8 slices after 150 s in 0.8.0, with 58 backups and 7.0 times the work. Two runs now had 13 and 15 backups. One ended after 95 s, and the other had 14 slices
 after 150 s, with 2.2 times the work. Uploads still time out. Hedges seem to be the main cause, since they send each body up to three times at once:
 one run with no hedges of slices ended after 52 s, where the link needs 45. One that instead allowed a longer silence after each body took 94 s. Next to try is hedging no upload that is moving.
+
+## Uploads that move are left alone
+
+A worker now hedges a moving upload only once a later one to another store has been eight times quicker. A relay or proxy can swallow a whole body, so that the sender's kernel shows nothing.
+The store's `102 Processing` therefore says whether more of the body has just come, which also renews the time limit.
+
+`python -m benchmarks.tail --workers 6 --worker-cores 1 --link-mb-s 0.1 --rows 32 --columns 300 --angles 20 --deadline-s 600` ended after 52 s in its one run, where the link needs about 30.
+That is a smaller scan than the one above. The leader still gave out six backups, which repeated 84% of the work.

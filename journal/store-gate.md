@@ -59,3 +59,25 @@ it, but 0.5.0 also gave all eight the same delay. With a first scan of 800 frame
 0.33 s without the rule and 0.31 s with it.
 
 Each process of a store has its own gate, so while several take frames, the order holds only within each. They join only when CPU is short.
+
+## Order within the window
+
+A store is now [one process](one-process.md), so it has one gate. The case above was still open: eight senders with few connections never fill the window, and each got an eighth.
+Three earlier attempts shrank the window for later scans, and [each collapsed somewhere](bug-rush-on-slow-disks.md), since a smaller window lowered the rate from which it was computed.
+
+| Option | Outcome |
+|---|---|
+| Let only a few scans write at once | Not built. On a disk with slow syncs and bandwidth to spare, the others would starve |
+| Hold later scans before the window, for a bounded time | Not built. In a rush they have all waited longer than that anyway |
+| **Admit a turn, but let it begin one queueing time later for every three earlier scans in service** | Chosen |
+
+The wait counts as time in the window. So the queue at the disk shortens by as much, while the rate stays. It is at most 0.25 s, and with three scans or fewer nothing changes,
+which covers the cases that undid the earlier attempts. The test of eight scans passes as it was written.
+
+## Readers on a strained store
+
+They got a ninth of its time, however little a scan needed. Now they get half of the time in which the window was empty lately, and still at least a ninth. A scan that they slow fills more of the time, which takes it back.
+This is close to [the attempt that was left out](bug-readers-starve-on-a-crowded-machine.md#a-second-attempt-left-out), without its threshold, and has its limit:
+a sender with one connection leaves a store idle even when it is late, so readers can take up to half from it. It was tested only on a made-up clock.
+
+The two tests of this contradicted each other. Both had frames that took no time, and one wanted over 18% for readers while the other allowed 12.5%. The second now has frames that keep the store busy, and the same bound.

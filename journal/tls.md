@@ -40,3 +40,22 @@ it (plain: 3.4, 2.7 and 2.0 s). That is too little to replace every node's trans
   cost the new leader about 2 s of CPU for handshakes; that was not measured.
 - TLS was expected to hold more memory than plain HTTP. The first run showed 2,094 kB a used connection *without* it:
   aiohttp keeps an idle connection's last answer. Sending in pieces frees that, so plain connections do it too.
+
+## Without private names
+
+The native loop needs the addresses of an `SSL` and its two `BIO`s, which it took from three private attributes of pyOpenSSL.
+`python -m experiments.tls_options` gave these core-seconds a GB for sending and receiving, in one or two runs on Zen 5 cores of an overloaded machine:
+
+| Option | Outcome |
+|---|---|
+| No TLS | 0.62, 0.42 |
+| Python's `ssl`, on Debian 12's OpenSSL 3.0 | 1.32, 1.24 |
+| pyOpenSSL's public interface, on the socket | 0.95, 1.06 |
+| The same through memory, with the fewest calls that it allows | 0.92, 0.97. It takes the interpreter's lock for each record, so threads could not help |
+| The native loop on the system's `libssl` | Not built. AES-128-GCM makes 3.8 GB/s there, and 19 in the wheel of `cryptography` |
+| **The native loop, with OpenSSL called through `cryptography`'s `Binding`** | 0.84 to 0.92, 0.61 to 0.63 |
+
+So `net/openssl.py` now makes its own `SSL`, and pyOpenSSL is no longer needed. No name with an underscore is left, **but `cryptography` does not promise to keep `Binding`** for anyone but pyOpenSSL.
+pyOpenSSL 26.5 uses all the names that we do, but for six that check a host's name and explain a refusal: `SSL_get0_param`, `SSL_get_verify_result`, `X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS`,
+`X509_VERIFY_PARAM_set1_host`, `X509_VERIFY_PARAM_set1_ip` and `X509_VERIFY_PARAM_set_hostflags`. The major version is therefore pinned to the one that was tested.
+If those go, connecting fails loudly, and `service_identity` can check the name after the handshake. It would refuse certificates that have only a common name. The wheels of rustls and wolfSSL were not timed.

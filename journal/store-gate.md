@@ -76,7 +76,7 @@ which covers the cases that undid the earlier attempts. The test of eight scans 
 
 ## Readers on a strained store
 
-They got a ninth of its time, however little a scan needed. Now they get half of the time in which the window was empty lately, and still at least a ninth. A scan that they slow fills more of the time, which takes it back.
+They got a ninth of its time, however little a scan needed. Now they get half of the time in which it lately had no frame or copy under way, and still at least a ninth. A scan that they slow fills more of the time, which takes it back.
 This is close to [the attempt that was left out](bug-readers-starve-on-a-crowded-machine.md#a-second-attempt-left-out), without its threshold, and has its limit:
 a sender with one connection leaves a store idle even when it is late, so readers can take up to half from it. It was tested only on a made-up clock.
 

@@ -20,7 +20,8 @@ from slicefarm.sources.source import Pixels
 FrameReader = Callable[[FrameKind, int], Pixels]
 
 _HELD_BYTES = 400 << 20
-_STREAMS = range(4, 65)
+_STREAMS = range(4, 513)
+"""Up to 64 small frames share a request, and several requests must be under way."""
 
 
 async def stream(

@@ -83,7 +83,8 @@ class Gate:
         self._yielding: dict[str, deque[Turn]] = {}
         """By scan. They are in the window, and have yet to begin."""
         self._service_s, self._busy_share, self._looked_s = 0.0, 1.0, -math.inf
-        """How long a turn takes once it has begun, and for how much of the last second the window was in use."""
+        """How long a turn takes once it has begun, and for how much of the last second scans had work here."""
+        self._at_work = 0
         self._arriving: set[Turn] = set()
         self._slow: set[Turn] = set()
         self._slow_groups = Counter[str | None]()
@@ -160,6 +161,12 @@ class Gate:
                     share, now_s = max(_LEAST_READING_SHARE, (1 - self._busy_share) / 2), self._clock()
                     self._rested_s = now_s + min((1 / share - 1) * (now_s - began_s), _LONGEST_REST_S)
                 self._admit_steps()
+
+    def count_work(self, change: int) -> None:
+        """Turns count by themselves. This is for the rest of saving: second copies, and the wait for a commit."""
+        if not (self._at_work and self._at_work + change):
+            self._look_at_use()
+        self._at_work += change
 
     def patience_s(self, group: str | None) -> float:
         """For how long the group's senders wait. It is infinite unless one has lately hung up in the queue."""
@@ -268,7 +275,7 @@ class Gate:
         return min(self._places.get(scan_id, 0) // _ABREAST * self._window.queueing_s(self._service_s), _SLOW_S / 2)
 
     def _look_at_use(self) -> None:
-        now_s, is_busy = self._clock(), bool(self._serving)
+        now_s, is_busy = self._clock(), bool(self._at_work)
         if now_s - self._looked_s > _STUCK_S:  # A new scan may need all of it.
             self._busy_share = 1
         else:
@@ -319,8 +326,7 @@ class Gate:
                 return
             self._arriving.add(turn)
         self._window.begin(turn.since_s)
-        if not self._serving:
-            self._look_at_use()
+        self.count_work(1)
         self._serving[turn.scan_id] = self._serving.get(turn.scan_id, 0) + 1
         self._bytes[turn.priority] += turn.size_bytes
         self._counts[turn.priority] += 1
@@ -332,8 +338,7 @@ class Gate:
         self._bytes[turn.priority] -= turn.size_bytes
         self._counts[turn.priority] -= 1
         turn.is_counted = False
-        if not any(self._counts):
-            self._look_at_use()
+        self.count_work(-1)
         if others := self._serving.pop(turn.scan_id) - 1:
             self._serving[turn.scan_id] = others
 

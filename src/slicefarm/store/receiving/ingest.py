@@ -71,12 +71,15 @@ class Ingest:
 
     async def _put_frames(self, request: Request) -> Pieces:
         name = f"{request.match_info['group']}/{request.match_info['name']}"
+        self._gate.count_work(1)
         try:
             return await self._save(request, name, self._scans.get(name) or await self._meet(requested_scan(request)))
         except Problem as problem:
             if problem.status == 422:  # That went by remembered settings, and a deleted scan answers only 410.
                 await self._look_up(requested_scan(request))
             raise
+        finally:
+            self._gate.count_work(-1)
 
     async def _save(self, request: Request, name: str, scan: _Scan) -> Pieces:
         (header, settings, timetable, layout), kind, slots = scan, request.match_info["kind"], list[str]()

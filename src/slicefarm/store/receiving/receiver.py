@@ -36,8 +36,12 @@ class Receiver:
         ]
 
     async def _put_copy(self, request: Request) -> Pieces:
-        async with self.receiving(request) as (scan_id, batch):
-            await self._writer.write_here(scan_id, batch)
+        self._gate.count_work(1)
+        try:
+            async with self.receiving(request) as (scan_id, batch):
+                await self._writer.write_here(scan_id, batch)
+        finally:
+            self._gate.count_work(-1)
         return Pieces(msgspec.msgpack.encode(None))
 
     async def _put_two_copies(self, request: Request) -> web.Response:

@@ -52,7 +52,8 @@ async def test_no_frame_goes_before_it_is_due(client, store):
     assert all(acknowledged_s >= due_s for due_s, acknowledged_s in deliveries)
 
 
-async def test_the_clock_runs_on_through_an_outage_while_memory_stays_bounded(client, store):
+async def test_the_clock_runs_on_through_an_outage_while_memory_stays_bounded(client, store, monkeypatch):
+    monkeypatch.setattr("slicefarm.detector.stream._SMALL_FRAMES", 64)  # This scan has fewer than a sender holds.
     held = []
 
     def read(kind, index):

@@ -82,6 +82,7 @@ class Ingest:
         self._gathering: dict[tuple[str, str], _Batch] = {}
         self._rotation = Rotation()
         self._packers = Threads(len(os.sched_getaffinity(0)))
+        self._waiters = self._most_waiters = 0
         self._quick: set[str] = set()
         self._refused_at: dict[str, float] = {}
         self._greetings: dict[str, asyncio.Task[None]] = {}
@@ -134,13 +135,17 @@ class Ingest:
                 batch.sending.add_done_callback(batch.settle)
             batch.members.append(member := _Member(index, encoded, asyncio.Future()))
             batch.waiters += 1
-            if len(batch.members) >= min(MOST_FRAMES_A_REQUEST, _BATCH_BYTES // frame_bytes):
+            self._waiters += 1
+            all_wait = self._waiters == self._most_waiters > 1  # So no more will come until one is answered.
+            self._most_waiters = max(self._waiters, self._most_waiters * (idle_s < _SLOW_S))
+            if all_wait or len(batch.members) >= min(MOST_FRAMES_A_REQUEST, _BATCH_BYTES // frame_bytes):
                 del self._gathering[key]
                 batch.is_full.ring()
             try:
                 if not (problem := await member.outcome):
                     return
             finally:
+                self._waiters -= 1
                 batch.waiters -= 1
                 if not batch.waiters:
                     self._close_batch(key, batch)

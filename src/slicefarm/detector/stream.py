@@ -20,8 +20,9 @@ from slicefarm.sources.source import Pixels
 FrameReader = Callable[[FrameKind, int], Pixels]
 
 _HELD_BYTES = 400 << 20
-_STREAMS = range(4, 513)
-"""Up to 64 small frames share a request, and several requests must be under way."""
+_STREAMS = range(4, 65)
+_SMALL_FRAMES, _SMALL_FRAMES_BYTES = 512, 32 << 20
+"""Up to 64 of them share a request, and several requests must be under way."""
 
 
 async def stream(
@@ -54,4 +55,5 @@ async def stream(
 
 def frames_held(settings: ScanSettings) -> int:
     """How many a sender has on their way at once."""
-    return min(max(_HELD_BYTES // settings.frame_bytes, _STREAMS[0]), _STREAMS[-1])
+    usual = min(max(_HELD_BYTES // settings.frame_bytes, _STREAMS[0]), _STREAMS[-1])
+    return max(usual, min(_SMALL_FRAMES_BYTES // settings.frame_bytes, _SMALL_FRAMES))

@@ -56,7 +56,7 @@ class Saver:
         batch.frames += frames
         batch.on_written.append(written)
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
-        if size_bytes >= SMALL_BYTES or len(frames) >= _FEW_FRAMES or batch.size_bytes >= _BATCH_BYTES:
+        if size_bytes >= SMALL_BYTES or len(frames) > 1 or batch.size_bytes >= _BATCH_BYTES:  # Or its sender gathered.
             self._send_off(scan_id)
         else:
             self._wanted.set()

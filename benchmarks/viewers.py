@@ -168,6 +168,7 @@ def _core_s() -> Counter[str]:
 
 def _lose_caches() -> None:
     lost = [process for process, role in _processes().items() if role == "viewing"]
+    print("Viewing, user and system core-s:", [[*map(round, process.cpu_times()[:2])] for process in lost], flush=True)
     for process in lost:
         process.kill()
     psutil.wait_procs(lost)
@@ -176,8 +177,8 @@ def _lose_caches() -> None:
 
 def _beside_scans(client: Client, cluster: Path, url: str, load: Viewing) -> list[Seen]:
     seen = list[Seen]()
-    with ProcessPoolExecutor(load.viewers, multiprocessing.get_context("spawn")) as pool:
-        list(pool.map(time.sleep, [1] * load.viewers))
+    with ProcessPoolExecutor(load.viewers, multiprocessing.get_context("spawn"), os.nice, (19,)) as pool:
+        list(pool.map(time.sleep, [1] * load.viewers))  # They stand for other machines, and so give way.
         for run in range(2 * load.repeats):
             scan, stop, viewers = f"bench/live-{run}", cluster.with_name(f"stop-{run}"), load.viewers * (run % 2)
             with _begin(client, cluster, scan, rows=load.live_rows, columns=load.columns, angles=3000, fps=200):

@@ -195,6 +195,11 @@ class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[str, ...]
 
 
-def first_store(scan_id: str, row: int, stores: int) -> int:
-    """Which of them gathers the chunks of this row, and is the first choice among its holders."""
-    return (int(scan_id, 16) + row // CHUNK_SIDE) % stores
+def in_turn(holders: Sequence[str], row: int, tier: Sequence[str]) -> list[str]:
+    """The stores to ask for a slice, in order. They take turns by layers of chunks, and those of the tier go first.
+
+    Any store of the tier can read an archived slice, which has no holders.
+    """
+    near = sorted(name for name in holders or tier if name in tier) or sorted(holders)
+    first = row // CHUNK_SIDE % len(near)
+    return [*near[first:], *near[:first], *(name for name in holders if name not in near)]

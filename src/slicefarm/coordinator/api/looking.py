@@ -21,6 +21,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable, unknown_scan
 from slicefarm.model.looking import (
+    CHUNK_SIDE,
     LEASE_S,
     Held,
     LinkRequest,
@@ -29,8 +30,8 @@ from slicefarm.model.looking import (
     Located,
     Look,
     Shared,
-    first_store,
     grey_of,
+    in_turn,
     name_a_volume,
     region_in,
     width_unknown,
@@ -59,8 +60,10 @@ class _Guide(msgspec.Struct, frozen=True):
     scan: str
     scan_id: str
     pyramid: Pyramid | None
-    stores: list[str | None]
-    """The URLs of the tier's stores, with None for each that is down."""
+    stores: list[str]
+    """The URLs of the tier's stores that are up."""
+    homes: dict[int, int]
+    """By layer of chunks, which of those decodes its first row, and so probably most of it."""
     endpoint: str
     """The coordinator that links should name. It is a standby if there is one."""
 
@@ -88,13 +91,16 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
             size_um=settings.pixel_size_um,
         )
     members, leader = farm.fleet.members, term.fence.coordinator
-    stores = [
-        farm.config.url(members[name], "tier") if farm.fleet.is_up(name) else None for name in members.in_zone("tier")
-    ]
+    tier, homes = [*members.in_zone("tier")], dict[int, int]()
+    up = [name for name in tier if farm.fleet.is_up(name)]
+    stores = [farm.config.url(members[name], "tier") for name in up]
+    for row in () if series else filter(scan.published, range(0, settings.slices, CHUNK_SIDE)):
+        if first := next((name for name in in_turn(_held(scan, row).holders, row, tier) if name in up), None):
+            homes[row // CHUNK_SIDE] = up.index(first)
     urls = {node.name: node.url for node in members.coordinators}
     standbys = [url for name, url in urls.items() if name != leader and name in farm.roll_call.coordinators]
     endpoint = random.choice(standbys) if standbys else urls.get(leader) or next(iter(urls.values()))
-    return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, endpoint))
+    return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, homes, endpoint))
 
 
 async def locate(term: Term, asked: Locate) -> Located:
@@ -166,7 +172,7 @@ class Looking:
         if guide.shaped.volumes not in (None, 1):
             raise name_a_volume(name)
         name = volume_name(name, 0) if guide.shaped.volumes else guide.scan
-        return self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None), random.getrandbits(16))
+        return self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None))
 
     async def _link(self, request: web.Request, guide: _Guide) -> web.Response:
         asked = await read_json(request, LinkRequest) if request.get(BODY) else LinkRequest()
@@ -181,13 +187,13 @@ class Looking:
         volume, box, chunk = guide.shaped.chunk(key)
         name = guide.scan if volume is None else volume_name(guide.scan, volume)
         look = Look(name, guide.scan_id, shared.grey, shared.expires_at, box, chunk)
-        return self._redirect(guide, look, 0 if box.bins[0] == 1 else random.getrandbits(16))
+        return self._redirect(guide, look)
 
-    def _redirect(self, guide: _Guide, look: Look, shift: int) -> web.Response:
-        """A box of many rows is spread over all stores, so a `shift` lets any of them gather it."""
-        first = (first_store(look.scan_id, look.box.start[0], len(guide.stores)) + shift) % len(guide.stores)
-        if not (urls := [url for url in guide.stores[first:] + guide.stores[:first] if url]):
+    def _redirect(self, guide: _Guide, look: Look) -> web.Response:
+        if not guide.stores:
             raise unavailable("No store of the tier was heard from just now.")
+        first = guide.homes.get(random.choice(look.box.rows) // CHUNK_SIDE, random.randrange(len(guide.stores)))
+        urls = guide.stores[first:] + guide.stores[:first]
         headers = {"Location": urls[0] + look.path("looks", self._key), ALSO_AT_HEADER: " ".join(urls[1:3])}
         return web.Response(status=307, headers=headers)
 

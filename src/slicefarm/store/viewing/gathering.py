@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.pictures import to_levels
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, Box, Held, Locate, Located, Look, dtype_of, first_store
+from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, Box, Held, Locate, Located, Look, dtype_of, in_turn
 from slicefarm.model.ngff import BLOSC
 from slicefarm.net.tasks import all_of
 from slicefarm.store.viewing.pieces import Piece, planes_of, room_for
@@ -60,9 +60,8 @@ class _Volume:
 
     def _in_order(self, held: Held) -> list[str]:
         if (key := (held.row // CHUNK_SIDE, held.holders)) not in self._choices:
-            first = first_store(self.scan_id, held.row, len(tier := self.told.stores))
-            ring = [name for name in (*tier[first:], *tier[:first], *held.holders) if name not in self.told.down]
-            self._choices[key] = [name for name in ring if name in held.holders] if held.holders else ring[:2]
+            up = [name for name in in_turn(held.holders, held.row, self.told.stores) if name not in self.told.down]
+            self._choices[key] = up if held.holders else up[:2]
         return self._choices[key]
 
 

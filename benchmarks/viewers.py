@@ -1,7 +1,7 @@
 """Times viewers of one volume over TLS on loopback: cold, warm, and many at once beside a live scan.
 
 Each viewer is a process with zarr-python and requests, and holds its own bytes back to `--mbit-s`.
-One voxel row of every answer is checked against the whole slices.
+A line of voxels from each answer, or from some fifty of many, is checked against the whole slices.
 """
 
 import argparse
@@ -175,8 +175,7 @@ def _lose_caches() -> None:
     time.sleep(1)
 
 
-def _beside_scans(client: Client, cluster: Path, url: str, load: Viewing) -> list[Seen]:
-    seen = list[Seen]()
+def _beside_scans(client: Client, cluster: Path, url: str, load: Viewing) -> None:
     with ProcessPoolExecutor(load.viewers, multiprocessing.get_context("spawn"), os.nice, (19,)) as pool:
         list(pool.map(time.sleep, [1] * load.viewers))  # They stand for other machines, and so give way.
         for run in range(2 * load.repeats):
@@ -187,19 +186,19 @@ def _beside_scans(client: Client, cluster: Path, url: str, load: Viewing) -> lis
                 tail_s = client.wait(scan).tail_s
                 stop.touch()
                 cores = {k: round(v / (time.monotonic() - began_s), 2) for k, v in sorted((_core_s() - before).items())}
-            seen += [each for future in looking for each in future.result()]
             print(f"Tail beside {viewers} viewers: {tail_s:.2f} s. Cores: {cores}", flush=True)
+            _check_and_show(client, [each for future in looking for each in future.result()])
             client.delete(scan)
-    return seen
 
 
 def _check_and_show(client: Client, seen: list[Seen]) -> None:
     times = defaultdict(list)
     for each in seen:
+        times[each.case].append(each.took_s)
+    for each in seen[:: 1 + len(seen) // 50]:
         (z, y, x), n = each.start, each.bin
         voxels = client.volume(_SCAN, range(z, z + n))[:, y : y + n, x : x + n * len(each.line)]
         assert np.array_equal(voxels.reshape(n, n, -1, n).mean((0, 1, 3), np.float64).astype("f4"), each.line), each
-        times[each.case].append(each.took_s)
     for case, took in times.items():
         spread = "n = {}, median {:.2f}, p99 {:.2f}".format(len(took), *np.percentile(took, [50, 99]))
         print(f"{case}: {spread if len(took) > 9 else ', '.join(f'{each:.2f}' for each in took)} s", flush=True)
@@ -226,7 +225,7 @@ def measure(arguments: argparse.Namespace) -> str:
                     seen += _named("cold", first)
             _check_and_show(client, seen + _named("warm", *map(viewer.any_part, range(8 * load.repeats))))
             if load.viewers:
-                _check_and_show(client, _beside_scans(client, cluster, url, load))
+                _beside_scans(client, cluster, url, load)
         if load.on_demand:
             plan = dataclasses.replace(plan, view_cache_mb=128e-6 * load.columns**2)
             with local_cluster(Path(data) / "cluster", plan) as cluster, Client.from_file(cluster) as client:

@@ -6,7 +6,7 @@ import functools
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -70,7 +70,8 @@ class Cutter:
         self._decoding: dict[str, asyncio.Task[tuple[Plane, Sketch] | Problem]] = {}
         self._under_way, self._scratch = asyncio.Semaphore(2 * threads), threading.local()
         self._ahead: dict[str, asyncio.Task[None]] = {}
-        self._one_ahead = asyncio.Lock()
+        self._threads_ahead = max(1, threads // 4)
+        self._few_ahead = asyncio.Semaphore(self._threads_ahead)
 
     async def cut(self, piece: Piece) -> NDArray[Any]:
         if not (box := piece.box):
@@ -111,7 +112,7 @@ class Cutter:
             for (each, at), place in jobs:
                 kept = (self._sketches if is_coarse else self._planes).get(each.blob, time.monotonic())
                 if not (kept and kept.take(box, window := room_for(box, 1)[0])):
-                    if isinstance(decoded := await self._decoded(each, place), Problem):
+                    if isinstance(decoded := await self._decoded(each, place, lasts=not is_coarse), Problem):
                         failures[each.row] = decoded.detail
                         continue
                     plane, sketch = decoded
@@ -124,45 +125,53 @@ class Cutter:
             raise Problem(503, "unavailable", failures[min(failures)], {"rows": list(failures)})
 
     async def _decode_ahead(self, slices: list[Held]) -> None:
-        with contextlib.suppress(Problem):
-            for each, place in zip(slices, await self._find(slices), strict=True):
-                async with self._one_ahead:
-                    if not self._planes.get(each.blob, now_s := time.monotonic()):
+        async def work(jobs: Iterator[tuple[Held, Place]]) -> None:
+            for each, place in jobs:
+                async with self._few_ahead:
+                    while not self._planes.get(each.blob, now_s := time.monotonic()):
                         if not self._planes.has_room(now_s - _IN_USE_S):
                             return
-                        await self._decoded(each, place)
+                        is_own = each.blob not in self._decoding
+                        await self._decoded(each, place, lasts=True)
+                        if is_own:
+                            break
 
-    async def _decoded(self, held: Held, place: Place) -> tuple[Plane, Sketch] | Problem:
-        """All who ask share one decoding, which outlasts those who leave."""
+        with contextlib.suppress(Problem):
+            jobs = zip(slices, await self._find(slices), strict=True)
+            await all_of(work(jobs) for _ in range(self._threads_ahead))
+
+    async def _decoded(self, held: Held, place: Place, lasts: bool) -> tuple[Plane, Sketch] | Problem:
+        """All who ask share one decoding, which outlasts those who leave. The plane is kept only if it `lasts`."""
         if held.blob not in self._decoding:
-            self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place))
+            self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lasts))
         return await asyncio.shield(self._decoding[held.blob])
 
-    async def _decode_and_keep(self, held: Held, place: Place) -> tuple[Plane, Sketch] | Problem:
+    async def _decode_and_keep(self, held: Held, place: Place, lasts: bool) -> tuple[Plane, Sketch] | Problem:
         try:
             async with self._under_way:
                 try:
-                    plane, sketch = await _run(self._decoders, lambda: self._decode(held.blob, _read(*place)))
+                    plane, sketch = await _run(self._decoders, lambda: self._decode(held.blob, _read(*place), lasts))
                 except (OSError, DamagedError):
                     blob = await self._fetch(held)
-                    plane, sketch = await _run(self._decoders, functools.partial(self._decode, held.blob, blob))
+                    plane, sketch = await _run(self._decoders, functools.partial(self._decode, held.blob, blob, lasts))
         except (Problem, DamagedError, OSError, MemoryError) as error:
             return unavailable(f"Slice {held.row} cannot be read. {error}")
         finally:
             del self._decoding[held.blob]
-        self._planes.keep(held.blob, plane, time.monotonic())
         self._sketches.keep(held.blob, sketch, time.monotonic())
-        asyncio.get_running_loop().call_later(0.02, plane.loosen)  # Those who waited for it have it first.
+        if lasts:
+            self._planes.keep(held.blob, plane, time.monotonic())
+            asyncio.get_running_loop().call_later(0.02, plane.loosen)  # Those who waited for it have it first.
         return plane, sketch
 
-    def _decode(self, name: str, blob: Bytes) -> tuple[Plane, Sketch]:
+    def _decode(self, name: str, blob: Bytes, lasts: bool) -> tuple[Plane, Sketch]:
         shape, step = describe_slice(name, blob)
         if (image := getattr(self._scratch, "image", None)) is None or image.shape != shape:
             image = self._scratch.image = np.empty(shape, np.float32)
         unpack_slice(name, blob, image)
         if not name.endswith(digest_of(npy_header(shape), image.data)):
             raise DamagedError(f"{name} does not have the digest in its name")
-        return (plane := Plane(image, step)), Sketch(plane, shape[0])
+        return (plane := Plane(image, step, lasts)), Sketch(plane, shape[0])
 
 
 def _read(path: str, offset: int, size: int) -> bytes:

@@ -22,10 +22,11 @@ _ENTRY_BYTES, _MOST_ENTRIES = 1024, 40_000
 class Plane:
     """A slice's exact pixels, in the form that native/planes.h describes."""
 
-    def __init__(self, image: Image, step: float) -> None:
-        self._values = _memory(2 * image.size)
+    def __init__(self, image: Image, step: float, lasts: bool = True) -> None:
+        """One that does not last takes memory that was used before. New pages can cost as much as decoding."""
+        self._values = _memory(2 * image.size, lasts)
         if (base := _native.pack(image, step, self._values)) is None:
-            self._values, step = _memory(4 * image.size), 0
+            self._values, step = _memory(4 * image.size, lasts), 0
             np.invert(image.view(np.uint32).reshape(-1), out=np.frombuffer(self._values, np.uint32))
         self._form, self.nbytes = (len(image), step, base or 0), len(self._values)
 
@@ -102,9 +103,9 @@ class Cache(Generic[T]):
         return max(value.nbytes + _ENTRY_BYTES, int(self.limit_bytes / _MOST_ENTRIES))
 
 
-def _memory(size_bytes: int) -> mmap.mmap | bytearray:
-    if size_bytes < _MAPPED_BYTES:
-        return bytearray(size_bytes)
+def _memory(size_bytes: int, lasts: bool) -> mmap.mmap | memoryview:
+    if size_bytes < _MAPPED_BYTES or not lasts:
+        return np.empty(size_bytes, np.uint8).data
     memory = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)

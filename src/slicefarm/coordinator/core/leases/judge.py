@@ -17,10 +17,11 @@ from slicefarm.coordinator.core.costs import USABLE, Costs, able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S, Pace
+from slicefarm.coordinator.core.leases.windows import FULL
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S
-from slicefarm.model.scan import USUAL_DEADLINE_S
+from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
 
 _SLOWER, _SLOWER_AT_RISK = 3.0, 1.25
 _SOONER, _SOONER_S = 0.8, 1.0
@@ -28,8 +29,8 @@ _LATENCY_S = 0.75
 """However small it is, a task waits for orders, for a fetch and for a write to the ledger."""
 _CONFIRM_S = 0.5
 """One reading of a worker's speed may be a pause."""
-_WHILE_STORES_ARE_BUSY = 0.25
-"""Of each second. Their gates make some workers wait longer than others, and so does a store that has just stopped."""
+_CROWDED = 4
+"""Times as much patience. A full link, busy stores and one that has just stopped make some wait longer than others."""
 _TRYING_OTHERS = 0.25
 """Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
 
@@ -48,7 +49,7 @@ class Judge:
         held_up = fleet.meters.stores_are_busy or max(silences_s, default=0) > 2 * HEARTBEAT_S
         for worker in fleet.workers.values():
             worker.late_for_s -= min(elapsed_s, worker.late_for_s)
-        elapsed_s = min(elapsed_s, 2 * fleet.hold_s) * (_WHILE_STORES_ARE_BUSY if held_up else 1)
+        elapsed_s = min(elapsed_s, 2 * fleet.hold_s) / (_CROWDED if held_up else 1)
         loads, used_s = (
             {w: Load(w, by_id) for w in fleet.healthy_workers()},
             defaultdict[tuple[Worker, int], float](float),
@@ -173,10 +174,12 @@ class _Race:
     def _late_leases(self, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
         scan, fleet, left_s = self._scan, self._fleet, self._left_s
         sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
+        ways = zip(fleet.meters.link_flows(lately=True), self._rates, strict=True)
+        graces_s = [(_LATENCY_S + fleet.hold_s) * (_CROWDED if flow > FULL * rate else 1) for flow, rate in ways]
         fastest = max((worker.report.speed.gups(scan.settings.columns) for worker in self._loads), default=0)
 
         def least_slowness(worker: Worker) -> list[float]:
-            return [pace.slowness(_LATENCY_S + fleet.hold_s) for pace in self._pacing.paces[worker.report.boot]]
+            return list(map(Pace.slowness, self._pacing.paces[worker.report.boot], graces_s))
 
         def may_be_slow(worker: Worker) -> bool:
             return max(least_slowness(worker)) * fastest > _SLOWER_AT_RISK * worker.report.speed.gups(
@@ -206,12 +209,20 @@ class _Race:
                 tail_s = self._runner(worker, leases).end_s(left_s) - left_s
                 limit_s = min(max(_SOONER * tail_s, in_time_s * is_at_risk), tail_s - _SOONER_S)
                 rows = waiting_rows + len(scan.unpublished.intersection(lease.rows))
-                on_link_s = rows * scan.settings.packed_slice_bytes / self._rates[1]
+                on_link_s = self._on_link_s(rows, len(lease.rows))
                 if on_link_s > limit_s or rows > sum(rival.more_rows_by(left_s + limit_s, left_s) for rival in quicker):
                     break
                 waiting_rows = rows
                 leases.remove(lease)
                 yield worker, lease, best.outruns(at_best, _SLOWER)
+
+    def _on_link_s(self, rows: int, height: int) -> float:
+        """The least tail that the link allows, if so many rows are begun in tasks of that height."""
+        settings = self._scan.settings
+        fetched_bytes = (
+            rows / height * settings.band_rows(height) * settings.row_bytes * settings.frames * FRAME_PACKING
+        )
+        return max(fetched_bytes / self._rates[0] - self._left_s, rows * settings.packed_slice_bytes / self._rates[1])
 
     def _rivals(self, sound: dict[Worker, list[Lease]], at_risk: bool, hopeful: bool) -> tuple[list[_Runner], _Runner]:
         """Those that could take rows, and one with the best of their paces."""

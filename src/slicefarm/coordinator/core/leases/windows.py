@@ -19,7 +19,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.workers import WINDOW_S, Windows
 from slicefarm.model.speed import CORE_BYTES_PER_S
 
-_FULL = 0.8
+FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CUTTING_LEAD = 1.25
 _UNSEEN_S = 2.0
@@ -41,9 +41,9 @@ class Slack:
         ways = zip(fleet.transfer_rates(), fleet.meters.link_flows(lately=True), _one_each(scans, fleet), strict=True)
         has_room = []
         for way, (rate, flow, under_way_bytes) in enumerate(ways):
-            spare_bytes = self._bytes[way] + elapsed_s * (_FULL * rate - flow) if rate < math.inf else 0
+            spare_bytes = self._bytes[way] + elapsed_s * (FULL * rate - flow) if rate < math.inf else 0
             self._bytes[way] = min(max(0, spare_bytes), under_way_bytes)
-            has_room.append(flow < _FULL * rate and self._bytes[way] >= under_way_bytes)
+            has_room.append(flow < FULL * rate and self._bytes[way] >= under_way_bytes)
         return has_room
 
 

@@ -82,6 +82,8 @@ showed, its cause, its fix and its test.
 - [series-and-stragglers](series-and-stragglers.md): Acknowledgements in a series, stragglers and lost leases.
 - [returning-early](returning-early.md): Returning results before the scan ends to finishers, which was not adopted.
 - [sectors](sectors.md): Returning finished cells of the spectrum during the scan, and correcting them late.
+- [late-scans](late-scans.md): Phase retrieval, full turns, few angles and the exact pass, before the closing flats and the centre.
+- [engine-cpu](engine-cpu.md): The engine's roofline, and what each change gained.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
 - [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, and what page faults and the interpreter cost a worker.

@@ -110,21 +110,6 @@ On a scaled cluster, with 900 angles of 160 x 640 in 30 s, six capped workers an
   Basing the exact pass on the opening flats would end the difference, but only by making the reference worse, so it was not done.
 - **Cutting at quantiles of the patches** left 18% of the bytes for the end of a scan from -30 degrees, at 640 columns. Cutting by time leaves 7 to 12%.
 
-## What making them the default still needs
+## What came next
 
-`SLICEFARM_SECTORS=1` turns them on. With it, `tests/system/test_sectors.py` and `test_parts.py` pass, with a store paused, killed or restarted, a lost worker and a new leader. These are left:
-
-1. **Mend the one known breach of the bound.** Of about 1,000 made-up scans, seed 30217 differs by 0.065 of the noise, and by 0.089 when binned. It takes both rings and closing flats, and either alone gives 0.009.
-   Two columns that mirror each other are at the threshold between a stripe and a real ring, and the late sums' last bits decide them otherwise. All other factors agree to 2e-6. To mend it, let the exact pass of wide scans also watch its stripes with the opening flats, and correct them afterwards.
-2. **Run the checker's campaigns on scans in sectors**, and the Kestrel scan at full size, in turn with 0.8.0. Neither the first look nor a reader's time was measured.
-3. **Flip it.** Set `LEAST_COLUMNS` to 512, keep only `fourier-8` in `probe.py`, and drop the tests' patches of the switch. `tests/worker/test_cuts.py` then needs a scan that is not in sectors.
-   The changelog must say to let wide scans finish first, and that a found centre needs its `center_guess` to give the same bytes. The whole suite has not run with it.
-
-These would make more scans quick:
-
-- **Phase retrieval with closing flats** takes the exact pass in nine of ten made-up scans. The bound comes before the target.
-- **The ordinary tail** is the search, then closing, then 44 kB a row on the link. A core of 96 samples in place of 128 should save 11 kB at 640 columns. Its errors were alike, but its tail was not measured.
-- Full turns without a centre, half acquisitions, flats that all come last, and ring strengths over 1 still take the exact pass. So layers stay for now.
-- A row that needs the exact pass begins it only once its task's other rows are returned, even if that was plain from the start, as for a full turn beside a slit.
-- The scheduler does not know that tasks of 16 rows are cheapest, and `Speed` has the exact pass's costs.
-- Watching stripes corrects each line a second time, for 15 ms. `sector_sum.py` holds both the summing and the late corrections, and should be split.
+Sectors became the default once [two breaches of the bound](bug-late-rings-decide-otherwise.md) were mended. [late-scans.md](late-scans.md) has how more scans came to compute while they run, and [engine-cpu.md](engine-cpu.md) what a slice costs now.

@@ -8,7 +8,10 @@ import pytest
 from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
-from slicefarm.engine import Threads, find_center, reconstruct_sweep
+from benchmarks.sectors import ORDINARY, rms, summed
+from slicefarm.blobs.pictures import reduced
+from slicefarm.engine import RunningSum, Threads, find_center, reconstruct_sweep
+from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from tests.engine.scans import grid, half_turn, reader, scan_of, slices_of
@@ -101,3 +104,12 @@ def test_the_disc_matches_tomopy_and_has_its_true_attenuation():
     image = slices_of(*scan_of(np.load(DATA / "disc/sinogram.npy"), half_turn(360), 120.25))[0]
     assert distance(image, "disc/ref.npy", 120.25) < PASS_MARK
     assert image[97:118, 158:179] == pytest.approx(0.01, rel=0.01)
+
+
+@pytest.mark.parametrize(("row", "guess"), [(0, 289), (1, 309)])
+def test_late_corrections_of_the_tooth_are_within_a_30th_of_its_noise(tooth, row, guess):
+    settings, frames = replace(tooth[0], center_guess=guess, **ORDINARY), tooth[1]
+    late = summed(SectorSum, settings, frames, row)
+    error = late.close(0).final.image - summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
+    print(shares := [rms(error), rms(reduced(error, 40))] / np.sqrt(late._levels[1:, 0]))
+    assert (shares < 1 / 30).all()

@@ -121,7 +121,7 @@ class Bundle:
     def close_core(self, shift: float, mixes: Iterable[Mix] = ()) -> None:
         """Codes the low frequencies of the rays and of any late lines, moved to their true centre."""
         if self._shifts or mixes:
-            core, factors = self._core(), self._inside_core(shift)
+            core, factors = self._sheet(self.core_schedule), self._inside_core(shift)
             for mix in mixes:
                 kept = self._kept[mix.first_angle :][: len(mix.amounts)] if self._shifts else NONE
                 core.spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept, factors)
@@ -153,7 +153,7 @@ class Bundle:
         """What a preview needs besides the sectors."""
         sheets = [sheet for sheet in self._sheets if sheet.stages]
         if self._shifts and self._kept.size:
-            sheets.append(self._core())
+            sheets.append(self._sheet(self.core_schedule))
             sheets[-1].spread(Mix(), self._kept[:summed], self._inside_core(shift))
         return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
 
@@ -165,8 +165,9 @@ class Bundle:
             factors = product(factors, (re[numbers], im[numbers]))
         return np.asarray(in_core(plan, numbers)[:, None] * np.column_stack(factors), np.float32)
 
-    def _core(self) -> Sheet:
-        return self._sheet(schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples)))
+    @property
+    def core_schedule(self) -> Schedule:
+        return schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples))
 
     def _sheet(self, schedule: Schedule, side: int = 0) -> Sheet:
         return Sheet(schedule, self._rows, self.flattening.taps, self._threads, side)

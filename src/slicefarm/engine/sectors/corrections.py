@@ -102,12 +102,24 @@ class Corrections:
         for usual in (True, False):
             rows = {row: rings[row] for row in np.flatnonzero((is_usual == usual) & ~hopeless).tolist()}
             changes = bounds.residual_changes(errors, noise)
-            for schedule, change in zip(self.schedules(bundle, usual), changes, strict=True) if rows else ():
+            for schedule, change in zip(self._schedules(bundle, usual), changes, strict=True) if rows else ():
                 if schedule.patches:
                     bundle.code_residual(schedule, mixes, rows, change)
         return rings
 
-    def schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
+    def make_tables(self, bundle: Bundle) -> None:
+        """They are shared, so the tail then need not wait for them."""
+        _ = bundle.core_schedule, self._flat_plan
+        if self._settings.remove_rings or self._settings.closing_flats:
+            self._schedules(bundle, usual=True)
+        if self._wobble:
+            self._schedules(bundle, usual=False)
+
+    @property
+    def _flat_plan(self) -> Plan:
+        return plan_for(self._settings.columns, self._settings.slice_columns, (0.0,) * 2 * bounds.PAIRS, False, 1.0)
+
+    def _schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
         """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks."""
         plan, reach, seams = self._plan, bundle.flattening.reach, seams_of(self._plan) if usual else ()
         disc = core_samples(plan.samples) * plan.step_cells + reach
@@ -135,6 +147,5 @@ class Corrections:
 
     def _spectra(self, factors: np.ndarray, tables: Tables) -> np.ndarray:
         """At a weight of 1. Bad pixels are NaN, and are filled as in the projections."""
-        plan = plan_for(self._settings.columns, self._settings.slice_columns, (0.0,) * 2 * bounds.PAIRS, False, 1.0)
         lines = Lines(factors, 0, FlatField.of_gain(np.ones(factors.shape[1:], np.float32)))
-        return lines.spectra(self._threads, plan, tables)[0]
+        return lines.spectra(self._threads, self._flat_plan, tables)[0]

@@ -186,8 +186,8 @@ class SectorSum(Summing):
     def _cut(self) -> None:
         if not self._levels.size:
             self._levels = self._noise.levels(self._screen.good, self._settings, self._plan, self._decay)
-            if self._corrections:  # They are cached, so that the tail need not wait for them.
-                self._corrections.schedules(self._bundles[0], usual=True)
+            if self._corrections:
+                self._corrections.make_tables(self._bundles[0])
         for bundle in self._bundles:
             bundle.cut(self._levels[0, bundle.sums])
 

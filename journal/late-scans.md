@@ -1,0 +1,61 @@
+# More scans that compute while they run
+
+## The problem
+
+[Sectors](sectors.md) served half turns. Phase retrieval with closing flats took the exact pass in nine of ten made-up scans. Full turns without a centre, golden angles and half acquisitions computed nothing until their last frame.
+Errors below are shares of the photon noise, plain and binned by 16, against a bound of 0.033. Sizes are for one slice of 3,000 angles and 2,048 columns, with 4,000 photons and five flats at each end.
+
+## Phase retrieval
+
+The filter does not commute with a gain. Basing the exact pass on the opening flats would hide that, but would double the reference's own error, so it was not done.
+What is missed is as blurred as the filtered picture. So workers keep the mean of every few projections, and filter those again with both gains.
+
+| Projections in a group | All, as before | 4 | 8 | 16 |
+|---|---|---|---|---|
+| A rock, 640 columns, drift 2% | 0.035, 0.086 | 0.006, 0.002 | 0.010, 0.006 | 0.016, 0.016 |
+| Dense grains | 0.079, 0.173 | 0.012, 0.004 | 0.025, 0.014 | 0.042, 0.040 |
+| A wide rock, 200,000 photons, drift 3% | 0.133, 0.448 | 0.015, 0.006 | 0.031, 0.018 | 0.050, 0.048 |
+
+The filter was 2 pixels wide, so a group may move the rim by 2.4 widths. Interpolating between groups was up to a fifth *worse* than steps. Correcting only the core would leave half to four fifths of the error.
+Only rows that need it pay for it, but then their whole bundle is spread once more.
+
+**The wrap.** Most of the other scans failed on their late centre, whose ramp filter wraps into the opposite rim. The core now gets the ratio of the two ramps besides the phase, at no cost.
+For the worst of 160 scans that took 0.042, 0.207 to 0.010, 0.017. The first sample of the assumed ramp can be exactly zero, so it is set to 1.
+
+## Streaks
+
+Even steps leave streaks only above a frequency of 1 / (radius x step). Lower ones fall outside the circle, but were coded all the same. Now the residual covers a disc about the origin, the seams, and the ring beyond that frequency. That ring is rounded to a 50th of the noise if the other errors leave room.
+
+| Scan | Stored, MB | Of that, residual |
+|---|---|---|
+| Half a turn | 6.2 | 0.02 |
+| 1,500 angles of 2,448 columns | 10.8, from 11.7 | 0.85 |
+| A full turn without a centre | 12.3 | 0.1 |
+| Four interlaced passes | 7.1 | 0.9 |
+| Golden angles over a full turn, without a centre | 14.1, so it goes as pixels | |
+
+A formula for the streaks in the decoder would save the rest. It needs a line that is cut off anew at each frequency, and was not built.
+
+## Full turns and golden angles
+
+A late centre turns the two halves' phases opposite ways, so each half gets its own cells, which doubles the bytes. Searching at halfway would avoid that, but the search would lose three of its four directions, and its result would depend on when it ran.
+Golden angles finish no cell early. They take sectors only to be spared the wait for a centre, since with a given one layers serve them better.
+
+## The exact pass
+
+Without phase retrieval, closing flats are exactly linear. So wide scans now always sum with the opening flats, and add the two late lines and the rings in one more pass, where there were two.
+The bytes are the same whenever the closing flats come. With all flats first, lines are still judged by the halfway flat. Otherwise a row whose verdicts would differ is summed again.
+A task whose rows all plainly need the exact pass, as for a full turn beside a slit, changes over at its first projection.
+
+## Wrong guesses
+
+- **A core of 96 samples** saves 14 kB of a closing part at 640 columns, and its errors had seemed alike. Over more seeds a tube along the rim gave 0.093 when binned, and 0.042 even with 128.
+  The wrap's estimate had been hiding that. The core is 128 again, and a wall at the rim has an estimate of its own.
+- That error was first blamed on the residual's rounding, since it grew with the late lines. A run with no late lines showed it unchanged.
+
+## What is left
+
+- **Flats that all come last** still wait. Sums could begin with a made-up flat, but a bad pixel is not a fixed line, so most rows of a real detector would be summed again. Previews and the screening would have no flat either.
+- **A half acquisition without a centre** is summed as a centred turn, in vain. Its width and its weights depend on the centre.
+- Ring strengths over 1 wait for closing flats, and rows beside a slit wait if others in their task are not.
+- Four interlaced passes have more bytes than the link carries in their last pass.

@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-8:9c0ed3a8b95b824f"
+FINGERPRINT = "fourier-8:25f788e20f63bd96"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

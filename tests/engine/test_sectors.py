@@ -240,6 +240,16 @@ def test_the_exact_pass_need_not_wait_for_closing_flats(case, monkeypatch):
     assert rms(slices[0] - slices_of(replace(settings, tolerance=0), frames)[0]) < 1.5e-4 * rms(slices[0])
 
 
+def test_with_phase_retrieval_the_exact_pass_waits_for_closing_flats():
+    phantom = Phantom("rock", 2, angles_deg=2 * HALF)
+    settings, frames = phantom.settings(**ORDINARY, **PHASE), phantom.frames()
+    for kind in ("flats", "projections"):
+        frames[kind][..., :60] = 100
+    assert with_closing_flats_last(settings, frames).close(0) is None
+    with pytest.raises(Problem, match="all 10 flats"):
+        summed(RunningSum, settings, frames | {"flats": frames["flats"][:5]})
+
+
 def test_phase_retrieval_has_the_same_bytes_in_any_task_although_only_some_rows_wobble():
     phantom = Phantom("rock", 16, drift=0, photons=5000)
     settings, frames = phantom.settings(**ORDINARY, **PHASE), phantom.frames()

@@ -1,6 +1,6 @@
 """A small reconstruction by which two machines can tell whether they compute the same bytes."""
 
-from typing import get_args
+from typing import Any, get_args
 
 import numpy as np
 import xxhash
@@ -79,12 +79,11 @@ def fingerprint(instruction_set: str | None = None) -> str:
 
 def _slice_of_sectors(threads: Threads) -> np.ndarray:
     """With every late correction."""
-    side = 128
-    counts = (np.arange((side + 4) * side, dtype=np.int64) ** 2 * 7919 % 4001 + 20_000).reshape(-1, 1, side)
-    angles_deg = tuple(index * 1.4 - 50 for index in range(side))
-    settings = ScanSettings(
-        rows=1, columns=side, angles_deg=angles_deg, center=63.1, center_guess=63, flats=4, closing_flats=2
-    )
+    side, angles = sectors.LEAST_COLUMNS, sectors.LEAST_ANGLES
+    counts = (np.arange((angles + 4) * side, dtype=np.int64) ** 2 * 7919 % 4001 + 20_000).reshape(-1, 1, side)
+    angles_deg = tuple(index * 1.4 - 50 for index in range(angles))
+    late: dict[str, Any] = {"center": 255.1, "center_guess": 255, "closing_flats": 2, "remove_rings": True}
+    settings = ScanSettings(rows=1, columns=side, angles_deg=angles_deg, flats=4, **late)
     summing = SectorSum(settings, 1, threads)
     summing.add("flats", counts[:4].astype(np.uint16))
     summing.add("projections", counts[4:].astype(np.uint16))

@@ -44,6 +44,7 @@ class RunningSum(Summing):
         self, settings: ScanSettings, rows: int, threads: Threads, first: int = 0, centers: Sequence[float] = ()
     ) -> None:
         super().__init__(settings, rows, threads, first, centers if len(centers) else [settings.known_center])
+        self._late_flats *= sectors.has_linear_flats(settings)
         floats = floats_per_sum(self._settings.slice_columns)
         self._sums = threads.memory.zeros(self._count * floats).reshape(self._count, floats)
 

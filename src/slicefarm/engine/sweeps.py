@@ -15,7 +15,7 @@ from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
-from slicefarm.model.sectors import in_sectors
+from slicefarm.model.sectors import has_linear_flats, in_sectors, late_flats
 from slicefarm.model.selection import runs_of
 
 
@@ -88,7 +88,8 @@ class Sums:
                     begin(range(number, number + 1), one, 1, own.start)
         self._references: list[tuple[FrameKind, np.ndarray]] | None = None
         """Kept until the first projection shows which rows plainly need the exact pass."""
-        if not (sweep or exact) and in_sectors(settings) and settings.center is not None:
+        can_begin = settings.center is not None and (has_linear_flats(settings) or not late_flats(settings))
+        if not (sweep or exact) and in_sectors(settings) and can_begin:
             self._references = []
             self._exact_sum = functools.partial(RunningSum, settings, len(slices), threads, slices.start)
 

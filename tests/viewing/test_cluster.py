@@ -9,6 +9,7 @@ import pytest
 import zarr
 from ome_zarr_models import open_ome_zarr
 
+from slicefarm.export import export_slices_async
 from tests.access.test_groups import member
 from tests.system import test_series as series_tests
 from tests.system.farm import problem_code, scan_path
@@ -156,3 +157,20 @@ def test_a_series_is_read_while_it_runs_and_a_volume_that_never_came_is_not_zero
     at_a_store = answer(f"{url}/0/2/0/0/0").url
     farm.ask("DELETE", scan_path(series.name))
     assert answer(at_a_store).status_code == 410
+
+
+@pytest.mark.parametrize("crop", [(), np.s_[:, :2, :]], ids=["whole", "cropped"])
+def test_an_export_of_the_latest_volume_keeps_to_it_when_another_turns_final(farm, client, tmp_path, crop):
+    series_tests.begin(farm, series := series_tests.random_series(24))
+    series_tests.send(farm, series, range(12))
+    eventually(lambda: farm.status(series)["final_volumes"])
+
+    def go_on(done, _):
+        if not done:
+            series_tests.send(farm, series, range(12, 24))
+            eventually(lambda: farm.status(series)["final_volumes"] == 2)
+
+    name, out = f"{series.name}/volumes/latest", tmp_path / "out.npy"
+    metadata = client.run(lambda own: export_slices_async(own, name, out, on_progress=go_on, crop=crop))
+    assert metadata.request.scan == (first := series_tests.volume(series, 0)).name
+    assert np.array_equal(np.load(out), first.reference[crop])

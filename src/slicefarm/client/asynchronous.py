@@ -222,6 +222,10 @@ class AsyncClient:
     async def status(self, scan: str) -> ScanStatus:
         return await self._ask(ScanStatus, "GET", scan_path(scan))
 
+    async def pinned(self, scan: str) -> str:
+        """With a number in place of `latest`, for work that takes several requests."""
+        return (await self.status(scan)).name if scan.endswith("/volumes/latest") else scan
+
     async def wait(self, scan: str, wait_s: float = math.inf) -> ScanStatus:
         """The status as soon as the scan is complete, or after `wait_s`. Raises a 409 if it never will be."""
         for held_s in _short_waits(wait_s):
@@ -388,7 +392,7 @@ class AsyncClient:
 
         A row that is not there after `wait_s` is NaN. Raises 409 `no_preview` if none is.
         """
-        deadline, path = time.monotonic() + wait_s, f"{scan_path(scan)}/overview?size={size}"
+        deadline, path = time.monotonic() + wait_s, f"{scan_path(await self.pinned(scan))}/overview?size={size}"
         stores, images = Endpoints(self._pool, [""], Retrier(0)), dict[int, Preview]()
 
         async def fetch(rows: Iterator[OverviewRow], assumed: list[str]) -> None:
@@ -417,7 +421,7 @@ class AsyncClient:
     async def publications(self, scan: str, after: int = 0) -> list[Publication]:
         """Every publication so far whose `seq` is above `after`."""
         feed: list[Publication] = []
-        path = f"{scan_path(scan)}/publications"
+        path = f"{scan_path(await self.pinned(scan))}/publications"
         while page := (await self._ask(Publications, "GET", f"{path}?after={after}")).publications:
             feed += page
             after = page[-1].seq

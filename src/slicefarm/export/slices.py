@@ -6,7 +6,7 @@ import functools
 import itertools
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeVar, get_args
 
@@ -63,9 +63,9 @@ async def export_slices_async(
     kind, asked_range = format_of(Path(out)), None if grey_range is None else grey.checked(grey_range)
     if ngff not in (None, *get_args(Ngff)) or (ngff and kind is not OmeZarr):
         raise invalid("The version of OME-Zarr is 0.4 or 0.5, and is for an OUT that ends in .zarr.")
-    names = [scan] if isinstance(scan, str) else scan.scans
+    names = [await client.pinned(name) for name in ([scan] if isinstance(scan, str) else scan.scans)]
     recipes = {name: await sized_recipe(client, name) for name in names}
-    layers = () if isinstance(scan, str) else await scan.layers(client, recipes)
+    layers = () if isinstance(scan, str) else await replace(scan, scans=names).layers(client, recipes)
     recipe = recipes[name := layers[0].scan if layers else names[0]]
     if volumes and not recipe.settings.is_series:
         raise invalid(f"{name} is not a series, so it has no volumes to choose from.")

@@ -271,3 +271,13 @@ def test_a_lost_workers_rows_take_the_memory_of_a_later_scan():
     assert len(held) == 24
     stage.run(200)
     assert stage.tails_s["g/first"] < 3 and stage.tails_s["h/later"] < 60
+
+
+def test_a_backlog_in_sectors_is_cut_into_whole_bundles():
+    stage = Stage(workers=4)
+    stage.workers = {name: {"speed": Speed(1e8)} for name in stage.workers}
+    stage.wait(0.1)
+    stage.finish(source := stage.accept("g/a", kestrel(deadline_s=600)))
+    stage.rerun("g/again", source, deadline_s=600)
+    stage.settle()
+    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {16}

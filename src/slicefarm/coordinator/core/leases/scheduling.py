@@ -35,6 +35,7 @@ from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
+from slicefarm.model.sectors import BUNDLE
 from slicefarm.model.speed import Speed
 
 _KEEPING_UP = 0.8
@@ -151,14 +152,18 @@ class _Deal:
         ahead_s = {load: load.ahead_of(scan, self._left_s + LOOKAHEAD_S) for load in takers}
         team, height = self._pick_team(len(rows), ahead_s)
         self._share = min(self._share, self._link / _on_link(team))
-        unit, most = self._task_sizes(height, Costs.of(settings, team[len(team) // 2].worker.report, self._share))
+        unit, group, most = self._task_sizes(
+            height, Costs.of(settings, team[len(team) // 2].worker.report, self._share)
+        )
         unit, most = min(unit, fixed_rows or unit), fixed_rows or most
         for load, units in zip(team, self._quotas(team, ahead_s, rows.units(unit), unit), strict=True):
             unit_s = self._costs(load).summing_s(unit, settings.angles)
             while units and rows and (free_s := self._free_s(load, ahead_s[load])) > 0:
                 affordable = int(_LONGEST_TASK * settings.deadline_s / unit_s)
-                worth_fetching = min(_GROUP_ROWS // unit, int(units + later_s / unit_s) // 2, affordable)
+                worth_fetching = min(group // unit, int(units + later_s / unit_s) // 2, affordable)
                 wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
+                if group < wanted < unit * units and not fixed_rows:
+                    wanted -= wanted % group
                 room_bytes = self._room_bytes(load)
                 if room_bytes < least_bytes or self._awaits_room(load, min(wanted, len(rows)), room_bytes):
                     break
@@ -225,20 +230,18 @@ class _Deal:
         usual_s = _CLEARLY_SLOWER * min(times_s.values())
         return {load: max(0, time_s - usual_s) for load, time_s in times_s.items()}
 
-    def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int]:
-        """The unit in which rows are shared out, and the most rows in a task."""
-        if self._settings.margin_rows:
-            return height, height
-        unit, row_s = (
-            _GROUP_ROWS,
-            usual.speed.adding_s(self._settings, _GROUP_ROWS, self._settings.angles) / _GROUP_ROWS,
-        )
-        while unit > 1 and (_UNITS_A_SHARE * unit > height or unit * row_s > _TASK_S):
+    def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int, int]:
+        """The unit in which rows are shared out, the group that is cheapest to add, and the most rows in a task."""
+        if (settings := self._settings).margin_rows:
+            return height, height, height
+        rows_s = {n: usual.speed.adding_s(settings, n, settings.angles) / n for n in (_GROUP_ROWS, BUNDLE)}
+        is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.
+        unit = group = min(rows_s, key=rows_s.__getitem__) if is_tall else _GROUP_ROWS
+        while unit > 1 and (_UNITS_A_SHARE * unit > height or unit * rows_s[group] > _TASK_S):
             unit //= 2
-        at_once = self._settings.angles if self._scan.is_cold else self._ready_angles
-        by_time = _TASK_S / usual.summing_s(_GROUP_ROWS, at_once) if at_once else math.inf
-        by_bytes = _MOST_BAND_BYTES / _GROUP_ROWS / self._settings.row_bytes
-        return unit, _GROUP_ROWS * max(1, int(min(by_time, by_bytes)))
+        at_once = settings.angles if self._scan.is_cold else self._ready_angles
+        by_time = _TASK_S / usual.summing_s(group, at_once) if at_once else math.inf
+        return unit, group, group * max(1, int(min(by_time, _MOST_BAND_BYTES / group / settings.row_bytes)))
 
     def _quotas(self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int) -> list[int]:
         """So that all would finish together. While workers keep up, only returning is left to even out."""

@@ -78,3 +78,15 @@ The mapped database was 2 to 6 MB of that. 8,000 more keys, which is more than t
 **Costs.** etcd takes 17% more CPU. A member that lags by 5,000 to 7,000 entries is sent a whole copy, where it took up to 15,000, and [checks that before it answers](bug-flipped-bits-pass-in-etcd.md).
 
 **Test.** `test_the_log_in_memory_is_cut_within_3000_entries`. The long day has not been run with this.
+
+## The long day on 0.9.0
+
+It ran on b9f4d4ef, on four cores that tests also used, and was stopped while it read back. These are the second period and the one before the restart.
+
+| | Result |
+|---|---|
+| Memory of coordinators, stores and workers | Within `level_usage`. The leader went from about 112 to 125 MB |
+| Memory of the ledger's members | **Beyond it**: 155 to 186, 148 to 167 and 150 to 171 MB, steadily. Most of that is in etcd |
+| Their disks | **Beyond it**, by one step of 65 MB in period 8, which is the size of a segment of etcd's log |
+| Open files | **Beyond it** in some periods. The leader had 63 to 114, and the stores 121 to 207 |
+| Tails | **Beyond `level_tails`** in many periods. With tests on the same cores, that says nothing |

@@ -31,6 +31,11 @@ def test_a_short_series_may_outrun_the_workers_for_as_long_as_its_deadline_allow
     assert Stage(workers=4).accept("g/a", series(10))
 
 
+@pytest.mark.parametrize("where", [{"volumes": 1500}, {"first_projection": 9_550_000}], ids=str)
+def test_volumes_that_are_crowded_into_one_part_of_a_series_count_at_their_own_rate(where):
+    assert refusal(Stage(workers=4, free_gb=1e7), "g/a", series(10_000, **where))["resource"] == "compute"
+
+
 def test_an_endless_series_that_fits_has_the_tail_of_one_volume():
     assert Stage(workers=16, free_gb=1e7).farm.accepting.dry_run_requested("g/a", series(86_400)) < 2
 

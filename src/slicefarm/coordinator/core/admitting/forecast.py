@@ -78,6 +78,8 @@ class Demand:
     volumes: int = 1
     due: float = 0
     """A series has so many volumes left, and this share of them have their frames. All costs but saving are for one."""
+    span: tuple[float, float] = (0, 1)
+    """The other volumes lie between these shares of the frames that are to come."""
 
     @functools.cached_property
     def work_s(self) -> NDArray[np.float64]:
@@ -175,7 +177,7 @@ class Forecast:
         taken = np.minimum(1, _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
         saved = flow.through({s: cost_s * (1 - demand.saved) for s, cost_s in demand.saving.items()}, taken, 0)
         saving_waits_s = flow.lags_s()
-        due, ready = (demand.due + (1 - demand.due) * each for each in (taken, saved))
+        due, ready = (np.interp(each, demand.span, (demand.due, 1)) for each in (taken, saved))
         with_room = np.maximum.accumulate(ready * (self.free_memory > 0))
         passed, waits_s = with_room, saving_waits_s.copy()
         waits_s["memory"] = _lag_s(ready, with_room)

@@ -177,11 +177,14 @@ class Outlook:
 
     def _of_series(self, series: Scan) -> Demand:
         one, settings, count = self._demand(series), series.settings, max(1, series.volumes_left)
-        unsaved = len(series.unsaved) / settings.frames
+        windowing, saved = series.declared.windowing, (series.source or series).saved_projections
+        needed = max(0, windowing.projections_of(windowing.count - 1).stop - saved) * (series.volumes_due < count)
+        coming, unsaved = len(series.unsaved) or needed, len(series.unsaved) / settings.frames
+        first, last = (min(1, frames / max(1, coming)) for frames in (max(0, windowing.first - saved), needed))
         return replace(
             one,
-            acquiring_s=one.acquiring_s
-            or (count - series.volumes_due) * series.declared.windowing.stride / settings.fps,
+            acquiring_s=one.acquiring_s or coming / settings.fps,
+            span=(first, last) if first < last else (0, 1),
             saved=0,
             saving={supply: cost_s * unsaved for supply, cost_s in one.saving.items()},
             returning={**one.returning, **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_VOLUME)},

@@ -77,7 +77,7 @@ Only the packing of one group differs between them, so every pixel type and widt
 | pyOpenSSL with a native loop over the records (**chosen**) | 0.52, 0.34 | 0.75, 0.54 to 0.76 |
 
 In the disturbed run the chosen way took 1.30 and 1.04. Linking to the system's OpenSSL would need its headers, and would keep its slow cipher. The kernel here has no TLS. rustls, wolfSSL and s2n were not tried, since `cryptography` was a dependency already.
-The price is that `net/openssl.py` uses three private attributes of pyOpenSSL and its bindings, so its major version is pinned. Its tests put Python's own TLS at the other end.
+At first that took three private attributes of pyOpenSSL, [which are gone](tls.md#without-private-names). Its tests put Python's own TLS at the other end.
 
 ## One queue
 
@@ -126,14 +126,60 @@ The host was noisy: the cores waited for it for 48 to 215 s in a run. Only the t
 
 The target is 90. The workers are unchanged and now take three fifths, and the tail has not moved. So they come next.
 
+## The second pass
+
+A store became [one process](one-process.md). With that came no joining of batches, no copies into a ring or out of it, direct writes for batches of small frames, no `Expect` at a quick store,
+no parsing of the index for each listing, and cheaper answers, timeouts and hedges. **These were timed only together**, in three turns with 5d14fa24 on 32 quiet Zen 3 cores. The sizes ran at once, on ten cores each.
+
+| | Before | After |
+|---|---|---|
+| Core-seconds a GB, 8 MB | 8.1, 6.6, 6.2 | 6.7, 6.9, 6.4 |
+| 1 MB | 9.7, 7.2, 6.8 | 7.0, 7.5, 7.0 |
+| 100 kB | 18.6, 12.7, 12.6 | 12.0, 12.7, 11.8 |
+| Plain frames of 10 kB a second, one to a request, on three stores of four cores | 14,200, 15,900, 16,900 | 6,900, 7,300, 6,700 |
+
+The first run before was on fresh memory. So the cost did not move, and **tiny plain requests lost over half their rate**, since they now have one core in each store. They cost 400 µs either way.
+The version in the table handed every large body that it received to a thread.
+
+These followed, and were timed alone on busy Zen 5 cores:
+
+| Change | Without | With |
+|---|---|---|
+| No BBR between ends on one machine: sending, core-seconds a GB | 0.84, 0.92 | 0.65, 0.66 |
+| Gathering ends once all of a sender's callers wait: 600 frames of 8 kB from eight threads, s | 1.95, 1.98, 2.03 | 1.12, 1.29, 1.40 |
+| `submit` keeps 512 small frames under way, and not 64: 4,000 frames of 8 kB, s | 1.62, 1.83, 1.82 | 0.88, 1.01, 0.96 |
+
+The last row also has the change above it. Both came from `benchmarks.interfaces`, in which sending was the worst gap of the Python client. The worst that is left is plain HTTP, at 4 ms for each tiny slice or frame.
+
+## Where the rest goes
+
+`experiments/profiling` gave these core-seconds for the four stores in two quarter scans on Zen 3, in sectors, on commit a7b42e56. A first run on fresh memory took 99, half of it in writing.
+The floor takes the best figures of `tls_options` for that processor.
+
+| | GB | Measured | Floor |
+|---|---|---|---|
+| Sending: second copies, bands, and the reader's slices | 14 | 18 to 19 | 10.5 |
+| Receiving: frames, parts and second copies | 14 | 13 to 14 | 7.5 |
+| Writing to tmpfs | 14 | 11 to 12 | About 7 |
+| Checking | 6.3 and 10 | 5 | 3 |
+| Reading back, and scrubbing | 3 | 4 to 5 | 1 |
+| Python on the loop, from the store's start | | About 12 | 0 |
+| **During the scan** | | **58 to 60** | **29** |
+
+So the target of 30 is the floor on that processor. Over half is in the kernel's sockets and in TLS, which cost nearly twice what they do for one warm buffer.
+With 8 MB frames on Zen 5, `perf` has 37% of a store in the kernel, 27% in Python, 12% in OpenSSL, 12% in its copies and 8% in the codec and hash. A tenth of all is waking other threads.
+Python's share is flat. Each request costs it about half a millisecond at such rates, and ten times less in a tight loop, so it is probably cold caches.
+
+**`checker overload --scarce stores` still fails.** Its three lone scans bring 114 plain requests a second to stores that have 150 ms a second, so a frame may cost 1.3 ms with everything else included.
+`benchmarks.ingest --all-cores 0.15` shows that load, and took 4.7 ms with the profiler on a busy machine. The request alone took 1.4. Admission is right to refuse two of the scans.
+One batch for all scans would save about a third. Passing would take a front for frames that is not in Python.
+
+**A bridge's CPU** is still twice that of 0.8.0. That is [the copy which lets frames outlast a kill](spool-drafts.md), and the cheapest way that was tried there saves an eighth.
+
 ## What is left
 
-With 8 MB frames on Zen 5, the sender takes 0.7, fetching 0.9, the stores 2.8, and the ledger and the coordinator 0.5. Before the last change above, a third of the stores' time was in the kernel, a quarter in Python, 15% in TLS, 13% in copies and 7% in the codec.
-
-- **Receive into the ring.** Each copy of a frame is copied into the ring, and each band out of it. OpenSSL's buffers add copies that stay in the cache.
-- **Fewer requests for bands.** The benchmark makes about four for each large frame, and each passes the whole front. A stream that a store pushes would end that.
+- **A native front** for plain frames and for bands, or a stream of bands that a store pushes.
+- **A cipher that uses VAES on Zen 3**, and a `BIO` of our own, which would save two of OpenSSL's three copies each way. `Binding` offers neither.
 - **Plain senders** still pay for a batch with each frame that packs to 512 kB or more, since the store gathers only smaller ones.
-- **Small frames** are written through the page cache, and every listing parses the whole index of a running scan again.
-- **A thread for each connection** was not built. A store still grows by helper processes, and each of those copies its frames to the first one.
-- **One queue** does not yet cover workers' bands, the allowances of memory or the bound on connections.
-- AVX2 has no wide CRC. One reader's rate was not measured again, and admission's costs and the manual's sizing are those of 0.8.0.
+- **One queue** does not cover workers' bands, the allowances of memory or the bound on connections. The gate keeps its rules for slow bodies, for senders who hang up and for kept room.
+- AVX2 has no wide CRC. Admission's costs and the manual's sizing are those of 0.8.0, and so have slack.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import itertools
 import logging
 import secrets
@@ -129,8 +130,10 @@ async def keep_reporting(
         rates, outbox.unhurried = orders.rates, orders.unhurried
         outbox.clocks.heard(orders.sent_at, time.monotonic())
         obey(replace(orders, members=orders.members or stores.members.changes, asked_s=asked_s))
-        await asyncio.sleep(_LEAST_GAP_S)
-        await wait_until_set(outbox.has_news, HEARTBEAT_S)
+        soonest_s = time.monotonic() + _LEAST_GAP_S
+        await wait_until_set(outbox.has_news, _LEAST_GAP_S + HEARTBEAT_S)
+        if (left_s := soonest_s - time.monotonic()) > 0:
+            await asyncio.sleep(left_s)
 
 
 async def keep_timing_link(node: StoreNode, stores: Stores, outbox: Outbox) -> None:
@@ -150,7 +153,8 @@ async def keep_timing_link(node: StoreNode, stores: Stores, outbox: Outbox) -> N
 def thread_runnable_s() -> float:
     """Zero if it cannot be read, as when the store is out of file descriptors."""
     try:
-        running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
+        with io.FileIO("/proc/thread-self/schedstat") as file:
+            running_ns, waiting_ns, _ = file.read(256).split()
     except OSError:
         return 0
     return (int(running_ns) + int(waiting_ns)) / 1e9

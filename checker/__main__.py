@@ -28,6 +28,8 @@ from checker.lab.scarcity import GUPS_BESIDE_MEMORY, short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
 from checker.run import run_against, run_in_lab
+from checker.series import KINDS as SERIES_KINDS
+from checker.series import judge_series, run_series
 from checker.shares import SHARES_LAYOUT, run_shares
 from checker.workload.client import Access, Client, connect
 
@@ -127,6 +129,19 @@ def day(seed: int = 0, out: Out = RESULTS / "day", periods: int = PERIODS) -> No
         asyncio.run(run_day(cluster, seed, history, periods))
     typer.echo(summary(history))
     _conclude(history, judge(history, also=DAY_RULES))
+
+
+@app.command()
+def series(
+    seed: int = 0, kinds: Kinds = SERIES_KINDS, ledger: Ledger = Ledger.any, out: Out = RESULTS / "series"
+) -> None:
+    """Send a series under seeded faults, and judge each volume as a scan."""
+    if not {*kinds.split(",")} <= {*SERIES_KINDS.split(",")}:
+        raise typer.BadParameter(f"Choose among {SERIES_KINDS}.", param_hint="--kinds")
+    plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
+    with _recording(out) as history, _on_loopback(plan.layout, out) as cluster:
+        asyncio.run(run_series(seed, plan, cluster, history))
+    _conclude(history, judge_series(history))
 
 
 @app.command()

@@ -25,7 +25,7 @@ ScanAction = Literal[
     "delete",
 ]
 """`open` also asks for a re-run. `reopen` asks for an accepted name with other settings. `frame` reads one back."""
-Action = Literal[ScanAction, "list", "issue", "revoke", "trespass", "follow", "drain", "undrain", "cluster"]
+Action = Literal[ScanAction, "list", "issue", "revoke", "trespass", "follow", "drain", "undrain", "cluster", "finish"]
 """`trespass` asks for what the token must not reach. `follow` opens a link that a token was given earlier."""
 NOBODY = "nobody/forged"
 """A token that the cluster never issued."""

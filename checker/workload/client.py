@@ -7,8 +7,8 @@ import io
 import random
 import re
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Any
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -19,7 +19,15 @@ from checker.workload.scans import Pixels, Remake, Scan, digest
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from slicefarm.blobs.slices import unpack_slice
-from slicefarm.model.api import Accepted, ClusterStatus, Overview, Publications, ScanList, ScanStatus
+from slicefarm.model.api import (
+    FIRST_SLICE_HEADER,
+    Accepted,
+    ClusterStatus,
+    Overview,
+    Publications,
+    ScanList,
+    ScanStatus,
+)
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.records import blob_slot
 
@@ -28,6 +36,7 @@ RETRY_PAUSE_S = 0.1
 OVERVIEW_ROWS = 3
 REVOCATION_S = 2.0
 """For how long the answer to a revocation is held back."""
+Kind = TypeVar("Kind", bound="Client")
 Pool = type[aiohttp.TCPConnector]
 _SQUARE_NPY = re.compile(
     rb"\x93NUMPY\x01\x00(..)\{'descr': '<f4', 'fortran_order': False, 'shape': \((\d+), \2\), \} *\n", re.DOTALL
@@ -59,6 +68,10 @@ class Client:
         other = copy.copy(self)
         other.token, other._headers = token, {"Authorization": f"Bearer {self._issued.get(token, 'forged')}"}
         return other
+
+    def as_a(self, kind: type[Kind]) -> Kind:
+        """Another kind of client, with the same connections and history."""
+        return kind(self._http, self.access, self.history)
 
     async def with_new_token(self, token: str) -> "Client":
         await self.insist(self.issue, token)
@@ -219,7 +232,7 @@ class Client:
             status = reply.status
             try:
                 if slots and status < 300:
-                    first, *others = _unpacked(slots, reply.headers[LABEL_HEADER], content)
+                    first, *others = _unpacked(slots, reply.headers, content)
                     facts |= first
                 else:
                     facts |= self._understand(action, scan or facts.get("subject", ""), reply, content)
@@ -292,9 +305,11 @@ def _about(slot: str) -> dict[str, Any]:
     return {"row": int(number)} if kind == "slices" else {"frame": slot}
 
 
-def _unpacked(slots: Sequence[str], label: str, content: bytes) -> list[dict[str, Any]]:
+def _unpacked(slots: Sequence[str], headers: Mapping[str, str], content: bytes) -> list[dict[str, Any]]:
+    label, first = headers[LABEL_HEADER], int(headers.get(FIRST_SLICE_HEADER, 0))
     blobs = BlobBatch.checked(label, content).blobs
-    came = [blob_slot(name) for name in label.split(",")]
+    stored = (blob_slot(name).split("/") for name in label.split(","))
+    came = [f"{kind}/{int(number) - first}" for kind, number in stored]
     if came[0] != slots[0] or not set(came) <= set(slots) or len(set(came)) < len(came):
         raise ValueError(f"{came} came for {slots}")
     found = []

@@ -87,7 +87,7 @@ def goes_in_parts(scan: Scan, returning_bytes_per_s: float) -> bool:
     if scan.header.is_series or slice_s < _WORTH_PARTS_A_SLICE_S or settings.slices * slice_s < worth_s:
         return False
     if scan.in_sectors:  # Its last sectors can go while its centre is searched for.
-        return bool(scan.unsaved or scan.parts.in_order) and not scan.is_cold
+        return bool(scan.unsaved or scan.parts.in_order or scan.placing) and not scan.is_cold
     return (
         bool(scan.unsaved)
         and not (scan.is_cold or scan.placing)  # A series leaves its workers no idle time for estimates.

@@ -6,6 +6,7 @@ makes its slice go whole.
 
 import asyncio
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
@@ -147,10 +148,15 @@ class Courier:
         return self._jobs[job]
 
     def _fill(self, job: Job[Pixels], sending: _Sending) -> Parcel | None:
-        """The rows furthest behind go first. None begins after the last frame, since pixels are fewer bytes."""
+        """Of the rows that have begun, those furthest behind go first.
+
+        Pixels are fewer bytes. So a row begins only while the link keeps up with those, and not after the last frame.
+        """
         parcel, most_bytes = None, min(_MOST_BYTES, _window_bytes(job) / 3)
         free = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published
-        for number in sorted(free, key=lambda number: (sending.rows[number].count, number)):
+        for number in sorted(free, key=lambda number: (sending.rows[number].count or math.inf, number)):
+            if parcel and not sending.rows[number].saved and sending.rows[next(iter(parcel.sectors))].saved:
+                break
             row, sectors = sending.rows[number], self._sectors_of(job, number)
             if len(sectors) > row.count > 0 and not self._is_of_use(job, number, row, sectors):
                 row = self._begin_again(job, number)

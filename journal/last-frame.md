@@ -22,6 +22,7 @@ Each step of each worker was logged with its start and end. All figures here are
 | Nothing | 3.0 | 8.3, without three rows that took the exact pass |
 | The search, the wait near the end and the early window | 2.5 | 7.8 |
 | The wait at the start, and windows for those that lag | | 6.2 |
+| Chunks of 6 frames in place of 16, where a band is tall and the window small | | 5.8 |
 
 The changes in one row were not timed apart. By itself the search's CPU fell from 0.33 to 0.08 s, and for the Kestrel scan from 0.60 to 0.17. Its centres moved by 0.01 columns.
 
@@ -30,7 +31,8 @@ The changes in one row were not timed apart. By itself the search's CPU fell fro
 An ordinary row still has 102 kB to return after its last frame, which is 2.2 s of that link. Most of it is the strip of cells that the first and the last rays both reach. That share shrinks with the width.
 
 With phase retrieval, four shares with their margins need 33 s of the link for a scan of 30 s. Three shares would need 38 s of their cores, and five 36 s of the link.
-When all four ended together, their last parts then queued for 2.3 s. So a worker gains a window only once it lags by more than three, and the edge shares return while the others still fetch.
+When all four ended together, their last parts then queued for 2.3 s. Letting the edge shares end first did not help, since the others then lag further, and their cores never make that up.
+A worker that had to lag by three windows before it gained one gave 6.2, 6.6 and, with small chunks, 6.0 s. With one window it was 5.8.
 
 ## Faults at the end
 

@@ -31,7 +31,7 @@ _CHUNK_BYTES = 1 << 23
 _CHUNKS_IN_STAGING = 8
 """About so many are held whether there is room or not, so those of a tall band have fewer frames."""
 _USUAL_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 64, 512
-_LEAST_BANDS_A_STORE = 4
+_LEAST_BANDS_A_STORE, _ENOUGH_BYTES_A_STORE = 4, 1 << 18
 """A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
@@ -85,7 +85,7 @@ class Return(Generic[Pixels]):
 
 class Conveyor(Generic[Pixels]):
     def __init__(self, settings: WorkerSettings, stores: int = 1) -> None:
-        self._settings, self._least_angles = settings, max(LEAST_CHUNK_ANGLES, _LEAST_BANDS_A_STORE * stores)
+        self._settings, self._stores = settings, stores
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
@@ -375,5 +375,7 @@ class Conveyor(Generic[Pixels]):
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
         by_size = max(min(_USUAL_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, by_size)
+        least = max(LEAST_CHUNK_ANGLES, _LEAST_BANDS_A_STORE * self._stores)
+        least = min(least, self._stores * max(2, _ENOUGH_BYTES_A_STORE // band_bytes))
         inherited = [part for part in parts if part.row in task.rows]
-        return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles, inherited)
+        return Job(task, scan, chunk_angles, sorted(scan.frames), least, inherited)

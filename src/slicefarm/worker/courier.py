@@ -199,7 +199,8 @@ class Courier:
 
 def _window_bytes(job: Job[Pixels]) -> float:
     """Requests for the last frames queue behind what is under way."""
-    return job.scan.windows.early / (2 if job.scan.left_s < _ENDING_S else 1)
+    is_ending = job.scan.left_s < _ENDING_S and job.progress.fetched < job.settings.frames
+    return job.scan.windows.early / (2 if is_ending else 1)
 
 
 def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:

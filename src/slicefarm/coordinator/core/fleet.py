@@ -272,7 +272,7 @@ class Fleet:
         windows = self.windows.get(scan.id, Windows())
         if not (worker and (usual_bytes := self.usual_backlogs.get(scan.id))):
             return windows
-        lag = worker.report.waiting_bytes.get(scan.id, (0, 0))[0] / (usual_bytes + _MOST_WINDOWS * windows.fetching)
+        lag = worker.report.waiting_bytes.get(scan.id, (0, 0))[0] / (usual_bytes + windows.fetching)
         return replace(windows, fetching=windows.fetching * min(max(1, lag), _MOST_WINDOWS))
 
     def leases_by_scan(self) -> defaultdict[str, list[tuple[Worker, Lease]]]:

@@ -1,6 +1,6 @@
 # A rush on slow disks delayed earlier scans
 
-**Open.** The manual of 0.7.0 admitted it, and `python -m checker overload --scarce disk` shows it on a busy machine: earlier scans ended up to 3.05 s later, against 2.
+**Since fixed by [order within the window](store-gate.md#order-within-the-window).** The manual of 0.7.0 admitted it, and `python -m checker overload --scarce disk` shows it on a busy machine: earlier scans ended up to 3.05 s later, against 2.
 
 **Cause.** Their frames never waited at the gate. But later scans kept the window full, so each frame took 0.25 to 0.4 s. With 8 connections, a detector then sends at most 32 frames a second, and these needed 38.
 
@@ -52,4 +52,4 @@ With syncs of 15 ms, a later scan lagged by 1.2 s against 0.9, side by side. An 
 **Why it was undone.** A model testing the change from outside slowed the syncs of three stores to 130 to 190 ms, under three detectors at their rates (`later_scan_lag`).
 The path still counted as quick, so the window shrank to its floor. The third scan lagged by 9 to 18 s, against 2 to 3 s, which is more than a detector holds.
 
-**Tests.** `test_a_rush_onto_slow_disks_delays_no_earlier_scan` is expected to fail. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.
+**Tests.** `test_a_rush_onto_slow_disks_delays_no_earlier_scan` was expected to fail. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.

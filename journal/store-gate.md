@@ -73,6 +73,7 @@ Three earlier attempts shrank the window for later scans, and [each collapsed so
 
 The wait counts as time in the window. So the queue at the disk shortens by as much, while the rate stays. It is at most 0.25 s, and with three scans or fewer nothing changes,
 which covers the cases that undid the earlier attempts. The test of eight scans passes as it was written.
+`checker overload --scarce disk` delayed earlier scans by 0.97 and 0.84 s in its two runs on a very busy machine. It allows 2, and older runs had up to 3.
 
 ## Readers on a strained store
 

@@ -15,7 +15,6 @@ OPEN_BUGS = {
     ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
-        Plain("test_long_runs.py::test_a_rush_onto_slow_disks_delays_no_earlier_scan"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),

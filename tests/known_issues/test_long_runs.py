@@ -50,15 +50,6 @@ def test_stores_with_far_less_than_a_core_make_no_scan_late(tmp_path):
 
 
 @by_chance
-def test_a_rush_onto_slow_disks_delays_no_earlier_scan(tmp_path):
-    need_cgroups()
-    broken = broken_promises(tmp_path, "overload", "--scarce", "disk")
-    assert broken <= {"earlier_scans_undelayed"}
-    with the_bug():
-        assert not broken
-
-
-@by_chance
 def test_memory_open_files_and_tails_stay_level_through_a_long_day(tmp_path):
     broken = broken_promises(tmp_path, "day", "--periods", "42")
     with the_bug():

@@ -45,6 +45,14 @@ class Bottleneck:
         self.free_at_s = max(self.free_at_s, self.now_s) + (size_bytes + REQUEST_BYTES) / self.bytes_per_s
         self.under_way.append((self.free_at_s + self.latency_s, turn, sent_s, waits_s))
 
+    def answer(self, step):
+        while self.under_way and self.under_way[0][0] <= self.now_s:
+            _, turn, sent_s, waits_s = self.under_way.popleft()
+            self.gate.leave(turn)
+            waits_s.append(self.now_s - sent_s)
+        if step % 20 == 0:
+            self.gate.review()
+
     async def play(self, seconds, size_bytes, loads, ahead=""):
         """`loads` are shares of the bottleneck's rate. Returns the share that each scan got, and its longest wait."""
         frame_s = (size_bytes + REQUEST_BYTES) / self.bytes_per_s
@@ -55,12 +63,7 @@ class Bottleneck:
                 count, owed[scan] = divmod(owed[scan] + load * STEP_S / frame_s, 1)
                 sends = (self.send(scan, size_bytes, scan == ahead, waits_s[scan]) for _ in range(int(count)))
                 tasks += map(asyncio.create_task, sends)
-            while self.under_way and self.under_way[0][0] <= self.now_s:
-                _, turn, sent_s, waits = self.under_way.popleft()
-                self.gate.leave(turn)
-                waits.append(self.now_s - sent_s)
-            if step % 20 == 0:
-                self.gate.review()
+            self.answer(step)
             await asyncio.sleep(0)
         for task in tasks:
             task.cancel()
@@ -114,12 +117,7 @@ async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth
             while sent[scan] - len(waits_s) < connections:
                 sent[scan] += 1
                 tasks.append(asyncio.create_task(disk.send(scan, 33_000, False, waits_s)))
-        while disk.under_way and disk.under_way[0][0] <= disk.now_s:
-            _, turn, sent_s, waits_s = disk.under_way.popleft()
-            disk.gate.leave(turn)
-            waits_s.append(disk.now_s - sent_s)
-        if step % 20 == 0:
-            disk.gate.review()
+        disk.answer(step)
         await asyncio.sleep(0)
     for task in tasks:
         task.cancel()

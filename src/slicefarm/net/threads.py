@@ -53,8 +53,9 @@ class Threads:
         self.close()
 
     def close(self) -> None:
-        """Returns once no thread is at work."""
-        self._waiting.clear()
+        """Returns once no thread is at work. Work that has not begun is cancelled."""
+        while self._waiting:
+            self._waiting.popitem()[0].cancel()
         self._idle.clear()
         while self._threads:
             inbox, thread = self._threads.popitem()

@@ -30,6 +30,9 @@ showed, its cause, its fix and its test.
 - [room-for-repairs](room-for-repairs.md): Who gets the room on the stores.
 - [upkeep-planner](upkeep-planner.md): One planner in place of five finders of trouble.
 - [racks](racks.md): Membership, placement, racks, and the archive's interface.
+- [homes](homes.md): Giving a scan only the stores that it needs.
+- [live-membership](live-membership.md): Joining and leaving without a restart.
+- [third-copies](third-copies.md): Surviving two lost disks, and repairing quickly.
 - [sweep-order](sweep-order.md): Why a known repair overtakes a sweep.
 - [retention](retention.md): Archiving, draining and shares.
 - [packed-reading](packed-reading.md): Sending slices packed all the way to the reader.
@@ -63,6 +66,7 @@ showed, its cause, its fix and its test.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.
 - [wrong-ledger-disks](wrong-ledger-disks.md): Why no single old, foreign or trial disk erases a scan.
 - [ledger-snapshots](ledger-snapshots.md): Why a snapshot that only a dead node could expose must be served.
+- [ledger-rebuild](ledger-rebuild.md): Losing the whole ledger, and starting without a member.
 - [ledger-cost](ledger-cost.md): Reads with one write, shared commits, and less polling.
 - [ledger-voters](ledger-voters.md): Taking the vote from a member that stays away.
 - [ledger-damage](ledger-damage.md): Proving that a key is absent, and why etcd's files are still parsed.

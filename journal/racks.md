@@ -6,7 +6,7 @@ Fifteen files read the list of stores, and each compared machines in its own way
 
 ## The seams
 
-`model/membership.py` answers which stores there are, and their machines and racks. Only `up`, `check` and `ready` still read the configuration's list.
+`model/membership.py` answers which stores there are, and their machines and racks.
 `model/placement.py` has the one function that chooses stores, for any number of copies. It ranks by the caller's faults, then by rack, then by cost and room.
 Writers cannot use it directly, since they must replace a peer that turns out to be silent. They take `failure_domains` from the same module, and the hedger keeps to those.
 
@@ -24,8 +24,5 @@ These were weighed on paper. A layout notes when only one rack answered. Such sc
 
 ## Left to do
 
-- To change while nodes run, the list must live in the ledger. These still take a copy at their start: `Fleet.stores`, the greeters, the leader's calls to each store, the page's content policy, the ledger's vetting, and `LedgerPlaces`.
-- Third copies: `place` takes any number, but `repair.py` and `Record.holders` assume two.
-- `Fleet.ingest_stores` is where a scan would get only as many stores as its rate needs.
-- `can_lose` and the forecasts do not know racks, and workers do not report theirs. The checker draws no lost rack, and its cost to a tail has not been measured.
+- What a lost rack costs a tail has not been measured.
 - Stores read archived bands straight from files, in native code. An object store needs ranged reads there.

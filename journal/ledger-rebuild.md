@@ -1,0 +1,25 @@
+# Losing the whole ledger
+
+## The problem
+
+Only the ledger knew a scan's name and recipe. If its disks were lost, every frame and slice was still there and none could be read.
+And after a power cut, one member that did not return kept the whole cluster down.
+
+## Rebuilding
+
+A backup alone forgets every scan since it was made, and brings back those that were deleted since. So the stores and the archive must hold enough by themselves:
+
+- Each manifest carries a label with its scan's header. Audits add it to older manifests.
+- Each store lists the scans that it has erased, so a copy on a store that was away does not bring one back.
+
+`slicefarm rebuild` is a command, and does not run by itself on an empty ledger. The usual cause of an empty ledger is a disk that was not mounted, and the right disk holds more than any rebuild.
+
+## Why a cold start without a member needs a command
+
+A write may be on members A and C alone. Say that C stays away, and that A's file system was reverted to a snapshot from before that write.
+A and B then hold exactly the bytes that they would hold had the write never been made. No rule can serve in the second case and wait in the first.
+The ledger promises to survive any one old disk, so it waits. `slicefarm serve-without` is the operator's word that no snapshot was reverted. The members still check everything that their disks can show.
+
+## Not tested
+
+Rebuilding a series that was running when the backup was made.

@@ -20,6 +20,9 @@ A write may be on members A and C alone. Say that C stays away, and that A's fil
 A and B then hold exactly the bytes that they would hold had the write never been made. No rule can serve in the second case and wait in the first.
 The ledger promises to survive any one old disk, so it waits. `slicefarm serve-without` is the operator's word that no snapshot was reverted. The members still check everything that their disks can show.
 
-## Not tested
+## A scan that the backup caught on its way
 
-Rebuilding a series that was running when the backup was made.
+The first version left alone every scan that the ledger called ended. But a restored ledger can end a scan by itself, at the point that the backup had reached.
+It cancelled a re-run whose original had since been deleted, and an audit then erased the finished slices as orphans. It also cancelled a series that it found in the archive.
+
+Now the fullest manifest wins, whatever the ledger says. Until the rebuild, nothing is dropped or archived from a folder whose manifest has more of its scan than the ledger does.

@@ -201,3 +201,17 @@ Those can therefore no longer notice a step that blocks the event loop until a l
 
 `tests/plans.py` states the capacities of the tests' clusters, which then never probe. Their assertions are the same, but a fault in `tests/system` no longer meets a probe, or an admission that rests on one.
 The checker's clusters still measure, so that is now tested there alone.
+
+### The one judge, sectors and the store of one process
+
+A model that wrote none of these changes compared the promises, the checker and the fault tests of scheduling, workers and stores with those of a2399b4d. It ran the first four tests below in their old form too.
+
+| Change | Verdict |
+|---|---|
+| A worker that begins to return late may be backed up | Weaker. The test allowed no backup, and there are now 13. The bound on the tail is the same. That is a cost in work, which no promise limits |
+| Workers whose first slices are held up may be backed up while their scan has time | Weaker in the same way, with 7 backups. The test had also given the scan 2 s to finish, and the 1 s is restored |
+| One machine that keeps dying | Its workers had been slowed so that none is late. The old workload is back beside that. The dying machine then gets rows as a backup, and the scan still does not fail |
+| A fast sender keeps its place | The later scan was made larger. The old one is small enough to go first, as small scans now do on purpose |
+| Of two workers, one never finishes | It no longer asks that the stuck one keeps its rows. The other must still have them all |
+| The tests of paces, the leader's clock and a store's several processes | They went with their mechanisms |
+| `checker/` and the promises | No rule, limit or seed is weaker. The promises lost one known miss |

@@ -48,7 +48,11 @@ async def test_only_what_is_missing_or_damaged_is_written_again():
     archive = SlowArchive(set(blobs) - damaged - missing, damaged)
     archiver = Archiver(
         SimpleNamespace(
-            farm=stage.farm, stores=archive, manifests=AsyncMock(), running_tier=stage.farm.fleet.running_tier
+            salvage=None,
+            farm=stage.farm,
+            stores=archive,
+            manifests=AsyncMock(),
+            running_tier=stage.farm.fleet.running_tier,
         )
     )
     for _ in range(200):

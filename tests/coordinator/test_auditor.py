@@ -22,7 +22,7 @@ class SettledTerm:
     def __init__(self, farm, stores=None):
         self.farm, self.history = farm, History(farm.catalog, MemoryLedger())
         self.stores, self.manifests = stores, ManifestWriter(self, stores)
-        self.series = SeriesShell(self)
+        self.series, self.salvage = SeriesShell(self), AsyncMock(went_further=AsyncMock(return_value=False))
 
     async def entry(self, name):
         return self.farm.catalog.entry(name)

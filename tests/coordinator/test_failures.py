@@ -204,6 +204,14 @@ def test_workers_that_are_paused_in_turn_or_cut_off_together_fail_no_scan():
     assert scan.state == "reconstructing"
 
 
+def test_one_machine_that_keeps_dying_while_it_backs_up_a_late_one_fails_no_scan():
+    stage = Stage(workers=2)
+    stage.save(scan := stage.accept("g/a", settings()))
+    replace_workers(stage, 20, lambda boot: boot != "w1", same_name=True)
+    stage.wait(1)
+    assert scan.state == "reconstructing" and stage.rows("w1")
+
+
 def test_one_machine_that_keeps_dying_fails_no_scan():
     stage = Stage(workers=2)
     stage.save(scan := stage.accept("g/a", settings()))

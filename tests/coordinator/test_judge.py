@@ -322,7 +322,7 @@ def test_workers_whose_first_slices_are_held_up_have_no_row_repeated_twice():
     stage.returning = {"w0": 1e-9, "w1": 1e-9, "w2": 1e-9}
     stage.run(22)
     stage.returning = {}
-    stage.run(2)
+    stage.run(1)
     assert scan.state == "complete" and stage.updates <= scan.settings.updates(96 + 72, 150)
 
 

@@ -18,7 +18,7 @@ from slicefarm.local.ports import Ports
 from slicefarm.model.api import Accepted
 from slicefarm.model.config import load_config
 from slicefarm.model.errors import unavailable
-from tests.system.commands import refusal, succeeds
+from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, found_in
 from tests.system.scans import random_scan
 from tests.waiting import eventually
@@ -104,6 +104,9 @@ def test_a_ledger_member_moves_and_the_others_find_it_after_a_power_cut_with_the
             act(name)
     farm.check(scan)
     farm.wait_until_well()
+    farm.start("coordinator-2")  # Its file has the member's new address, and the leader's does not.
+    farm.join("coordinator-2")
+    eventually(lambda: "coordinators  3 of 3 up" in slicefarm("health", "--cluster", farm.file).stdout)
     farm.kill("ledger-1")
     farm.run(random_scan())
 

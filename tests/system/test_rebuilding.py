@@ -30,6 +30,15 @@ def told_of(farm, names):
     return {path: farm.get(path).content for path in paths}
 
 
+def lose_ledger(folder, backup):
+    for member in folder.glob("ledger-*"):
+        shutil.rmtree(member)
+        shutil.copytree(backup, member) if backup else member.mkdir(0o700)
+    (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
+    for mark in folder.glob(f"*/{MARK_FILE}"):
+        mark.unlink()
+
+
 @pytest.mark.parametrize(("coordinators", "is_restored"), [(1, False), (1, True), (2, True)])
 def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators, is_restored):
     old, deleted, new, cancelled, unfinished = (random_scan(f"g/{number}") for number in range(5))
@@ -56,12 +65,7 @@ def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators
         assert farm.ask("DELETE", scan_path(deleted.name)).ok
 
     shutil.copytree(tmp_path / "stale", folder / "store-0/blobs", dirs_exist_ok=True)
-    for member in folder.glob("ledger-*"):
-        shutil.rmtree(member)
-        shutil.copytree(backup, member) if is_restored else member.mkdir(0o700)
-    (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
-    for mark in folder.glob(f"*/{MARK_FILE}"):
-        mark.unlink()
+    lose_ledger(folder, backup if is_restored else None)
     with running(folder, coordinators) as farm:
         assert farm.ask("GET", scan_path(old.name)).ok == is_restored
         said = slicefarm("rebuild", "--cluster", farm.file)
@@ -72,6 +76,34 @@ def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators
         assert "back: 0." in slicefarm("rebuild", "--cluster", farm.file).stdout
         eventually(lambda: not farm.cluster()["audits_pending"])
         assert told_of(farm, names) == before
+
+
+def test_reruns_that_the_backup_caught_on_their_way_return_whole(tmp_path):
+    reruns = {"g/raw": "best", "g/series": "kept", "g/other": "shelved"}
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(random_scan("g/raw"))
+        for name in ("g/series", "g/other"):
+            flags = "--rows 4 --columns 32 --angles 16 --projections 48 --window 16"
+            succeeds("simulate", "--cluster", farm.file, "--scan", name, *flags.split())
+        farm.signal("worker-0", signal.SIGSTOP)
+        for original, rerun in reruns.items():
+            assert farm.ask("PUT", f"{scan_path(original)}/reruns/{rerun}", json={"filter": "hann"}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.signal("worker-0", signal.SIGCONT)
+        eventually(lambda: {farm.get(f"/v1/scans/g/{it}").json()["state"] for it in reruns.values()} == {"complete"})
+        succeeds("archive", "g/shelved", "--cluster", farm.file)
+        eventually(lambda: farm.get("/v1/scans/g/shelved").json()["archive"] == "done")
+        assert farm.ask("DELETE", scan_path("g/raw")).ok and farm.ask("DELETE", scan_path("g/series")).ok
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        before = told_of(farm, names := ["g/best", "g/kept/volumes/2", "g/shelved/volumes/2"])
+
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        assert farm.ask("POST", "/v1/scans/g/best/cancel").ok
+        eventually(lambda: "slicefarm rebuild" in "".join(log.read_text() for log in folder.rglob("coordinator*.log")))
+        succeeds("rebuild", "--cluster", farm.file)
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        assert told_of(farm, names) == before and not farm.cluster()["lost_scans"]
 
 
 def test_after_a_power_cut_two_members_serve_on_the_operator_s_word_and_tokens_keep_working(tmp_path):

@@ -107,4 +107,4 @@ def _described(config: ClusterConfig, stores: Iterable[str]) -> set[str]:
         f"{name} {members[name].url} {members[name].zone} {members.machine_of(name)} {members.rack_of(name)}"
         for name in stores
     }
-    return described | {f"{node.name} {node.url}" for node in config.ledgers}
+    return described | {f"{node.name} {node.url}" for node in members.ledgers}

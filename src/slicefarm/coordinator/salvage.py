@@ -9,20 +9,27 @@ import contextlib
 import random
 import time
 from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from itertools import starmap
 
 import msgspec
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.manifests import ManifestReader
+from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
+from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
+from slicefarm.model.labels import Label
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, ScanKeys, blob_name, blob_slot, contents_of
 
+WENT_FURTHER = "The ledger is from a backup, and knows only a scan's beginning. Run 'slicefarm rebuild'"
 _FRESH_S = 1.0
 _ARCHIVE_TIMEOUT_S, _ARCHIVE_REST_S = 4.0, 5.0
 
@@ -74,6 +81,26 @@ class Salvage:
         """It may list more than the header knows."""
         return await self._any_manifest(replace(header, contents={}), archived, [], self._tier())
 
+    async def went_further(self, scan: Scan, listings: Mapping[str, Listing], archived: Iterable[str] = ()) -> bool:
+        """Whether the ledger is from a backup, and a rebuild would bring back more of this scan."""
+        for manifest in manifests_among(listings, archived):
+            found = None if is_named(manifest, scan.header) else await self.labelled(scan.id, manifest)
+            if found and how_far(found[1]) > how_far(scan):
+                return True
+        return False
+
+    async def labelled(self, scan_id: str, manifest: Record) -> tuple[Label, Scan] | None:
+        """The scan as that manifest alone describes it. None if it is damaged, or of an earlier release."""
+        try:
+            values = await ManifestReader(self._stores).read(scan_id, manifest, list(manifest.holders) or self._tier())
+            if label := Label.found_in(values):
+                header = replace(label.header, archive=None if manifest.holders else "done")
+                return label, await asyncio.to_thread(build_scan, label.name, header, values)
+        except Problem as problem:
+            if problem.code not in (MANIFEST_MISSING, UNLOADABLE):
+                raise
+        return None
+
     async def _any_manifest(
         self, header: Header, blobs: set[str], holders: list[str], readers: list[str]
     ) -> dict[str, bytes] | None:
@@ -104,6 +131,19 @@ class Salvage:
                     holders[blob].append(store)
         proven = dict(contents_of(holders.keys() | damaged).items() & header.contents.items())
         return {blob_slot(blob): _record(blob, on) for blob, on in holders.items() if blob.partition(".")[0] in proven}
+
+
+def manifests_among(listings: Mapping[str, Listing], archived: Iterable[str]) -> list[Record]:
+    """Those in the archive come first."""
+    holders, prefix = defaultdict[str, list[str]](list), blob_name(MANIFEST_SLOT, "")
+    for store, listing in listings.items():
+        for blob in (blob for blob in listing.sound if blob.startswith(prefix)):
+            holders[blob].append(store)
+    return [_record(blob, []) for blob in archived if blob.startswith(prefix)] + [*starmap(_record, holders.items())]
+
+
+def is_named(manifest: Record, header: Header) -> bool:
+    return bool(header.manifest and header.manifest.digest == manifest.digest)
 
 
 async def _is_of(header: Header, values: dict[str, bytes]) -> bool:

@@ -289,7 +289,7 @@ class Catalog(CatalogView):
         self._save_header(scan, {}, [ScanKeys(scan.id).everything])
 
     def take_back(self, scan: Scan, manifest: Record) -> None:
-        """An ended scan, as that blob has it. The ledger lacks it, or has a stalled beginning of it from a backup."""
+        """An ended scan, as that blob has it. The ledger lacks it, or has only its beginning, from a backup."""
         number = known.header.number if (known := self.entry(scan.name)) else self.next_order()
         scan.header = replace(scan.header, order=number, number=number)
         if superseded := self._loaded.get(scan.id):

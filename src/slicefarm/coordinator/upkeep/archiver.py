@@ -13,6 +13,7 @@ from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import Batch, described, has_more_of, plan_batches
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
+from slicefarm.coordinator.salvage import WENT_FURTHER
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Header, blob_name
@@ -102,6 +103,9 @@ class Archiver:
         stores = self._term.running_tier()
         if has_more_of(scan, await self._stores.find_in_archive(stores[0], scan.id)):
             raise unavailable("The archive has more of this scan than the ledger knows, so its scan.json is kept.")
+        salvage = self._term.salvage
+        if scan.header.phase != "complete" and await salvage.went_further(scan, await salvage.listings(scan.header)):
+            raise unavailable(f"{WENT_FURTHER}.")
         if trouble := (
             await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, [], described(scan)))
         ).trouble:

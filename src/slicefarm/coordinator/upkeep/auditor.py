@@ -29,11 +29,13 @@ from slicefarm.coordinator.core.upkeep.layouts import layout_of
 from slicefarm.coordinator.core.upkeep.repair import Repairs, holders_lacking, holders_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
+from slicefarm.coordinator.salvage import WENT_FURTHER
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name
+from slicefarm.model.segments import is_inner
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -175,6 +177,9 @@ class Auditor:
         So it does if the archive does not take what the stores have got since, which is `unarchived`.
         """
         ended: Scan | None = scan
+        if (scan.header.is_series or is_inner(scan.id)) and await self._term.salvage.went_further(scan, {}, archived):
+            self._complaints.add(WENT_FURTHER, scan.name)
+            return False
         if has_more_of(scan, archived):
             values = await self._term.salvage.archived_manifest(scan.header, archived)
             ended = await asyncio.to_thread(build_scan, scan.name, scan.header, values) if values else None
@@ -192,6 +197,21 @@ class Auditor:
             self._farm.lifecycle.scan_cancelled(scan)  # The next round knows of every frame that was saved meanwhile.
         self._term.act()
         return True
+
+    async def _spare_for_rebuild(self, scan: Scan, repairs: Repairs, listings: Mapping[str, Listing]) -> set[str]:
+        """What looks like orphans may have been saved after the ledger's backup. If so, it stays, and is returned."""
+        if orphans := set[str]().union(*repairs.drops.values()):
+            orphans -= {blob_name(slot, record.digest) for slot, record in scan.blobs.items()}
+        is_all_known = scan.header.phase == "complete" and not (scan.header.is_series or is_inner(scan.id))
+        try:
+            if not orphans or is_all_known or not await self._term.salvage.went_further(scan, listings):
+                return set()
+            self._complaints.add(WENT_FURTHER, scan.name)
+        except Problem:  # Repair need not wait for a manifest.
+            repairs.unproven = True
+        for dropped in repairs.drops.values():
+            dropped[:] = [blob for blob in dropped if blob not in orphans]
+        return orphans
 
     async def _list(self, scan_id: str, records: Mapping[str, Record]) -> tuple[dict[str, Listing], set[str]]:
         """All stores are asked for a repair, and before anything is missed."""
@@ -228,7 +248,8 @@ class Auditor:
         if await self._were_sound_after_all(scan, absent, listings):
             return Outcome(again_in_s=0, at_risk=None)
         repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records, listings)))
-        repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings), listings, targets)
+        spared = await self._spare_for_rebuild(scan, repairs, listings) if began.ended else set()
+        repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings) | spared, listings, targets)
         lost, unreachable, unfound = (
             [slot for slot in slots if slot != MANIFEST_SLOT]
             for slots in (repairs.lost, repairs.unreachable, repairs.unfound)

@@ -5,23 +5,21 @@ It only adds what the ledger lacks, so it can be cut short and run again.
 
 import asyncio
 import contextvars
-from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from typing import Any, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary
 
-from msgspec.structs import replace
-
-from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
 from slicefarm.coordinator.broadcast import Broadcast
-from slicefarm.coordinator.core.scan_values import build_scan
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.core.upkeep.planner import unknown_among
+from slicefarm.coordinator.salvage import is_named, manifests_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Label, Rebuilt, Tombstone
-from slicefarm.model.records import MANIFEST_SLOT, Record, blob_slot
+from slicefarm.model.records import Header, Record
 from slicefarm.model.segments import is_inner, outer_id
 
 T = TypeVar("T")
@@ -44,12 +42,13 @@ async def rebuild(term: Term) -> Rebuilt:
 class _Found(NamedTuple):
     label: Label
     manifest: Record
+    how_far: tuple[int, bool]
 
 
 class _Rebuilder:
     def __init__(self, term: Term, progress: Rebuilt) -> None:
         self._term, self._farm, self._stores, self._progress = term, term.farm, term.stores, progress
-        self._broadcast, self._reader = Broadcast(term.farm.fleet), ManifestReader(term.stores)
+        self._broadcast = Broadcast(term.farm.fleet)
         self._archived: set[str] = set()
 
     async def run(self) -> None:
@@ -69,8 +68,15 @@ class _Rebuilder:
             self._archived = set(await self._stores.list_archive(term.running_tier()[0]))
         folders = self._archived.union(*(await self._ask_all(self._stores.list_scans)).values())
         headers = await term.history.named(folders)
-        unknown = unknown_among(folders, {name: header for name, header in headers.items() if header.ended})
-        found = {each: it for each in unknown if outer_id(each) not in graves and (it := await self._find(each))}
+        ended = {header.id: header for header in headers.values() if header.ended}
+        unknown = unknown_among(
+            folders, {name: it for name, it in headers.items() if it.phase in ("complete", "deleted")}
+        )
+        unknown = {each for each in unknown if outer_id(each) not in graves}
+        found = {each: it for each in unknown if (it := await self._find(each, ended.get(each)))}
+        running = self._farm.catalog.open  # A backup may have caught them on their way.
+        await self._cancel([scan for scan in running.values() if scan.id in found and scan.origin])
+        await asyncio.gather(*map(self._until_at_rest, found.keys() & running))
         for each in sorted(found.values(), key=lambda it: (it.label.header.accepted_at or 0, -len(it.label.header.id))):
             if is_inner(scan_id := each.label.header.id) and not await self._will_have_ended(outer_id(scan_id), found):
                 self._progress.left[scan_id] = "It is part of a series that had not ended, or whose name is taken."
@@ -91,52 +97,48 @@ class _Rebuilder:
         if not entry:
             self._farm.upkeep.tombstone_found(tombstone)
         elif entry.header.id == tombstone.scan_id and entry.header.phase != "deleted":
-            scan = self._farm.catalog.in_memory(tombstone.scan_id)
-            for user in self._farm.catalog.users_of(scan) if scan else ():
-                self._farm.lifecycle.scan_cancelled(user)
+            if scan := self._farm.catalog.in_memory(tombstone.scan_id):
+                await self._cancel(self._farm.catalog.users_of(scan))
             self._farm.lifecycle.scan_deleted(scan or entry, tombstone.deleted_at)
         else:
             return
         self._progress.deleted += 1
 
-    async def _find(self, scan_id: str) -> _Found | None:
-        """A scan that the archive has all of counts as archived. Its copies on the stores may be half erased."""
-        archived, holders = set[str](), defaultdict[str, list[str]](list)
+    async def _cancel(self, reruns: list[Scan]) -> None:
+        for rerun in reruns:
+            self._farm.lifecycle.scan_cancelled(rerun)
+            await self._term.manifests.require_first(rerun)
+
+    async def _until_at_rest(self, scan_id: str) -> None:
+        await self._term.until(scan_id, lambda: scan_id not in self._farm.catalog.open, _STALLS_WITHIN_S)
+
+    async def _find(self, scan_id: str, ended: Header | None) -> _Found | None:
+        """The fullest manifest. The archive's wins a tie, since the copies on the stores may be half erased."""
+        archived, found = set[str](), list[_Found]()
         if scan_id in self._archived:
             archived = await self._stores.find_in_archive(self._term.running_tier()[0], scan_id)
-        for store, listing in (await self._ask_all(lambda store: self._stores.list_blobs(store, scan_id))).items():
-            for blob in listing.sound:
-                holders[blob].append(store)
-        places = [(blob, list[str]()) for blob in archived if ARCHIVE_DESCRIPTION in archived] + [*holders.items()]
-        for manifest in (Record(b.rpartition(".")[2], tuple(on)) for b, on in places if blob_slot(b) == MANIFEST_SLOT):
-            try:
-                if label := Label.found_in(await self._read(scan_id, manifest)):
-                    return _Found(label, manifest)
-            except Problem as problem:
-                if problem.code != MANIFEST_MISSING:
-                    raise
-        self._progress.left[scan_id] = "It has no manifest that names it, as when a scan had not ended."
-        return None
-
-    async def _read(self, scan_id: str, manifest: Record) -> dict[str, bytes]:
-        return await self._reader.read(scan_id, manifest, list(manifest.holders) or self._term.running_tier())
+        listings = await self._ask_all(lambda store: self._stores.list_blobs(store, scan_id))
+        for manifest in manifests_among(listings, archived if ARCHIVE_DESCRIPTION in archived else ()):
+            if not (ended and is_named(manifest, ended)) and (
+                it := await self._term.salvage.labelled(scan_id, manifest)
+            ):
+                found.append(_Found(it[0], manifest, how_far(it[1])))
+        if not (found or ended):
+            self._progress.left[scan_id] = "It has no sound manifest that names it, as when a scan had not ended."
+        return max(found, key=lambda each: each.how_far, default=None)
 
     async def _adopt(self, found: _Found) -> str | None:
         """Returns why not."""
-        name, header = found.label.name, replace(found.label.header, archive=None if found.manifest.holders else "done")
+        name, header = found.label.name, found.label.header
         if found.label.cluster in self._archived - {self._stores.archive_identity}:
             return "It belongs to another cluster that shares the archive."
-        running, outer = self._farm.catalog.open, outer_id(header.id)  # A backup may have caught it on its way.
-        await self._term.until(outer, lambda: outer not in running, _STALLS_WITHIN_S)
-        values = await self._read(header.id, found.manifest)
-        try:
-            scan = await asyncio.to_thread(build_scan, name, header, values)
-        except Problem as problem:
-            return problem.detail
+        if not (labelled := await self._term.salvage.labelled(header.id, found.manifest)):
+            return "Its manifest has just been replaced. Run this again."
+        scan = labelled[1]
         if entry := await self._term.entry(name):
             if entry.header.id != header.id or entry.header.phase == "deleted":
                 return f"Another scan has taken its name, {name!r}, or it has just been deleted."
-            if (known := await self._term.scan(name)).header.ended:
+            if (known := await self._term.scan(name)).header.ended and how_far(known) >= found.how_far:
                 return None
             if (
                 known.header.phase == "active"

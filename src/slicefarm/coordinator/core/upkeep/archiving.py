@@ -10,6 +10,7 @@ import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, BLOB_PATTERN
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
@@ -43,6 +44,12 @@ def has_more_of(scan: Scan, archived: Collection[str]) -> bool:
     """Whether these files of the archive show that the scan went on after the ledger's backup was taken."""
     slots = {blob_slot(file) for file in archived if re.fullmatch(BLOB_PATTERN, file)}
     return ARCHIVE_DESCRIPTION in archived and not slots <= {*scan.records, MANIFEST_SLOT}
+
+
+def how_far(scan: Scan) -> tuple[int, bool]:
+    """It orders the states that one scan has had."""
+    in_segments = sum(tally.done for tally in scan.tallies) if isinstance(scan, Series) else 0
+    return len(scan.records) + in_segments, scan.header.phase == "complete"
 
 
 def batch_size(blob_bytes: int) -> int:

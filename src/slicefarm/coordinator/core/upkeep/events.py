@@ -91,7 +91,17 @@ class Upkeep:
             self._notes.add("unconfirmed_deletions", text, logging.WARNING, scan=name)
 
     def scan_found(self, scan: Scan, manifest: Record) -> None:
+        """It takes the place of any beginning of it that the ledger's backup had."""
+        known = self._catalog.in_memory(scan.id)
+        users = self._catalog.users_of(known) if known else []
+        self._findings.ended_in_archive.discard(scan.id)
+        self._restoring.stop(scan.id)
+        self._losses.forget(scan.name)
         self._catalog.take_back(scan, manifest)
+        for user in users:
+            user.source, user.lender = (scan if each is known else each for each in (user.source, user.lender))
+        if users:  # A takeover finds all that it needs in the ledger.
+            self._catalog.recall(scan)
 
     def tombstone_found(self, tombstone: Tombstone) -> None:
         """The ledger had lost that scan, and its name is free."""

@@ -6,6 +6,8 @@
 
 #include "engine.h"
 
+static inline int smaller(int a, int b) { return a < b ? a : b; }
+
 #include "correct.h" /* The package's own. */
 
 #define EACH_LANE for (int lane = 0; lane < LANES; lane++)

@@ -36,6 +36,9 @@ Summing a slice's squares as it is written saves a pass of 1.4 ms. Rounding in p
 
 ## What failed, or was not built
 
+- **Fused multiply-adds.** On a Zen 3, with only AVX2, the inner loop took 29.0 ms with them and 23.6 without, and a whole ordinary slice 150 and 143 at best. A CPU that cannot fuse needs libm for the same bytes, which made sectors a hundred times slower.
+  Doubles with a check for ties were still seven times slower than the exact pass. The code is in `experiments/fused_sectors.patch`. Intel's cores were not tried, and should gain.
+- **Other variants on that Zen 3** were all within its noise. The best of eight runs for an ordinary slice, against 150 ms: passes of 8 angles 148, of 32 angles 144; a rolled loop 146, and with no prefetching 153; stores that bypass the cache 150; two strips at once 145; bundles of 8, 154.
 - **Asking for the grid's lines beside the flattening's arithmetic** moved 2 ms from one function to the other.
 - **Bundles of 8** fit the first cache, but were no quicker with AVX2, and slower with AVX-512.
 - **Half the samples**, from lines that are padded by an eighth, would save nearly half of the multiplications. So would spreading along one axis only, and more. But either changes what wraps into the slice by about 1e-4, which is all of the tolerance.

@@ -175,10 +175,10 @@ def test_a_plate_that_turns_edge_on_between_the_watched_views_keeps_the_bound_wi
     assert name.startswith("plate") and name.endswith("phase") and (error is None or (error < 1 / 30).all())
 
 
-@pytest.mark.parametrize("seed", [26, 48, 136])
-def test_a_tube_along_the_rim_keeps_the_bound(seed):
+@pytest.mark.parametrize("seed", [26, 48, 136, 30728])
+def test_something_dense_at_the_rim_keeps_the_bound(seed):
     name, error = trial(seed)
-    assert name.startswith("tube") and (error is None or (error < 1 / 30).all())
+    assert "at the rim" in name and (error is None or (error < 1 / 30).all())
 
 
 def test_strong_rings_keep_the_bound_with_a_given_centre_too():

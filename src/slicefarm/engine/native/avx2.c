@@ -1,10 +1,9 @@
 #ifdef __x86_64__
 #include <immintrin.h>
 
-#define FUSED _mm256_fmadd_ps
 #define WIDENED _mm256_cvtps_pd
 #define KERNELS avx2_kernels
-#define TARGET __attribute__((target("avx2,fma")))
+#define TARGET __attribute__((target("avx2")))
 #define LANES 8
 #define EACH_LANE(f) f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7)
 #include "kernels.h"

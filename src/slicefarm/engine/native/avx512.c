@@ -1,7 +1,6 @@
 #ifdef __x86_64__
 #include <immintrin.h>
 
-#define FUSED _mm512_fmadd_ps
 #define WIDENED _mm512_cvtps_pd
 #define KERNELS avx512_kernels
 #define TARGET __attribute__((target("avx512f")))

@@ -41,9 +41,9 @@ INLINE void convolve(const float *middle, int stride, int apart, const float *ta
 #endif
     for (int k = reach; k; k--, before += stride, after -= stride) {
         if (LANES < MAX_LANES) __asm__("" : "+r"(before), "+r"(after)); /* There are too few registers for that. */
-        UNROLLED for (int v = 0; v < count; v++) sums[v] = fused(load(before + v * apart) + load(after + v * apart), taps[k], sums[v]);
+        UNROLLED for (int v = 0; v < count; v++) sums[v] += (load(before + v * apart) + load(after + v * apart)) * taps[k];
     }
-    UNROLLED for (int v = 0; v < count; v++) to[v * to_stride] = fused(load(middle + v * apart), taps[0], sums[v]);
+    UNROLLED for (int v = 0; v < count; v++) to[v * to_stride] = sums[v] + load(middle + v * apart) * taps[0];
 }
 
 #ifndef WIDENED

@@ -25,7 +25,7 @@ static const char PLAN[] = "slicefarm plan", TEAM[] = "slicefarm team";
 static inline const Kernels *kernels_named(const char *name) {
 #ifdef __x86_64__
     if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512f")) return &avx512_kernels;
-    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return &avx2_kernels;
+    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &avx2_kernels;
 #endif
     return strcmp(name, "portable") ? NULL : &portable_kernels;
 }

@@ -32,7 +32,7 @@ INLINE void add_bunch(const Bunch *bunch, const Bunch *later, const int rows) {
                 __builtin_prefetch((k % 2 ? row + step * 2 * rows : column + step * 2 * SIDE * rows) + k / 2 * rows);
             float *to = cells + step * 2 * SIDE * rows + first * LANES;
             UNROLLED for (int v = 0; v < some; v++, to += LANES)
-                store(to, fused(spread_across[1][v], lower, fused(spread_across[0][v], upper, load(to))));
+                store(to, load(to) + (spread_across[0][v] * upper + spread_across[1][v] * lower));
         }
     }
 }

@@ -2,7 +2,7 @@
  *
  *   TARGET, LANES     the functions' attribute, and the size of a register
  *   EACH_LANE(f)      f(0), f(1) and so on
- *   FUSED, WIDENED    its fused multiply-add, and its conversion to doubles, if it has them
+ *   WIDENED           its conversion to doubles, if it has one
  *
  * Lanes are only ever moved, never combined, so their number changes no result.
  */
@@ -67,16 +67,6 @@ INLINE Floats stretched(Floats vector, const int times) {
 #define TWICE(lane) lane / 2
 #define FOUR_TIMES(lane) lane / 4
     return times == 1 ? vector : times == 2 ? SHUFFLE(vector, vector, TWICE) : SHUFFLE(vector, vector, FOUR_TIMES);
-}
-
-/* a * b + c, rounded once. */
-INLINE Floats fused(Floats a, float b, Floats c) {
-#ifdef FUSED
-    return FUSED(a, b - (Floats){0}, c);
-#else
-#define FUSED_LANE(lane) __builtin_fmaf(a[lane], b, c[lane])
-    return (Floats){EACH_LANE(FUSED_LANE)};
-#endif
 }
 
 INLINE Ints least_of(Ints a, Ints b) { return ((a < b) & a) | (~(a < b) & b); }

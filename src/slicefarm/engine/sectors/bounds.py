@@ -28,6 +28,8 @@ _OWN, _OF_THE_BULK = 1.9e-6, 0.1
 """The exact pass has errors of its own. They grow with the root of the angles, and with the slice's detail."""
 _OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
 """Of the shifted cells, since their window is not quite flat."""
+_AT_RIM = 0.04
+"""Binning leaves this share of that, since the rim cuts it off."""
 
 
 def watched_pairs(plan: Plan) -> np.ndarray:
@@ -77,7 +79,7 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget,
     wrapped = _WRAPPED * share / columns * np.sqrt(budget.total(products) / len(products))
     detail = np.maximum(spent.inner - (1 - _OF_THE_BULK) * spent.bulk, 0) + spent.outer
     own, outer = _OWN * np.sqrt(angles * detail), (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer)
-    return np.stack([own + wrapped + outer, own + wrapped * (_OUTSIDE_CORE if is_moved else 1)])
+    return np.stack([own + wrapped + outer, own + wrapped * (_OUTSIDE_CORE if is_moved else 1) + _AT_RIM * outer])
 
 
 def of_wall(plan: Plan, shift: float, lines: np.ndarray, centers: list[float]) -> np.ndarray:

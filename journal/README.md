@@ -89,6 +89,7 @@ showed, its cause, its fix and its test.
 - [late-scans](late-scans.md): Phase retrieval, full turns, few angles and the exact pass, before the closing flats and the centre.
 - [engine-cpu](engine-cpu.md): The engine's roofline, and what each change gained.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
+- [sectors-at-full-size](sectors-at-full-size.md): Whether the scaled tails hold on 64 machines.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
 - [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, and what page faults and the interpreter cost a worker.
 - [layers](layers.md): Sending most of each slice before the scan ends, and workers in the tier.

@@ -23,4 +23,14 @@ Jobs with margins, the exact pass, and jobs too short to give every core 16 rows
 
 - **Huge pages for the heap.** A later scan had no page faults, but the first took 30 core-seconds in place of 22. This virtual machine seems to hand free huge pages back to its host. The code is in `experiments/huge_heap.patch`.
 - **Large workers.** I guessed that threads would scale once each had its own rows. With six cores each, workers on an ordinary Kestrel scan were adding for 87% of their time, but on a CPU for 45%.
-  A worker is one interpreter, so several small ones are better than one large one.
+  The likely cause is the interpreter's lock. That run came before the tables were shared, and was not repeated.
+
+## What is left
+
+**The target is missed.** This is a plain slice in the quarter scan, on a quiet machine without AVX-512, before the tables were shared. 0.8.0 took 388 ms there.
+
+| Spreading | Other kernels | The operating system | Python | Copies and `malloc` | numpy | zstd | All |
+|---|---|---|---|---|---|---|---|
+| 55 | 78 | 34, of which waking is 21 | 19 | 13 | 12 | 7 | 247 |
+
+So on that processor the kernels alone take more than the target.

@@ -46,3 +46,15 @@ These have 900 angles of 128 x 640 in 10 s, with four uncapped workers behind 17
 | A worker | 5.5 | 5.2 |
 
 In each, 78 or 79 MB were returned, so a successor repeats no saved sector. A worker that was made ten times slower gave 5.3 s.
+
+## Sectors against layers
+
+[An eighth of the Kestrel scan](../docs/performance.md#an-eighth-of-the-kestrel-scan) ran once in layers, on 0.8.0, and once in sectors. Sectors had a quarter of the tail, the same first look, and the volume in hand 1.9 s sooner.
+They took 6% more disk and link than layers, and 44% more than pixels. The workers' CPU fell by a third, but that has the release's other changes in it.
+A reader now ends 2.2 s after the tail, and not 0.6 s. It can unpack no sector early, and the rest of that gap was not traced.
+
+**Layers stay for the scans that sectors cannot take.** A half acquisition of 1,200 angles of 64 x 512, behind 8 MB/s, had a tail of 5.4 s with them and 6.8 s without, in one run each.
+
+Disk is won back only where a slice goes as pixels: in re-runs, in small scans, and in rows that the link has no time for. A row now begins its parts only while those that have begun are up to date.
+With four interlaced passes, 89 MB returned became 82, and the tail 3.2 s in place of 3.5. The engine changed between those two runs too.
+Having idle stores repack sectors as pixels was not built, since a store never replaces a sound copy.

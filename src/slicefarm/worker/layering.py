@@ -23,7 +23,7 @@ from slicefarm.worker.job import Job
 from slicefarm.worker.pairs import Pairs
 
 _POOR_SHARE = 0.9
-"""A last layer with more than this share of the first one's bytes is not worth its room on the stores."""
+"""A last layer with more than this share of the whole slice's bytes is not worth its room on the stores."""
 
 
 class _Sent(NamedTuple):
@@ -64,10 +64,13 @@ class Layering:
         return Part(job.scan.id, row, layer.digest, below[-1].digest if below else "", holders)
 
     def last_layer(self, job: Job[Pixels], row: int, final: Rounded) -> tuple[Packed, tuple[str, ...]] | None:
-        """With the stores that have the earlier ones. If None, the slice must go whole. Any thread may call this."""
+        """With the stores that have the earlier ones. With none, it is the whole slice. Any thread may call this."""
         below, holders = self._sent.get(job, {}).pop(row, _Sent())
         layer = _pack(row, final, below) if holders else None
-        return (layer, holders) if layer and len(layer.blob) <= _POOR_SHARE * len(below[0].blob) else None
+        if not layer or len(layer.blob) <= _POOR_SHARE * len(below[0].blob):  # A whole slice is larger still.
+            return (layer, holders) if layer else None
+        whole = pack_slice(job.scan.slice_slot(row), *final)
+        return (layer, holders) if len(layer.blob) <= _POOR_SHARE * len(whole.blob) else (whole, ())
 
 
 def _pack(row: int, top: Rounded, below: tuple[Packed, ...]) -> Packed | None:

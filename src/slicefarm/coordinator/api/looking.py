@@ -108,8 +108,10 @@ async def locate(term: Term, asked: Locate) -> Located:
         scan, fleet = await _named(term, asked.scan), term.farm.fleet
         if outer_id(scan.id) != asked.scan_id:
             raise unknown_scan(asked.scan)
-    except Problem:
+    except Problem as problem:
         await term.settle()
+        if problem.code == "invalid":  # The series has ended since the store's viewer was sent there.
+            raise Problem(409, "not_final", problem.detail) from problem
         raise
     if len(term.viewed_at) > _MOST_KEPT:
         term.viewed_at = {name: at for name, at in term.viewed_at.items() if time.monotonic() - at < 2 * LEASE_S}

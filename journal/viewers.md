@@ -50,6 +50,30 @@ This was derived, not tried. A cut uses one plane of each chunk that it fetches.
 
 Levels leave out an odd last voxel. Then the mean of 2 x 2 x 2 of the level before is also the mean of the whole block, so a chunk is just a binned region, and one piece of code serves both.
 
+## On a cluster
+
+`benchmarks.viewers` ran twice at full size, as [the manual](../docs/viewers.md#how-long-it-takes) describes. The hosts differed, and the first was noisy. Four things changed in between: holders take turns, a coarse look takes no new memory,
+stores had 16 threads in place of 8, and the viewers' own processes were niced. So none of these has a gain of its own.
+
+| Seconds | Target | First run | Second | On demand, keeping one layer |
+|---|---|---|---|---|
+| Three cuts of 256 by Zarr, just final; cold | 3 | 13.5; 9.6, 11.1 | 8.1; 7.3, 7.6 | |
+| Three of 512, cold | | 12.9, 13.2 | 11.5, 8.9 | |
+| The first vertical cut | 5 | 9.4, 8.4 | 6.2, 5.8 | |
+| A window by `region` | 1 | 0.06 to 0.14 | 0.05 to 0.11 | 0.2, 2.2, 2.7 |
+| By Zarr | 2.5 | 1.4 to 1.9 | 1.1 to 1.7 | 2.2, 6.7, 7.1 |
+| A block by `region`; by Zarr | 1; 2.5 | 0.7; 1.1 | 0.6; 1.0 | 1.5; 2.2 |
+| A window for 16 viewers, p99 | 2; 5 | | 1.1; 17 | |
+| What they add to a tail | 0.5 | 1.9, 0.6 | 0.0, 0.2 | |
+
+## Left to do
+
+- **The first look misses its targets.** With all 32 threads busy on AVX2, a slice cost about 50 ms and not 17. That is 100 core-seconds, or 3.2 s at best. The cores were also only about half used, for a reason that was not found.
+  Reaching 3 s there needs less work: a worker could return each slice's sketch with it, or a store could invert only the low frequencies, at the price of means that are not exact.
+- The coarse cuts cost 135 core-seconds, probably since decoding ahead went over their slices again meanwhile. It now waits for that look. This came after the second run, and was not timed.
+- **Many Zarr viewers beside a scan are slow.** They got about 650 chunks a second between them, while the viewing processes used under two cores. Two causes are likely, and neither was checked:
+  each request takes a step at the store's gate, which rests between steps while the store is strained; and the viewers ran at the lowest priority on the same machine.
+
 ## Wrong guesses
 
 - Each slice first went to whichever of its holders came next in a ring of all stores, from a start that moved with the layer. That is even only while slices are scattered. With a scan on one pair of four stores, the first gets up to three quarters of the rows.

@@ -58,7 +58,7 @@ class Stores:
         self.held = [Held(row, "ab", each.name, tuple("abcab"[row % 3 :][:2])) for row, each in enumerate(packed)]
         self.copies = {(store, each.row): packed[each.row].blob for each in self.held for store in each.holders}
         self.cutters = {store: self._cutter(store, cache_bytes) for store in "abc"}
-        self.reads = self.calls = 0
+        self.reads, self.calls, self.state = 0, 0, "reconstructing"
         self.gatherer = Gatherer(self._locate, self._ask)
 
     def _cutter(self, store, cache_bytes):
@@ -75,7 +75,7 @@ class Stores:
         self.calls += 1
         if self.fate:
             raise self.fate
-        return Located("1", asked.known, self.held[asked.known : self.final], [*"abc"], set(), "reconstructing")
+        return Located("1", asked.known, self.held[asked.known : self.final], [*"abc"], set(), self.state)
 
     async def _ask(self, store, piece):
         if store not in self.cutters:
@@ -99,6 +99,16 @@ async def test_viewers_who_come_together_share_each_decoding_and_each_call_to_th
     stores = Stores()
     await asyncio.gather(*(stores.check((0, y, 0)) for y in range(20)))
     assert (stores.reads, stores.calls) == (70, 1)
+
+
+async def test_a_coarse_look_comes_first_and_then_the_whole_volume_is_decoded_ahead():
+    (stores := Stores()).state = "complete"
+    await stores.check(wide=8)
+    assert stores.reads == 70
+    await asyncio.sleep(10)
+    reads = stores.reads
+    await stores.check()
+    assert stores.reads == reads
 
 
 @pytest.mark.parametrize("factor", [1, 2])

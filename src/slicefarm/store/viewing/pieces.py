@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import threading
 import time
@@ -32,6 +33,8 @@ _QUICK_PIXELS = 1 << 21
 """So many are cut on the event loop, sooner than a thread would come back with them."""
 _IN_USE_S = 60.0
 """Decoding ahead replaces nothing that was used so lately."""
+_QUIET_S = 1.0
+"""It decodes no slice a second time until no viewer has waited for a decoding for so long."""
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True):
@@ -70,7 +73,7 @@ class Cutter:
         self._decoding: dict[str, asyncio.Task[tuple[Plane, Sketch] | Problem]] = {}
         self._under_way, self._scratch = asyncio.Semaphore(2 * threads), threading.local()
         self._ahead: dict[str, asyncio.Task[None]] = {}
-        self._threads_ahead = max(1, threads // 4)
+        self._threads_ahead, self._needed_s = max(1, threads // 4), -math.inf
         self._few_ahead = asyncio.Semaphore(self._threads_ahead)
 
     async def cut(self, piece: Piece) -> NDArray[Any]:
@@ -112,6 +115,7 @@ class Cutter:
             for (each, at), place in jobs:
                 kept = (self._sketches if is_coarse else self._planes).get(each.blob, time.monotonic())
                 if not (kept and kept.take(box, window := room_for(box, 1)[0])):
+                    self._needed_s = time.monotonic()
                     if isinstance(decoded := await self._decoded(each, place, lasts=not is_coarse), Problem):
                         failures[each.row] = decoded.detail
                         continue
@@ -127,6 +131,8 @@ class Cutter:
     async def _decode_ahead(self, slices: list[Held]) -> None:
         async def work(jobs: Iterator[tuple[Held, Place]]) -> None:
             for each, place in jobs:
+                while self._sketches.get(each.blob, now_s := time.monotonic()) and now_s < self._needed_s + _QUIET_S:
+                    await asyncio.sleep(_QUIET_S)
                 async with self._few_ahead:
                     while not self._planes.get(each.blob, now_s := time.monotonic()):
                         if not self._planes.has_room(now_s - _IN_USE_S):

@@ -29,7 +29,6 @@ from slicefarm import engine
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import scan_path, slice_digest
-from slicefarm.client.tasks import all_of
 from slicefarm.detector.children import run_in_children
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.api import Accepted
@@ -38,6 +37,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, volume_name
 from slicefarm.net.event_loop import run_loop
 from slicefarm.net.pool import Pool
+from slicefarm.net.tasks import all_of
 from slicefarm.sources.synthetic import SyntheticScan, as_series, synthetic_settings
 
 _NAME = "bench/series"

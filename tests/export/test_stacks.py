@@ -8,9 +8,9 @@ import zarr
 from ome_zarr_models.v05.image import Image as OmeImage
 
 from slicefarm import Problem
-from slicefarm.client.tasks import all_of
 from slicefarm.export import Stack, export_slices
 from slicefarm.model.scan import ScanSettings
+from slicefarm.net.tasks import all_of
 from slicefarm.sources.phantom import Spheroid, line_integrals, seed_pod
 from tests.export.readers import read_export
 from tests.system.commands import refusal, succeeds

@@ -33,7 +33,6 @@ from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.regions import range_text, read_box, volume_shape
 from slicefarm.client.retries import Retrier
-from slicefarm.client.tasks import all_of
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.model.api import (
     OVERVIEW_SIZE,
@@ -61,6 +60,7 @@ from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot, volum
 from slicefarm.model.versions import Versions
 from slicefarm.net.connections import PROCESSING, Bytes
 from slicefarm.net.pool import Answer, Pool
+from slicefarm.net.tasks import all_of
 from slicefarm.net.tls import trusting
 
 __all__ = ["PATIENCE_S", "AsyncClient", "Preview", "scan_path", "slice_digest"]

@@ -14,12 +14,12 @@ from slicefarm.blobs.parts import KIND, Assembly, Split
 from slicefarm.blobs.strips import Image
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.packed import Fetcher
-from slicefarm.client.tasks import together
 from slicefarm.model.api import PARTS_A_PAGE, PartLink, PartLinks
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.memory_limit import free_bytes
+from slicefarm.net.tasks import together
 
 _POLL_S, _TRIES = 0.25, 3
 _MEMORY_SHARE = 0.25

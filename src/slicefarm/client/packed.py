@@ -17,11 +17,11 @@ from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.parts import BASE_HEADER, KIND
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
-from slicefarm.client.tasks import all_of
 from slicefarm.model.api import FIRST_SLICE_HEADER
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_slot, digest_of
 from slicefarm.net.pool import Answer
+from slicefarm.net.tasks import all_of
 
 T = TypeVar("T")
 Unpack = Callable[[int, str, Bytes], object]

@@ -10,11 +10,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from slicefarm.client.asynchronous import AsyncClient
-from slicefarm.client.tasks import all_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.flips import LEFT_TO_RIGHT, require_same_flips
 from slicefarm.model.recipe import Recipe, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+from slicefarm.net.tasks import all_of
 
 _AT_ONCE = 8
 

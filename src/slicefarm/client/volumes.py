@@ -11,9 +11,9 @@ from slicefarm.blobs.parts import Assembly
 from slicefarm.blobs.strips import Image
 from slicefarm.client.early import EarlyParts
 from slicefarm.client.packed import Fetcher, checked_slice
-from slicefarm.client.tasks import all_of, together
 from slicefarm.model.api import Publication, ScanStatus
 from slicefarm.model.errors import Problem
+from slicefarm.net.tasks import all_of, together
 
 POLL_S = 0.1
 _PAGE_PIXELS = 1024

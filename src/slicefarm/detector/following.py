@@ -17,7 +17,6 @@ from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.client.tasks import together
 from slicefarm.detector.joining import saved_frames, until_quiet
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
@@ -25,6 +24,7 @@ from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
+from slicefarm.net.tasks import together
 from slicefarm.sources.files import FileScan, open_scan
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.growing import Ending, GrowingScan

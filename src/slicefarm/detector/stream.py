@@ -11,10 +11,10 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from slicefarm.client import AsyncClient
-from slicefarm.client.tasks import all_of
 from slicefarm.detector.report import Delivery
 from slicefarm.detector.schedule import Exposure
 from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.net.tasks import all_of
 from slicefarm.sources.source import Pixels
 
 FrameReader = Callable[[FrameKind, int], Pixels]

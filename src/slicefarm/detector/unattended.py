@@ -17,7 +17,6 @@ from urllib.parse import quote, unquote
 from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.client.tasks import all_of
 from slicefarm.detector.following import Follower
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for, vet_frames
@@ -25,6 +24,7 @@ from slicefarm.detector.watching import Phase, stamps_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.net.tasks import all_of
 from slicefarm.sources.files import FileScan, open_scan
 from slicefarm.sources.files.assembly import SOURCE_FILE
 from slicefarm.sources.files.growing import GrowingScan

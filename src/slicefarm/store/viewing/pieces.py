@@ -131,12 +131,13 @@ class Cutter:
     async def _decode_ahead(self, slices: list[Held]) -> None:
         async def work(jobs: Iterator[tuple[Held, Place]]) -> None:
             for each, place in jobs:
-                while self._sketches.get(each.blob, now_s := time.monotonic()) and now_s < self._needed_s + _QUIET_S:
-                    await asyncio.sleep(_QUIET_S)
                 async with self._few_ahead:
                     while not self._planes.get(each.blob, now_s := time.monotonic()):
                         if not self._planes.has_room(now_s - _IN_USE_S):
                             return
+                        if self._sketches.get(each.blob, now_s) and now_s < self._needed_s + _QUIET_S:
+                            await asyncio.sleep(_QUIET_S)
+                            continue
                         is_own = each.blob not in self._decoding
                         await self._decoded(each, place, lasts=True)
                         if is_own:

@@ -24,11 +24,11 @@ _RIPPLE, _EDGE_SAMPLES = 0.5, 32
 _WALL = 1.25
 PAIRS = 32
 _WRAPPED, _OUTSIDE_CORE = 0.29, 0.05
-_OWN, _OF_THE_BULK = 1.9e-6, 0.1
+_OWN, _OF_THE_BULK = 1e-6, 0.1
 """The exact pass has errors of its own. They grow with the root of the angles, and with the slice's detail."""
 _OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
 """Of the shifted cells, since their window is not quite flat."""
-_AT_RIM = 0.04
+_AT_RIM = 0.08
 """Binning leaves this share of that, since the rim cuts it off."""
 
 

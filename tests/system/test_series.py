@@ -299,3 +299,13 @@ def test_simulate_streams_a_series_and_rerun_takes_other_windows_of_it(farm):
     shape = ("--rows", 4, "--columns", 64, "--angles", 50, "--projections", 200, "--stride", 25, "--fps", 500)
     assert "All 28 slices" in slicefarm("simulate", *cluster, "--scan", name, *shape, "--find-center").stdout
     assert "All 8 slices" in slicefarm("rerun", name, f"{name}-2", *cluster, "--window", 100).stdout
+
+
+def test_a_rerun_whose_volume_0_cannot_give_the_centre_says_so(farm):
+    begin(farm, series := random_series(36, center=None))
+    send(farm, series, range(1, 36))
+    with Client.from_file(farm.file) as client:
+        client.cancel(series.name)
+        client.rerun(series.name, f"{series.name}-2", Rerun())
+        with pytest.raises(Problem, match="Give a center"):
+            client.wait(f"{series.name}-2")

@@ -80,6 +80,9 @@ class Lifecycle:
             return True
         if source and source.is_wound_up and series.id not in self._catalog.unsettled_reruns:
             lack = f"{series.volumes_left:,} of its volumes need frames that {source.name!r} never got."
+            if series.settings.center is None:
+                lack = f"The centre is searched for in volume 0, which needs frames that {source.name!r} never got."
+                lack += " Give a center, or a later first_projection."
             series.failures.verdict = series.failures.verdict or series.failures_told or lack
         elif source:
             self._tails.awaits_its_source(series)

@@ -34,6 +34,18 @@ These are from `perf`, with AVX-512 on a busy machine, so each is uncertain by a
 
 Summing a slice's squares as it is written saves a pass of 1.4 ms. Rounding in place was not timed by itself.
 
+## Results
+
+The targets are missed. Three runs in turn, at a load of over 100 and with AVX-512, gave these ms for a slice, without unpacking the frames.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Plain | 104 to 119 | 89 to 106 | 55 |
+| Ordinary | 205 to 219 | 129 to 155 | 80 |
+| Of that, after the last frame | 77 to 89 | 45 to 54 | |
+
+The best single runs on the way, at a load of about 50, were 65 and 99. On a Zen 3 an ordinary slice took 143 at best.
+
 ## What failed, or was not built
 
 - **Fused multiply-adds.** On a Zen 3, with only AVX2, the inner loop took 29.0 ms with them and 23.6 without, and a whole ordinary slice 150 and 143 at best. A CPU that cannot fuse needs libm for the same bytes, which made sectors a hundred times slower.

@@ -47,6 +47,12 @@ Without phase retrieval, closing flats are exactly linear. So wide scans now alw
 The bytes are the same whenever the closing flats come. With all flats first, lines are still judged by the halfway flat. Otherwise a row whose verdicts would differ is summed again.
 A task whose rows all plainly need the exact pass, as for a full turn beside a slit, changes over at its first projection.
 
+## Results
+
+Of 264 new half turns, 202 were corrected late, with at most 0.020, 0.025. So were 26 of the 52 among them that had phase retrieval, against one in ten before.
+Before the last change of the estimates, 110 scans with a given centre and 66 each of full turns, interlaced passes and golden angles gave at most 0.024, 0.018. Few trials had over 1,024 columns.
+The estimates are fitted, and no proof. Every breach that was found with a late centre had something dense at the slice's rim.
+
 ## Wrong guesses
 
 - **A core of 96 samples** saves 14 kB of a closing part at 640 columns, and its errors had seemed alike. Over more seeds a tube along the rim gave 0.093 when binned, and 0.042 even with 128.

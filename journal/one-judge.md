@@ -16,8 +16,22 @@ That is 17 constants in 507 lines. Blocked scans keep their own rule, on the jud
 | Make every verdict afresh unless a backup holds its rows | One quick worker that takes 72 rows task by task holds none between two tasks. The tail was 28 s against a deadline of 20. A verdict now stands once any of its rows was backed up |
 | Charge a worker's time to the first scan that it is behind with | An earlier scan that keeps up can take nine tenths of a core, so the next one seemed slow and was backed up twice. Its expected time is now taken off |
 | Estimate every worker at every look | It took 40% of a simulated Kestrel scan's time in a profile. Now only workers that may be a quarter slower are |
+| The same patience on a full link | On 10 MB/s with no fault, nine tasks were backed up, since each chunk took seconds. A full link now gets four times the patience, and a backup's fetching counts in its cost |
 
 Weighed and not built: one pace for each worker across all scans. Tiny scans take a hundred times their expected time, all of it latency, so that would mostly measure the mix.
+
+## On real processes
+
+One run each of `benchmarks.tail --ordinary`, with 96 x 1,024 x 800 on six workers. They shared four cores of a machine with a load of over 100, so only the differences say anything. The old judge was not run beside it.
+
+| Fault | Tail, s | Backups | Updates repeated |
+|---|---|---|---|
+| None | 3.9 | 0 | 0 |
+| A worker killed at the end | 5.1 | 5 | 24% |
+| One paused at the end | 4.0 | 6 | 21% |
+| One ten times slower for the last 6 s | 4.5 | 4 | 15% |
+
+A backlog of 28 s on three capped workers had a lost share of 3.5% there, against a target of 2%. They computed for 97.9% of the time, and repeated nothing.
 
 ## Tests that changed
 

@@ -151,6 +151,28 @@ These followed, and were timed alone on busy Zen 5 cores:
 
 The last row also has the change above it. Both came from `benchmarks.interfaces`, in which sending was the worst gap of the Python client. The worst that is left is plain HTTP, at 4 ms for each tiny slice or frame.
 
+With all of that, and with [threads only for a busy process](one-process.md#options), c4ce9109 took three turns with 5d14fa24 on Zen 3. Other work landed between the two.
+The last three rows are `benchmarks.ingest` on two stores, each of which then holds every frame, with data in RAM and no TLS.
+
+| | Before | After |
+|---|---|---|
+| Core-seconds a GB, 8 MB | 7.0, 6.5, 6.6 | 5.4, 6.1, 6.2 |
+| 1 MB | 7.8, 7.1, 7.0 | 5.8, 6.7, 6.5 |
+| 100 kB | 17.9, 12.5, 12.8 | 10.1, 11.7, 10.9 |
+| Acknowledgement p99, ms, 8 MB | 153, 111, 85 | 51, 72, 62 |
+| 1 MB | 152, 95, 95 | 74, 86, 110 |
+| Cores at rest, with three stores and etcd | 0.27, 0.29, 0.28 | 0.24, 0.29, 0.28 |
+| Plain frames of 8 MB saved a second, of 240 | 92, 99, 117 | 111, 151, 169 |
+| Their CPU at the stores, ms | 60, 55, 55 | 35, 28, 26 |
+| Plain frames of 100 kB saved a second, of 4,000 | 3,560, 3,600, 3,710 | **2,450, 1,870, 1,840** |
+
+So one process wins where bytes are the load, and loses where single small frames are. These ran once each, and only after:
+
+- The quarter scan took 187 core-seconds, and its stores 61.5. Acknowledgements took 0.43 s at p99, and a reader had the volume after 7.9 s. The cause of that p99 was not found.
+- 100 stores with SQLite used 0.89 cores at rest. On five overloaded cores they used 2.1, as they did before.
+- One reader on six cores got 118 to 144 slices a second, or 2,000 to 2,400 MB/s. On Zen 5, a third of its time is the kernel clearing the fresh volume's pages.
+- 16 readers beside three scans on 14 cores had a p99 of 1.0 s.
+
 ## Where the rest goes
 
 `experiments/profiling` gave these core-seconds for the four stores in two quarter scans on Zen 3, in sectors, on commit a7b42e56. A first run on fresh memory took 99, half of it in writing.

@@ -91,6 +91,19 @@ def test_every_store_and_the_coordinator_are_replaced_during_a_scan(growing):
     succeeds("ready", "--config", farm.toml)
 
 
+def test_a_worker_finds_a_leader_that_its_file_lacks(growing):
+    farm = growing(stores=2)
+    farm.start("coordinator-7")
+    farm.join("coordinator-7")
+    farm.kill("coordinator-0")
+    farm.run(random_scan())
+    farm.restart("coordinator-0")
+    for worker in (name for name in farm.nodes if name.startswith("worker")):
+        farm.kill(worker)
+        farm.restart(worker)
+    farm.run(random_scan())
+
+
 def test_a_ledger_member_moves_and_the_others_find_it_after_a_power_cut_with_their_old_files(growing):
     farm, scan = growing(stores=2, coordinators=2), random_scan()
     farm.run(scan)

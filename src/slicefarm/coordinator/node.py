@@ -209,7 +209,7 @@ class _Coordinator:
     async def _answer_node(self, caller: Role, path: str, message: msgspec.Raw) -> object:
         require_call(caller, path)
         if path == GREETING:
-            return None
+            return self._config.membership.changes if self._is_prepared() and self._roll_caller.is_able() else None
         if not self._term or not self._term.fence.probably_leads:
             raise unavailable("This coordinator does not lead.")
         kind, hear = internal.CALLS[path]

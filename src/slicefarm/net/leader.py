@@ -3,10 +3,11 @@
 import asyncio
 import logging
 import random
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 
+from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
@@ -23,6 +24,7 @@ _TIMEOUT_S = 3.0
 _SILENCE_S = 15.0
 """Then the connection is replaced, since a proxy may acknowledge bytes that it never passes on."""
 _COMPLAIN_EVERY = 100
+_NEWS: Any = Changes | None
 
 
 class LeaderClient:
@@ -52,17 +54,17 @@ class LeaderClient:
         A leader that is only slow is not asked again, so waiting for it makes no more work for it. A coordinator with
         another secret counts as down. Only if all have one, and none ever let this node in, is that raised.
         """
-        others = [connection for connection in self._connections if connection is not self._leader]
-        attempts = [asyncio.create_task(self._keep_asking(self._leader, path, message, answer))]
+        attempts, asked = dict[RpcConnection, asyncio.Task[T]](), [self._leader]
+        done, patience_s = set[asyncio.Task[T]](), self.hold_s + _HEAD_START_BEYOND_HOLD_S
         try:
-            if not (done := (await asyncio.wait(attempts, timeout=self.hold_s + _HEAD_START_BEYOND_HOLD_S))[0]):
-                attempts += [
-                    asyncio.create_task(self._keep_asking(connection, path, message, answer)) for connection in others
-                ]
-                done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
+            while not done:
+                for new in (connection for connection in asked if connection not in attempts):
+                    attempts[new] = asyncio.create_task(self._keep_asking(new, path, message, answer))
+                done, _ = await asyncio.wait(attempts.values(), timeout=patience_s, return_when=asyncio.FIRST_COMPLETED)
+                asked = self._connections
             return done.pop().result()
         finally:
-            for attempt in attempts:
+            for attempt in attempts.values():
                 attempt.cancel()
 
     async def keep_greeting(self) -> None:
@@ -78,7 +80,9 @@ class LeaderClient:
     async def _greet(self, name: str) -> None:
         for connection in self._connections:
             if self._names[connection] == name:
-                await connection.call(GREETING, None, type(None), _TIMEOUT_S)
+                changes = await connection.call(GREETING, None, _NEWS, _TIMEOUT_S)
+                if not self._was_let_in:  # This node's file may lack the coordinator that leads.
+                    self._config.membership.change(changes)
 
     async def _keep_asking(self, connection: RpcConnection, path: str, message: object, answer: type[T]) -> T:
         failures = 0

@@ -49,7 +49,8 @@ def test_every_route_takes_awkward_names_alike_at_both_coordinators(pair, odd):
     with member(pair, group) as own, member(pair, f"{group}#2") as neighbour:
         for method, pattern, _ in ROUTES:
             for holder, names in ((own, [group, f"run{odd}"]), (neighbour, [f"{group}{odd}", "run"])):
-                parts = iter([*names, "flats", "0"])
+                of_volume = ["0", "slices" if "{content" in pattern else "0"]
+                parts = iter([*names, *(of_volume if "{volume}" in pattern else ["flats"]), "0"])
                 target = re.sub(r"{[^}]*}", lambda _, parts=parts: next(parts), pattern) + "?limit=50"
                 if "{group" in pattern and (holder is neighbour or "{name" in pattern):
                     answers = [as_typed(url, method, target, holder.token) for url in pair.endpoints]

@@ -114,18 +114,20 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
     assert any("re-run" in warning for warning in status.warnings) == published
 
 
-def test_a_rerun_from_the_archive_only_keeps_its_like_waiting():
+@pytest.mark.parametrize(("angles", "passes"), [(3000, False), (100, True)])
+def test_a_rerun_from_the_archive_only_keeps_its_like_waiting(angles, passes):
     stage = Stage()
     stage.finish(source := stage.accept("g/a", settings(angles=3000, deadline_s=600)))
     stage.farm.upkeep.scan_archived(source)
     first, _ = (stage.rerun(name, source, deadline_s=600) for name in ("g/b", "g/c"))
     stage.settle()
-    stage.finish(other := stage.accept("g/d", settings(deadline_s=600)))
+    stage.finish(other := stage.accept("g/d", settings(angles=angles, deadline_s=600)))
     later = stage.rerun("g/e", other, deadline_s=600)
     stage.settle()
     stage.wait(0.2)
     orders = stage.report("w0", [])
-    assert [(news.scan_id, news.from_archive) for news in orders.scans] == [(first.id, True), (later.id, False)]
+    in_turn = [(first.id, True), (later.id, False)]
+    assert [(news.scan_id, news.from_archive) for news in orders.scans] == (in_turn[::-1] if passes else in_turn)
 
 
 def test_a_rerun_gets_no_work_until_its_acceptance_is_in_the_ledger():

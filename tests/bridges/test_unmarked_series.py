@@ -80,6 +80,11 @@ def test_a_scan_is_named_if_a_rival_follows_its_closing_flats(order, lead):
     assert remarks[0].is_loss and "g01/scan-" in remarks[0].text and "--skip-flats" in remarks[0].text
 
 
+@pytest.mark.parametrize(("retakes", "used"), [(False, "pppp"), (True, "dddffffffffpppp")])
+def test_flats_that_are_taken_twice_never_become_the_darks(retakes, used):
+    assert kinds(unmarked("dfp", "ddd ffffffff ffffffff pppp", retakes=retakes, darks=3, flats=8)) == [used]
+
+
 def test_with_retakes_darks_and_flats_that_are_taken_again_replace_the_first_with_a_warning():
     detector = unmarked("dfp", "d d ff ff ppp", retakes=True, darks=1, flats=2)
     assert detector.scans() == ["d2.0 f4.0 f4.1 p5.0 p5.1 p5.2"]
@@ -88,12 +93,14 @@ def test_with_retakes_darks_and_flats_that_are_taken_again_replace_the_first_wit
 
 @pytest.mark.parametrize("darks", [1, 2])
 @pytest.mark.parametrize("order", ["dfp", "fdp"])
-def test_no_series_that_is_repeated_left_out_or_added_gives_another_the_wrong_kind(order, darks):
+@pytest.mark.parametrize("retakes", [False, True])
+def test_no_series_that_is_repeated_left_out_or_added_gives_another_the_wrong_kind(order, darks, retakes):
     for taken in ("".join(each) for length in range(6) for each in itertools.product("dfs", repeat=length)):
         if darks == 2 and taken.lstrip("s") in ("dd", "ff", order[1::-1]):
             continue  # This is the very stream that the options describe.
         text = " ".join(letter * {"d": darks, "f": 2, "s": 3}[letter] for letter in taken)
-        (scan,) = kinds(unmarked(order, f"{text} pppp", darks=darks, flats=2))  # It checks each frame's kind.
+        detector = unmarked(order, f"{text} pppp", retakes=retakes, darks=darks, flats=2)
+        (scan,) = kinds(detector)  # It checks each frame's kind.
         assert taken.lstrip("s") != order[:2] or scan == "d" * darks + "ffpppp"
 
 

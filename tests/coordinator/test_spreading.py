@@ -8,12 +8,13 @@ from tests.coordinator.stage import config
 from tests.coordinator.world import in_no_time, world_of
 
 
+@pytest.mark.parametrize(("setting", "copies"), [(2, 2), (None, 3)])
 @in_no_time
-async def test_what_a_lost_rack_had_is_made_again_in_two_others():
-    world = await world_of(stores=6, racks=3, repair_after_s=5, ended_copies=2)
+async def test_what_a_lost_rack_had_is_made_again_in_two_others(setting, copies):
+    world = await world_of(stores=6, racks=3, repair_after_s=5, ended_copies=setting)
     await world.run_scans(5)
     world.stop("s0", "s3")
-    await world.until(lambda: world.copies() == {2})
+    await world.until(lambda: world.copies() == {copies})
     for store in ("s0", "s3"):
         world.disks.held[store].clear()
     assert world.racks() == {2}
@@ -58,10 +59,10 @@ async def with_one_store_empty(fill, **fields):
     return world
 
 
-@pytest.mark.parametrize(("stores", "racks"), [(3, 0), (4, 2), (6, 3)])
+@pytest.mark.parametrize(("stores", "racks", "copies"), [(3, 0, 2), (4, 2, 2), (6, 3, 2), (6, 3, 3)])
 @in_no_time
-async def test_fills_even_out_with_no_copy_to_spare_and_no_moment_of_risk(stores, racks):
-    world = await with_one_store_empty(0.6, stores=stores, racks=racks, ended_copies=2)
+async def test_fills_even_out_with_no_copy_to_spare_and_no_moment_of_risk(stores, racks, copies):
+    world = await with_one_store_empty(0.6, stores=stores, racks=racks, ended_copies=copies)
 
     def is_even():
         assert min(world.racks()) >= 2 and not world.farm.upkeep.repairs_pending
@@ -69,7 +70,7 @@ async def test_fills_even_out_with_no_copy_to_spare_and_no_moment_of_risk(stores
 
     await world.until(is_even)
     await world.come_to_rest()
-    assert is_even() and world.copies() == {2}
+    assert is_even() and world.copies() == {copies}
     assert world.disks.calls["copy"] < 1.3 * sum(map(len, world.disks.held["s0"].values()))
 
 

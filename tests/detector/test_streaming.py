@@ -72,6 +72,23 @@ async def test_the_clock_runs_on_through_an_outage_while_memory_stays_bounded(cl
     assert min(acknowledged_s - due_s for due_s, acknowledged_s in deliveries) > 0.5
 
 
+async def test_a_sender_holds_at_most_512_small_frames_through_an_outage(client, store):
+    source = SyntheticScan(synthetic_settings(rows=2, columns=8, angles=797, flats=2, darks=1, fps=2000), seed=4)
+    store.settings, held = source.settings, []
+
+    def read(kind, index):
+        held.append((kind, index))
+        return read_frame(source, kind, index)
+
+    store.running.clear()
+    exposures = schedule(source.settings, Share())
+    sending = asyncio.create_task(open_and_stream(client, "g/s", source.settings, exposures, read, time.time()))
+    await asyncio.sleep(1)
+    assert len(held) <= 512
+    store.running.set()
+    assert len(await sending) == len(store.bodies) == 800
+
+
 async def test_one_refused_frame_stops_every_stream(client, store):
     store.script = [problem(409, "conflict")]
     with pytest.raises(Problem, match="conflict"):

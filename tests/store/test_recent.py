@@ -53,6 +53,12 @@ def test_a_frame_that_came_again_is_kept_from_then_on_and_memory_is_let_go_of_af
     assert buffer() is None
 
 
+def test_all_of_many_thousand_frames_are_found():
+    recent, names = RecentFrames(), [f"projections.{index}.abc" for index in range(15_000)]
+    recent.keep("5c", dict.fromkeys(names, BLOBS[NAMES[0]]))
+    assert len(given(recent, names)) == len(names)
+
+
 def test_a_frame_counts_as_all_of_the_buffer_that_it_keeps():
     (recent := RecentFrames(10_000)).keep("5c", {NAMES[0]: memoryview(BLOBS[NAMES[0]] + bytes(10_000))[:-10_000]})
     assert not given(recent)

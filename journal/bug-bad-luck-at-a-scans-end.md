@@ -21,7 +21,7 @@ too few workers for a frame that comes last, though the forecast counted on all.
 that the allowance vanished as a scan neared its end, since its sums counted as done. It also took an earlier scan to need less of the cores until then. Both outlooks now leave out the sums of the worker that has most.
 
 **Cost.** A forecast takes half as long again. `flats_last: false` no longer gets a scan accepted whose computing takes longer than its deadline. Such a scan needs a longer `deadline_s`, as it already did with the default.
-Work of under 30 s still fits. The Kestrel scan is accepted on 16 workers of 50 GUPS, and on 64 that take 1.5 s a slice. That is the brief's cost: 16 MB take 1 s of a 64th of the link, which is 40% of the time.
+Work of under 30 s still fits. The Kestrel scan is accepted on 16 workers of 50 GUPS, and on 64 that take 1.5 s a slice. That is the cost that the design assumes: 16 MB take 1 s of a 64th of the link, which is 40% of the time.
 At 2 s a slice it needs a longer deadline, since a first frame that came last would leave 64 s of work.
 
 | Simulated shifts, seeds 41, 42 and 43 | Refused by 0.7.0 | Now | Worst tail before, against 20 s | Now |
@@ -34,7 +34,7 @@ At 2 s a slice it needs a longer deadline, since a first frame that came last wo
 **Two scripts contradict each other.** `frame_resent_last` has 36 rows and 600 angles, which take 24 s on its cluster. It can only be refused, and so is its control, which declares the same scan. `slow_worker_never_backed_up`
 demands that 39 rows and 720 angles are accepted, on the same cluster with the same deadline. That scan would also be late if a worker were lost at its end, since seven rows take 16.5 s.
 [Its fix](bug-stragglers-never-backed-up.md) was shown with the script unchanged, which now stops at its set-up. With 300 angles at 40 frames a second it is accepted and tighter,
-since the others have no time to spare. `tests/coordinator/test_lateness.py` has such a case, with 320 angles at 25 frames a second, since the tester saw that the simulated workers met the
+since the others have no time to spare. `tests/coordinator/test_judge.py` has such a case, with 320 angles at 25 frames a second, since a model that tested it saw that the simulated workers met the
 deadline with 300 even without the fix. Its tail goes from 16.7 s to 8.2 s.
 
 | With 300 angles | Tail, against 15 s |

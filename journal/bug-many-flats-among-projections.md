@@ -10,7 +10,7 @@ The first version swapped them in each row by their level alone. A model testing
 The second took views within 2% for empty, and another such model showed a sample of 1.5% (`faint_sample_told_to_skip_good_views`). Empty now means within the noise.
 
 **Failed attempt, in the engine.** A leading run with under a quarter of the contrast of all that follow got no say in the median. That left out up to 60 flats, with no false alarm
-in 500 good scans. But the same tester let a post enter at projection 50, before a light sample. The post became the sample, and 335 of 360 projections were left out.
+in 500 good scans. But the same model let a post enter at projection 50, before a light sample. The post became the sample, and 335 of 360 projections were left out.
 Asking the leading lines to be empty does not help in a row that is empty. It also changed the bytes of scans that no recipe marks. So it was undone.
 
 **Tests.** `test_of_many_flats_among_the_projections_the_flats_are_to_be_skipped`, the one after it, and `test_a_post_that_enters_late_in_the_opening_costs_a_light_sample_no_projection`.

@@ -16,5 +16,5 @@ Such a drop is now refused, as an erasure is. The copies still leave the listing
 `power_cuts` failed once more, and a loop of it then failed in about one cut of a hundred. No written copy was ever lost. In all 8 failures that were timed, dropped copies came back,
 and their drop had returned after the cut began: its sync overlapped ext4's shutdown and reported success. A real power cut would have ended the process first.
 The test now takes such a drop's outcome for unknown, and still holds every other drop and every write to account. Its first version passed 612 cuts,
-but excused the drops that began after the cut too, so a reviewer's mutant that hid a refusal got through.
+but excused the drops that began after the cut too, so a mutant that hid a refusal got through.
 That mutant is now caught in some runs, and `tests/store/test_failing_disks.py` shows a refused drop every time.

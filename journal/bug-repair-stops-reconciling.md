@@ -10,7 +10,7 @@ Found by a model that checked clients' records under faults. Script: `repair_sto
 
 **Cost.** Where a pass really takes over 0.8 ms a scan, it now gets more than a fiftieth of the leader's time. An archive that gives under about 17 MB/s is scrubbed more often.
 
-The same tester noted that a scan which had left the leader's memory lost its warning that archiving is held up. It now keeps it, at no cost.
+The same model noted that a scan which had left the leader's memory lost its warning that archiving is held up. It now keeps it, at no cost.
 
 **Tests.** `test_a_reconciliation_that_has_waited_for_an_hour_does_not_rest_from_that`, `test_a_scrub_that_has_waited_for_an_hour_does_not_rest_from_that`
 and `test_a_scan_that_has_left_memory_still_says_that_its_archiving_is_held_up`.

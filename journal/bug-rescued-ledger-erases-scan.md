@@ -9,7 +9,7 @@
 **Fix.** A compacted scan that lacks its list, its origin or its centre does not load. The leader then tries the spare manifest on the stores, and without one the scan is unloadable and keeps its copies.
 A complete scan that is not compacted yet, and lacks a record, has no orphans either.
 
-**The same tester then damaged each kind of record in turn** (`rescued_ledger_lacks_one_record`, `rescue_sweep`). Without its totals a group's list was empty, and its scans were never repaired.
+**The same model then damaged each kind of record in turn** (`rescued_ledger_lacks_one_record`, `rescue_sweep`). Without its totals a group's list was empty, and its scans were never repaired.
 Without a running re-run's origin every leader crashed. The leader took each transaction to be whole. So a rescue now leaves a mark, on which the next leader builds all indexes again,
 and takes a lost header from its copy in an index. An earlier manifest must also match the header's digests.
 

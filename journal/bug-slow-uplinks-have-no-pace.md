@@ -50,7 +50,7 @@ Late and stuck tasks are backed up too. Next to try is letting an upload run for
 `test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once` is expected to fail.
 
 A model that read the fix saw two more gaps. With a deadline of a day, the last moment came a day late, so it now comes after a minute at most. And workers whose memory was full of earlier scans counted as able to take over, which they no longer do.
-Each has a test in `tests/coordinator/test_lateness.py`.
+Each has a test in `tests/coordinator/test_judge.py`.
 
 **Limit.** Nothing helps if the sound workers alone need longer than the deadline. That is the loss of several machines, and admission allows for one.
 

@@ -37,5 +37,5 @@ anything, so the number of slow ones no longer matters. An overdue task ends onc
 
 **Cost.** One pass over the leases each second, and two numbers for each scan in a worker's report. If the link itself has become slower than the leader knows, a lone worker of a late scan is backed up once in vain.
 
-**Tests.** Those from `test_workers_that_turn_only_twice_as_slow_are_backed_up_if_their_scan_would_be_late` on in `tests/coordinator/test_lateness.py`, and `tests/worker/test_paces.py`.
+**Tests.** Those from `test_workers_that_turn_only_twice_as_slow_are_backed_up_if_their_scan_would_be_late` on in `tests/coordinator/test_judge.py`, and `tests/worker/test_paces.py`.
 `test_an_overloaded_shift_with_no_fault_backs_nothing_up` is in `test_admission.py`.

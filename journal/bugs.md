@@ -9,7 +9,7 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Found by: the system test that kills a coordinator, on 2,048 slices of 24 columns. The kill turned out to be irrelevant.
 - Cause: a lease's due time counted bytes, but tiny slices are bound by syncs and commits.
 - Fix: each publication restarts the due time, and a worker that publishes is judged by its pace.
-- Test: `coordinator/test_lateness.py::test_workers_that_publish_tiny_slices_steadily_are_hardly_backed_up`. A worker is now judged by its expected cost, so one that is left alone and returns only a few hundred tiny slices a second gets its last rows backed up
+- Test: `coordinator/test_judge.py::test_workers_that_publish_tiny_slices_steadily_are_hardly_backed_up`. A worker is now judged by its expected cost, so one that is left alone and returns only a few hundred tiny slices a second gets its last rows backed up
 
 ### Repair starved while frames came in
 - Symptom: 29 damaged files were not replaced in 60 s, with every node up.
@@ -31,7 +31,7 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Cause: in a deep queue, leases looked late because they waited behind other work.
 - Fix: a worker is backed up for its speed only if it is much slower than the rest, and no lease is due while its worker
   is busy with earlier scans. The worst tail was then 37.3 s.
-- Test: `coordinator/test_lateness.py::test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle`
+- Test: `coordinator/test_judge.py::test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle`
 
 ### The next Kestrel scan was refused for lack of link
 - Symptom: in a series with one scan every 35 s, the second got 429 although the link had room.

@@ -151,7 +151,7 @@ These followed, and were timed alone on busy Zen 5 cores:
 
 The last row also has the change above it. Both came from `benchmarks.interfaces`, in which sending was the worst gap of the Python client. The worst that is left is plain HTTP, at 4 ms for each tiny slice or frame.
 
-With all of that, and with [threads only for a busy process](one-process.md#options), c4ce9109 took three turns with 5d14fa24 on Zen 3. Other work landed between the two.
+With all of that, and with [threads only for a busy process](one-process.md#options), c4ce9109 took three turns with 5d14fa24 on Zen 3. The two also differ by other changes.
 The last three rows are `benchmarks.ingest` on two stores, each of which then holds every frame, with data in RAM and no TLS.
 
 | | Before | After |

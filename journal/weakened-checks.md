@@ -215,3 +215,45 @@ A model that wrote none of these changes compared the promises, the checker and 
 | Of two workers, one never finishes | It no longer asks that the stuck one keeps its rows. The other must still have them all |
 | The tests of paces, the leader's clock and a store's several processes | They went with their mechanisms |
 | `checker/` and the promises | No rule, limit or seed is weaker. The promises lost one known miss |
+
+### Series, third copies and viewers
+
+Another model that wrote none of these changes compared a2399b4d with cd845bef. It read each change to the checker's existing files and to the promises, and each place where a test lost or changed a line.
+For the promises, and for the lines that the checker lost, it went back to 0.8.0. It ran single tests, and no fault run.
+
+These had become narrower, and are **restored**. All pass, so none hid a bug.
+
+| What had changed | Now |
+|---|---|
+| The six-store cases of `test_spreading.py` were pinned to two copies, so they left out the new default | They run with two and with three, to the same bounds |
+| The test of a sender's memory was pinned to 64 frames, though a sender holds 512 | A second test has the real limit, and a scan of 800 frames |
+| The test of every order of unmarked Dectris series no longer met the rule that the later one wins, which had moved behind `--retakes` | It runs with and without that flag |
+| The script `dectris_flats_saved_as_darks` needs `--retakes` | `test_flats_that_are_taken_twice_never_become_the_darks` has its stream, with and without the flag. A test with a real bridge compares the slices |
+| The test that 15,000 recent frames are all found went with the ring | It is back |
+
+These are **still weaker**.
+
+| Change | Verdict |
+|---|---|
+| A choked worker is not shunned if earlier scans need the others' memory | Its workload changed. The old one, which leaves the other worker 1 MB, fails: the choked worker is shunned. It keeps its rows meanwhile, and the scan ends with a tail of 10.2 s |
+| Two scenarios allow backups where they allowed none | As above. Needless backups are now a known issue |
+| Of two workers, one never finishes | The old assertion fails, since the stuck worker now loses its rows. No promise says that it keeps them |
+| Readers take under an eighth of a strained store | The bound is the same, but frames now keep the store busy for nine tenths of the time. With the old frames, which took no time, another test demands 18% or more for readers. [Both cannot hold](store-gate.md#readers-on-a-strained-store), and readers can now take up to half from a sender with one connection |
+| Idle connections are looked at under a 50th as often as busy ones, and not a 100th | The sweep comes every 15 s in place of 60, which makes it a 60th. The time limit is still checked |
+| Recent frames must fill 40% of a small memory, and not 80% | Each entry now counts 512 bytes more. The old bound fails, with 5,468 bytes of 10,000. The upper bound is the same |
+| Dectris flats that are taken again replace the first only with `--retakes` | A narrower promise, with its upgrade step. Without the flag they are set aside, since [a still gives the same messages](marked-frames.md). The two tests assert what they did |
+| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and are known issues |
+
+These are **as strict as before**.
+
+| Change | Verdict |
+|---|---|
+| `two_copies` and `no_orphans` | Only the new runs at a facility allow a third copy, and they also demand it, and two racks. The old seeds' plans are the same |
+| The known misses | That of a slow archive is gone, and that of slow disks is smaller |
+| The test of a failed copy is pinned to one stream | It always asked for one. It also passes with the default of four |
+| Two tests of the page untick "Every pixel" | They check the reduced cuts as before. `test_looking.py` checks the new default against the reference |
+| `test_cuts.py` has a far `center_guess` | The plain Kestrel scan now goes in sectors, and is never cut. The bounds are the same |
+| `test_new_engine.py` has 500 columns | Wider scans get other bytes, which is an upgrade step. They have two new cases |
+| `test_groups.py` leaves out `/v1/events` | That route names no scan. `test_events.py` checks that events reach only their group |
+| The tests of tails and of re-runs from the archive | Stricter. They demand a figure and an alarm where they allowed none |
+| The rush onto slow disks is an ordinary test | Stricter than its expected failure, though it still runs only with `SLICEFARM_LONG` |

@@ -299,6 +299,10 @@ def test_simulate_streams_a_series_and_rerun_takes_other_windows_of_it(farm):
     shape = ("--rows", 4, "--columns", 64, "--angles", 50, "--projections", 200, "--stride", 25, "--fps", 500)
     assert "All 28 slices" in slicefarm("simulate", *cluster, "--scan", name, *shape, "--find-center").stdout
     assert "All 8 slices" in slicefarm("rerun", name, f"{name}-2", *cluster, "--window", 100).stdout
+    listed = slicefarm("scans", *cluster, "--match", name).stdout
+    assert " 7/7 volumes " in listed and " 2/2 volumes " in listed
+    shown = " ".join(slicefarm("status", name, *cluster).stdout.split())
+    assert "Volumes 7 of 7 final Slices 28 of 28 final" in shown
 
 
 def test_a_rerun_whose_volume_0_cannot_give_the_centre_says_so(farm):

@@ -65,6 +65,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         left += ", with an unknown tail" if status.tail_s is None else f", with a tail of {status.tail_s:.1f} s"
     left += f", which MISSED its {settings.deadline_s:g} s deadline" if status.missed_deadline else ""
     size = f", each {status.slice_columns} x {status.slice_columns}" if status.slice_columns else ""
+    slices = status.rows * (1 if status.volumes is None else status.volumes)
     facts = [
         ["Scan", scan],
         ["State", _state(status) + left],
@@ -74,7 +75,8 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
             f"{status.saved_frames:,} of {status.frames:,} saved" + f" in {status.rerun_of}" * bool(status.rerun_of),
         ],
         *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
-        ["Slices", f"{status.final_slices:,} of {status.rows:,} final{size}"],
+        ["Volumes", "" if status.volumes is None else f"{status.final_volumes:,} of {status.volumes:,} final"],
+        ["Slices", f"{status.final_slices:,} of {slices:,} final{size}"],
         ["Centre", _center(recipe)],
         ["Tilt", f"{settings.tilt_deg:g} degrees are corrected" if settings.tilt_deg else ""],
         ["Binning", f"{settings.bin} x {settings.bin}" if settings.bin > 1 else ""],
@@ -159,7 +161,9 @@ def _table_row(status: ScanStatus, size_bytes: int | None) -> list[str]:
         status.name,
         _state(status),
         f"{status.saved_frames}/{status.frames}",
-        f"{status.final_slices}/{status.rows}",
+        f"{status.final_slices}/{status.rows}"
+        if status.volumes is None
+        else f"{status.final_volumes}/{status.volumes} volumes",
         decimal(size_bytes) if size_bytes else "",
         "" if status.time_left_s is None else _duration(status.time_left_s),
         "" if status.center is None or status.is_sweep else f"{status.center:g}",

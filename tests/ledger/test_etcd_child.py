@@ -45,12 +45,14 @@ async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming(
     await runner.setup()
     await web.UnixSite(runner, path := f"\0{uuid.uuid4()}").start()
     monkeypatch.setattr("slicefarm.net.pool.KEEP_IDLE_S", 1)
+    monkeypatch.setattr("slicefarm.net.connections._SWEEP_S", 0.5)
     async with contextlib.aclosing(Gateway(path)) as gateway:
         await asyncio.gather(*(gateway.seats() for _ in range(10)))
         assert len(runner.server.connections) == 10
         async with asyncio.timeout(15):
             while len(runner.server.connections) > 1:
                 await gateway.seats()
+                await asyncio.sleep(0.01)  # Virtual time all but stands still while the loop is busy.
     await runner.cleanup()
 
 

@@ -5,19 +5,34 @@ import shutil
 import subprocess
 import sys
 import sysconfig
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 import slicefarm
 
-FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-shared", "-fPIC"]
+FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-fPIC"]
 SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
-MOSTLY_NUMPY = ("test_center.py", "test_check.py", "test_partial_turns.py", "test_rings.py", "test_resampling.py")
+MOSTLY_NUMPY = (
+    *("test_advice.py", "test_beam_change.py", "test_center.py", "test_check.py", "test_footprint.py"),
+    *("test_limits.py", "test_mixups.py", "test_partial_turns.py", "test_periodic.py", "test_resampling.py"),
+    *("test_rings.py", "test_tilt_sweep.py"),
+)
 """Slow under the sanitizers, and they reach no native code that the others do not."""
-OTHERS = ("blobs/test_slices.py", "blobs/test_layers.py", "net/test_wires.py", "store/test_recent.py")
+SELECTION = "not (algotom or footprint_covers or test_half_acquisition and (centre_is_found or find_the_centre))"
+"""The same goes for these single tests."""
+OTHERS = (
+    *("blobs/test_bands.py", "blobs/test_chunks.py", "blobs/test_layers.py", "blobs/test_row_kernels.py"),
+    *("blobs/test_slices.py", "net/test_wires.py", "store/test_disk.py", "store/test_recent.py"),
+    "viewing/test_planes.py",
+)
 LOADS_CPP = "test_against_nabu.py"
 """nabu imports matplotlib, whose C++ exceptions crash a preloaded address sanitizer."""
+
+
+def gcc(*arguments):
+    subprocess.run(["gcc", *FLAGS, SANITIZERS, f"-I{sysconfig.get_path('include')}", *arguments], check=True)
 
 
 @pytest.mark.timeout(1200)  # It runs a whole folder of tests, several times slower than usual.
@@ -25,10 +40,11 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     package = shutil.copytree(
         Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")
     )
-    for part in ("blobs", "net", "store", "engine"):
-        module, sources = package / part / "_native.abi3.so", (package / part / "native").glob("*.c")
-        include = f"-I{sysconfig.get_path('include')}"
-        subprocess.run(["gcc", *FLAGS, SANITIZERS, include, *sources, "-o", module], check=True)
+    cores = min(6, len(os.sched_getaffinity(0)))
+    with ThreadPoolExecutor(cores) as pool:
+        list(pool.map(lambda source: gcc("-c", source, "-o", source.with_suffix(".o")), package.rglob("*.c")))
+    for folder in package.rglob("native"):
+        gcc("-shared", *folder.glob("*.o"), "-o", folder.with_name("_native.abi3.so"))
     environment = os.environ | {
         "PYTHONPATH": str(tmp_path),
         "LD_PRELOAD": subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip(),
@@ -41,10 +57,11 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
         assert result.returncode == 0, result.stdout + result.stderr
         return result.stdout
 
+    module = package / "engine" / "_native.abi3.so"
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
     here = Path(__file__)
     ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, LOADS_CPP, *MOSTLY_NUMPY))
     codec = (here.parents[1] / name for name in OTHERS)
     # In one process, this would outlast all other tests together.
-    jobs = ["-n", str(min(6, len(os.sched_getaffinity(0)))), "--dist", "worksteal"]
+    jobs = ["-n", str(cores), "--dist", "worksteal", "--timeout=900", "-k", SELECTION]
     print(python("-m", "pytest", "-qx", "--capture=sys", "--durations=10", *jobs, *ignored, here.parent, *codec))

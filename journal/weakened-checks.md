@@ -218,7 +218,7 @@ A model that wrote none of these changes compared the promises, the checker and 
 
 ### Series, third copies and viewers
 
-Another model that wrote none of these changes compared a2399b4d with cd845bef. It read each change to the checker's existing files and to the promises, and each place where a test lost or changed a line.
+Another model that wrote none of these changes compared a2399b4d with f5104a1d. It read each change to the checker's existing files and to the promises, and each place where a test lost or changed a line.
 For the promises, and for the lines that the checker lost, it went back to 0.8.0. It ran single tests, and no fault run.
 
 These had become narrower, and are **restored**. All pass, so none hid a bug.
@@ -241,8 +241,10 @@ These are **still weaker**.
 | Readers take under an eighth of a strained store | The bound is the same, but frames now keep the store busy for nine tenths of the time. With the old frames, which took no time, another test demands 18% or more for readers. [Both cannot hold](store-gate.md#readers-on-a-strained-store), and readers can now take up to half from a sender with one connection |
 | Idle connections are looked at under a 50th as often as busy ones, and not a 100th | The sweep comes every 15 s in place of 60, which makes it a 60th. The time limit is still checked |
 | Recent frames must fill 40% of a small memory, and not 80% | Each entry now counts 512 bytes more. The old bound fails, with 5,468 bytes of 10,000. The upper bound is the same |
+| The sanitized run leaves out seven more files and a few single tests, and gives each test 900 s | It now covers all five native modules, and five more files. That the tests which left reach no other native code is their author's finding, and was not checked. They still run without the sanitizers |
+| A small re-run passes one from the archive | The old workload now asserts the opposite order, since small scans pass on purpose. A second case of equal sizes asserts the old order |
 | Dectris flats that are taken again replace the first only with `--retakes` | A narrower promise, with its upgrade step. Without the flag they are set aside, since [a still gives the same messages](marked-frames.md). The two tests assert what they did |
-| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and are known issues |
+| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and the page of promises now names them as known issues |
 
 These are **as strict as before**.
 
@@ -257,3 +259,4 @@ These are **as strict as before**.
 | `test_groups.py` leaves out `/v1/events` | That route names no scan. `test_events.py` checks that events reach only their group |
 | The tests of tails and of re-runs from the archive | Stricter. They demand a figure and an alarm where they allowed none |
 | The rush onto slow disks is an ordinary test | Stricter than its expected failure, though it still runs only with `SLICEFARM_LONG` |
+| The test of closing idle connections shortens the sweep too | Its assertion and its 15 s are the same |

@@ -1,5 +1,6 @@
 """Judging a scan on its page, and doing it again."""
 
+import io
 import re
 import signal
 import uuid
@@ -133,6 +134,24 @@ def test_the_cuts_ask_at_once_for_rows_of_the_overview_that_were_late(site, visi
     )
     visitor.open(site, scan.name)
     expect(visitor.part("cutsDetail")).to_contain_text("of 300 rows")
+
+
+def test_the_cuts_gather_an_overview_whose_first_rows_expire_before_its_last_come(site, visitor):
+    site.open(scan := random_scan(rows=6, columns=32, angles=24, fps=0.01))
+    site.send(scan, scan.slots[:-4])
+    np.save(picture := io.BytesIO(), np.eye(32, dtype="<f4"))
+    turns, fetched = iter(range(6)), []
+
+    def one_row(route):
+        row, url = next(turns), route.request.url.partition("/overview")[0] + "/picture"
+        rows = [{"row": row, "partial": True, "projections": 20, "url": url}]
+        route.fulfill(json={"rows": rows, "missing_rows": sorted({*range(6)} - {row}), "assumed": []})
+
+    visitor.page.route("**/overview?*", one_row, times=6)
+    visitor.page.route("**/picture", lambda route: fetched.append(route) or route.fulfill(body=picture.getvalue()))
+    visitor.open(site, scan.name)
+    expect(visitor.part("cutsDetail")).to_contain_text("from 6 of 6 rows")
+    assert len(fetched) == 6
 
 
 def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor):

@@ -104,15 +104,19 @@ export class Watch extends EventTarget {
     }
   }
 
-  /** Gives `keep` each partial row of a small copy of the volume. A further try waits for the late rows alone. */
+  /** Gives `keep` each partial row of a small copy of the volume. Late rows are asked for at once, while more keep coming. */
   async overview(size, tries, keep) {
-    const { volume } = this;
-    const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`, volume);
-    if (missing_rows.length && tries > 1) return this.overview(size, tries - 1, keep);
-    for (const { url, ...about } of rows.filter(({ partial }) => partial)) {
-      keep({ ...(await this.#api.linked(url, this.#signal)), ...about, assumed, volume });
+    const [{ volume }, kept] = [this, new Set()];
+    for (let left = tries; ; left--) {
+      const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`, volume);
+      for (const { url, ...about } of rows.filter(({ row, partial }) => partial && !kept.has(row))) {
+        keep({ ...(await this.#api.linked(url, this.#signal)), ...about, assumed, volume });
+        kept.add(about.row);
+        left = tries;
+      }
+      const isWhole = missing_rows.every((row) => kept.has(row)); // On slow workers, the first expire before the last come.
+      if (isWhole || left === 1 || volume !== this.volume) return { rows: Math.max(rows.length, kept.size), isWhole };
     }
-    return { rows: rows.length, isWhole: !missing_rows.length };
   }
 
   async final(row, size) {

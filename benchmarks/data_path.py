@@ -12,6 +12,7 @@ import signal
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -25,9 +26,10 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.client import AsyncClient
-from slicefarm.ledger.client import open_ledger
+from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.config import Node, WorkerSettings, load_config
+from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import decode_header
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX
@@ -37,7 +39,7 @@ from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from slicefarm.worker.fetching import Fetcher
 from slicefarm.worker.known_scan import KnownScan
 
-_SCAN, _FETCHERS = "bench/path", 2
+_SCAN, _FETCHERS, _RETRIES = "bench/path", 2, 15
 _DISTINCT_BYTES = 128 << 20
 """More than the processor's cache holds."""
 
@@ -141,15 +143,12 @@ class _Run:
         """Tells the stand-ins of each chunk's records, as the leader would."""
         config, chunk = load_config(self._folder / "config.toml"), self._stream.chunk
         async with open_ledger(config, Node(name="benchmark", port=1, data_dir=str(self._folder))) as ledger:
-            (header,) = (await ledger.transact(read=[HEADERS_PREFIX + _SCAN])).values.values()
+            (header,) = (await _read(ledger, [HEADERS_PREFIX + _SCAN])).values()
             keys = RecordSet(scan_id := decode_header(header).id)
             for first in range(0, self._frames, chunk):
                 slots = {index: f"projections/{index}" for index in range(first, first + chunk)}
                 wanted = keys.keys_of_frames(slots.values())
-                while True:
-                    records = keys.records_in((await ledger.transact(read=wanted)).values)
-                    if records.keys() >= set(slots.values()):
-                        break
+                while not (records := keys.records_in(await _read(ledger, wanted))).keys() >= set(slots.values()):
                     await asyncio.sleep(0.1)
                 for fetcher in fetchers:
                     fetcher.send((scan_id, {index: records[slot] for index, slot in slots.items()}))
@@ -177,6 +176,14 @@ class _Run:
                 await asyncio.gather(keep_fetching(), keep_fetching())
         pipe.send("Done")
         pipe.recv()
+
+
+async def _read(ledger: Ledger, keys: Sequence[str]) -> dict[str, bytes]:
+    """A call gives up after two seconds, which a busy machine can exceed. The nodes call again too."""
+    for _ in range(_RETRIES):
+        with contextlib.suppress(Problem):
+            return (await ledger.transact(read=keys)).values
+    return (await ledger.transact(read=keys)).values
 
 
 def measure(stream: Stream) -> Figures:

@@ -76,7 +76,9 @@ class RunningSum(Summing):
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
-        if self._is_whole:
+        with self._changing:  # The last `add` counts its frames before it makes the last corrections.
+            is_whole = self._is_whole
+        if is_whole:
             return self.final(row).image
         return rounded(self.preview(row)[0], self._settings.tolerance).image
 

@@ -65,10 +65,11 @@ class Auditor:
 
     async def audit(self, name: str) -> Outcome:
         """One round, for a scan that is on the stores."""
-        return await self._audit_and_move_out(scan) if (scan := await self._load(name)) else Outcome()
+        scan = await self._load(name)
+        return scan if isinstance(scan, Outcome) else await self._audit_and_move_out(scan)
 
-    async def _load(self, name: str) -> Scan | None:
-        """None if its records cannot be had. Then all its copies stay, and single ones get a second."""
+    async def _load(self, name: str) -> Scan | Outcome:
+        """If its records cannot be had, the round ends here. All its copies stay, and single ones get a second."""
         entry = await self._term.entry(name)
         unasked = {name for name, store in self._farm.fleet.stores.items() if store.lost}
         try:
@@ -100,8 +101,10 @@ class Auditor:
         plan = plan_repairs(records, listings, targets, True, draining)
         held = set[str]().union(*(listing.sound | listing.damaged for listing in listings.values()))
         copies = plan.copies or self._hand_over(header.id, held, listings, targets)
-        await self._copier.take_a_round(header.id, copies)
-        return None
+        stores = self._farm.fleet.stores.items()  # A new leader may not have heard from the one that could take a copy.
+        is_early = plan.short and not all(it.lost or (it.report and store in listings) for store, it in stores)
+        copied = await self._copier.take_a_round(header.id, copies)
+        return Outcome(RETRY_S) if is_early or copied < len(plan.copies) else Outcome()
 
     def _hand_over(self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], to: Targets) -> list[Copy]:
         draining, noted = self._farm.fleet.draining, self._farm.findings.handed_over

@@ -81,6 +81,8 @@ def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start
     expect(page.get_by_text("No store that holds this")).to_be_visible()
     farm.restart("store-0")
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
+    expect(page.get_by_role("button", name="Enlarge")).to_have_count(2)  # Both cuts are back, with every pixel.
+    page.get_by_label("Every pixel").uncheck()
     expect(page.get_by_text("from 10 of 10 rows")).to_be_visible()
 
 

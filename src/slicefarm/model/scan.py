@@ -20,6 +20,8 @@ from slicefarm.model.output import OutputGeometry
 from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import runs, turns, turns_across_pauses
+from slicefarm.model.series import MAX_PROJECTIONS as MAX_PROJECTIONS
+from slicefarm.model.series import SERIES_FIELDS, check_series, first_volume_of, later_volume_of
 from slicefarm.model.wedges import arc_deg, missing_wedges
 from slicefarm.model.windowing import Windowing
 
@@ -31,8 +33,6 @@ PIXEL_BYTES: dict[PixelType, int] = {"uint8": 1, "uint16": 2, "uint32": 4, "floa
 
 MAX_ANGLES = 30_000
 """In one volume."""
-MAX_PROJECTIONS = 100_000_000
-"""In a series."""
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
 USUAL_DEADLINE_S = 60.0
@@ -46,10 +46,6 @@ FRAME_PACKING = 0.7
 
 BLOCK_ROWS = 8
 """The search for a centre averages blocks of this many rows."""
-
-_SERIES_NEEDS = ("angle_start_deg", "angle_step_deg", "max_projections", "window")
-_SERIES_FIELDS = (*_SERIES_NEEDS, "stride", "first_projection", "volumes")
-_NOT_IN_A_SERIES = ("skip_projections", "pick_projections", "closing_flats")
 
 
 class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
@@ -105,8 +101,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         force_setattr(self, "metadata", checked(self.metadata))
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)
-        if any(getattr(self, name) is not UNSET for name in _SERIES_FIELDS):
-            self._check_series()
+        if any(getattr(self, name) is not UNSET for name in SERIES_FIELDS):
+            check_series(self, MAX_ANGLES)
             return
         require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
         require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
@@ -157,26 +153,6 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.dtype not in PIXEL_BYTES:
             raise invalid(f"dtype is {self.dtype!r}, but must be one of {', '.join(PIXEL_BYTES)}.")
 
-    def _check_series(self) -> None:
-        if lacking := [name for name in _SERIES_NEEDS if getattr(self, name) is UNSET]:
-            raise invalid(f"A series needs {', '.join(_SERIES_NEEDS)}. This one lacks {', '.join(lacking)}.")
-        if self.angles_deg:
-            raise invalid("Give either angles_deg, for one volume, or angle_step_deg and the rest, for a series.")
-        if self.turn is not None or any(getattr(self, name) for name in _NOT_IN_A_SERIES):
-            raise invalid(f"A series takes none of turn, {', '.join(_NOT_IN_A_SERIES)}.")
-        require_within("angle_start_deg", self.angle_start_deg or 0, -1e5, 1e5)
-        require_within("The size of angle_step_deg", abs(self.angle_step_deg or 0), 1e-6, 360)
-        require_within("max_projections", self.max_projections or 0, 1, MAX_PROJECTIONS)
-        require_within("window", self.window or 0, 1, min(MAX_ANGLES, self.angles))
-        if self.stride is UNSET:
-            force_setattr(self, "stride", self.window)
-        require_within("stride", self.stride or 0, 1, MAX_PROJECTIONS)
-        require_within("first_projection", self.first_projection or 0, 0, self.angles - (self.window or 0))
-        require_within("volumes", 1 if self.volumes is UNSET else self.volumes, 1, MAX_PROJECTIONS)
-        force_setattr(self, "first_projection", self.first_projection or UNSET)
-        for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats"):  # That checks and tidies the rest.
-            force_setattr(self, name, getattr(self.first_volume, name))
-
     @property
     def is_series(self) -> bool:
         return self.window is not UNSET
@@ -194,13 +170,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return self.angles_deg[projection]
 
     def volume(self, number: int) -> "ScanSettings":
-        """The ordinary scan of that volume's projections, which has the same slices. It is its own volume 0.
-
-        Whole turns are left out of the angles, so they keep their precision, and volumes can share the engine's tables.
-        """
-        if not number or not self.is_series:
-            return self.first_volume
-        return _at_angle(self.first_volume, self._start_deg(number), self.angle_step_deg or 0)
+        """The ordinary scan of that volume's projections, which has the same slices. It is its own volume 0."""
+        return later_volume_of(self, number) if number and self.is_series else self.first_volume
 
     @property
     def first_volume(self) -> "ScanSettings":
@@ -208,14 +179,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def _first_volume(self) -> "ScanSettings":
-        """No volume is summed before the centre is known, so no guess shows in its bytes."""
-        angles = _even_angles(self._start_deg(0), self.angle_step_deg or 0, self.window or 0)
-        guess = self.center_guess if self.center is None else UNSET
-        return replace(self, angles_deg=angles, center_guess=guess, **dict.fromkeys(_SERIES_FIELDS, UNSET))
-
-    def _start_deg(self, volume: int) -> float:
-        turned_deg = self.windowing.projections_of(volume).start * (self.angle_step_deg or 0)
-        return (self.angle_start_deg or 0) + math.fmod(round(math.fmod(turned_deg, 360), 7), 360)
+        return first_volume_of(self)
 
     def _check_selection(self) -> None:
         lists = [(f"skip_{kind}", kind) for kind in FRAME_KINDS]
@@ -405,16 +369,6 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def position(self, kind: FrameKind, index: int) -> int:
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
-
-
-def _even_angles(start_deg: float, step_deg: float, count: int) -> tuple[float, ...]:
-    return tuple(start_deg + index * step_deg for index in range(count))
-
-
-def _at_angle(first: ScanSettings, start_deg: float, step_deg: float) -> ScanSettings:
-    if start_deg == first.angles_deg[0]:
-        return first
-    return replace(first, angles_deg=_even_angles(start_deg, step_deg, first.angles)).as_wide_as(first)
 
 
 def stored_turn(angles_deg: Sequence[float], turn: int | None, angles_are_new: bool) -> dict[str, Any]:

@@ -1,0 +1,65 @@
+"""The settings that make a scan a series, and the ordinary scan that each of its volumes is."""
+
+import math
+from typing import TYPE_CHECKING
+
+from msgspec import UNSET
+from msgspec.structs import force_setattr, replace
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.processing import require_within
+
+if TYPE_CHECKING:
+    from slicefarm.model.scan import ScanSettings
+
+MAX_PROJECTIONS = 100_000_000
+_NEEDED = ("angle_start_deg", "angle_step_deg", "max_projections", "window")
+SERIES_FIELDS = (*_NEEDED, "stride", "first_projection", "volumes")
+_REFUSED = ("skip_projections", "pick_projections", "closing_flats")
+
+
+def check_series(series: "ScanSettings", most_window: int) -> None:
+    """While it is being made. It fills in the defaults too."""
+    if lacking := [name for name in _NEEDED if getattr(series, name) is UNSET]:
+        raise invalid(f"A series needs {', '.join(_NEEDED)}. This one lacks {', '.join(lacking)}.")
+    if series.angles_deg:
+        raise invalid("Give either angles_deg, for one volume, or angle_step_deg and the rest, for a series.")
+    if series.turn is not None or any(getattr(series, name) for name in _REFUSED):
+        raise invalid(f"A series takes none of turn, {', '.join(_REFUSED)}.")
+    require_within("angle_start_deg", series.angle_start_deg or 0, -1e5, 1e5)
+    require_within("The size of angle_step_deg", abs(series.angle_step_deg or 0), 1e-6, 360)
+    require_within("max_projections", series.max_projections or 0, 1, MAX_PROJECTIONS)
+    require_within("window", series.window or 0, 1, min(most_window, series.angles))
+    if series.stride is UNSET:
+        force_setattr(series, "stride", series.window)
+    require_within("stride", series.stride or 0, 1, MAX_PROJECTIONS)
+    require_within("first_projection", series.first_projection or 0, 0, series.angles - (series.window or 0))
+    require_within("volumes", 1 if series.volumes is UNSET else series.volumes, 1, MAX_PROJECTIONS)
+    force_setattr(series, "first_projection", series.first_projection or UNSET)
+    for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats"):  # That checks and tidies the rest.
+        force_setattr(series, name, getattr(series.first_volume, name))
+
+
+def first_volume_of(series: "ScanSettings") -> "ScanSettings":
+    """No volume is summed before the centre is known, so no guess shows in its bytes."""
+    guess = series.center_guess if series.center is None else UNSET
+    angles = _angles_from(_start_deg(series, 0), series)
+    return replace(series, angles_deg=angles, center_guess=guess, **dict.fromkeys(SERIES_FIELDS, UNSET))
+
+
+def later_volume_of(series: "ScanSettings", number: int) -> "ScanSettings":
+    first, start_deg = series.first_volume, _start_deg(series, number)
+    if start_deg == first.angles_deg[0]:
+        return first
+    return replace(first, angles_deg=_angles_from(start_deg, series)).as_wide_as(first)
+
+
+def _start_deg(series: "ScanSettings", volume: int) -> float:
+    """Whole turns are left out, so the angles keep their precision, and volumes can share the engine's tables."""
+    turned_deg = series.windowing.projections_of(volume).start * (series.angle_step_deg or 0)
+    return (series.angle_start_deg or 0) + math.fmod(round(math.fmod(turned_deg, 360), 7), 360)
+
+
+def _angles_from(start_deg: float, series: "ScanSettings") -> tuple[float, ...]:
+    step_deg = series.angle_step_deg or 0
+    return tuple(start_deg + index * step_deg for index in range(series.window or 0))

@@ -59,6 +59,8 @@ class Crowd:
     processes: int = flag(12, "that the workers share")
     joins_per_s: float = flag(50.0, "how fast the workers start")
     stores: int = flag(4, "stores in the tier")
+    coordinators: int = flag(2, "coordinators")
+    racks: int | None = flag(None, "deal each role's processes to so many", int)
     senders: int = flag(2, "sender processes")
     link_mb_s: float = flag(1000.0, "the link each way, at full size")
     logs: Path | None = flag(None, "keep the nodes' logs here", Path)
@@ -110,7 +112,8 @@ def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareClust
     """Yields the cluster once it is ready and has its cluster.json, and its processes by role."""
     plan = LocalPlan(
         stores=crowd.stores,
-        coordinators=2,
+        coordinators=crowd.coordinators,
+        racks=crowd.racks,
         link_mb_s=crowd.link_mb_s * scale**2,
         tls=True,
         worker_settings=WorkerSettings(
@@ -136,9 +139,10 @@ def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareClust
                 with Client.from_file(cluster.file) as client:
                     client.cluster()  # It waits for a leader.
                 within_s = str(crowd.workers / crowd.joins_per_s)
+                names = numbered("workers", crowd.processes)
                 processes["workers"] = [
-                    cluster.run(f"workers-{first}", "benchmarks.stand_ins", first, stop, within_s, config=link)
-                    for (first, stop), link in zip(itertools.pairwise(borders), itertools.cycle(links))
+                    cluster.run(name, "benchmarks.stand_ins", *numbers, within_s, plan.rack_of(name) or "", config=link)
+                    for name, numbers, link in zip(names, itertools.pairwise(borders), itertools.cycle(links))
                 ]
                 wait_until_ready(cluster.config, numbered("worker", crowd.workers), nothing)
             yield cluster, processes

@@ -100,7 +100,7 @@ def _frames(folder: Path) -> _Frames:
     return {kind: np.asarray(np.load(folder / f"{kind}.npy", mmap_mode="r")) for kind in FRAME_KINDS}
 
 
-def _make_frames(trial: Trial, folder: Path) -> None:
+def make_frames(trial: Trial, folder: Path) -> None:
     settings, turn = trial.settings, 2 * trial.window
     most = turn * max(1, min(_MOST_TURNS, int(_TURNS_BYTES / turn / settings.frame_bytes)))
     for kind in FRAME_KINDS:
@@ -108,7 +108,7 @@ def _make_frames(trial: Trial, folder: Path) -> None:
         np.save(folder / f"{kind}.npy", band)
 
 
-def _send(trial: Trial, cluster: Path, frames_in: Path, start_at: float, share: int) -> list[tuple[float, float]]:
+def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, share: int) -> list[tuple[float, float]]:
     """When each request was due, and when it was acknowledged."""
     settings, frames, times = trial.settings, _frames(frames_in), list[tuple[float, float]]()
     access, path, projections = load_access(cluster), scan_path(_NAME), frames["projections"]
@@ -223,7 +223,7 @@ async def _wrong_slices(client: AsyncClient, trial: Trial, frames: _Frames) -> l
     return wrong
 
 
-def _watch_alone(trial: Trial, cluster: Path, frames_in: Path, start_at: float) -> dict[str, Any]:
+def watch_alone(trial: Trial, cluster: Path, frames_in: Path, start_at: float) -> dict[str, Any]:
     return run_loop(_watch(trial, cluster, frames_in, start_at))
 
 
@@ -244,12 +244,12 @@ def measure(flags: argparse.Namespace) -> Figures:
         capacities=capacities,
     )
     with tempfile.TemporaryDirectory(dir=trial.data_in) as name:
-        _make_frames(trial, folder := Path(name))
+        make_frames(trial, folder := Path(name))
         with local_cluster(folder / "cluster", plan) as cluster:
             run_loop(_until_measured(cluster))
             shared = trial, cluster, folder, (start_at := time.time() + 4)
-            jobs: list[Any] = [functools.partial(_send, *shared, share) for share in range(trial.senders)]
-            seen, *sent = run_in_children([functools.partial(_watch_alone, *shared), *jobs])
+            jobs: list[Any] = [functools.partial(send_share, *shared, share) for share in range(trial.senders)]
+            seen, *sent = run_in_children([functools.partial(watch_alone, *shared), *jobs])
     times = np.concatenate(sent)
     return Figures(
         frames_per_s=round(trial.settings.angles / (times.max() - start_at)),

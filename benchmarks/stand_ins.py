@@ -16,6 +16,7 @@ from unittest.mock import patch
 
 import typer
 import uvloop
+from msgspec.structs import replace
 
 from slicefarm import engine
 from slicefarm.cli.logs import log_as_node
@@ -45,7 +46,7 @@ class _FromOwnAddress(uvloop.Loop):
         return await super().create_connection(*arguments, **options | own)
 
 
-def main(first: int, stop: int, within_s: float, config: Annotated[Path, typer.Option()]) -> None:
+def main(first: int, stop: int, within_s: float, rack: str, config: Annotated[Path, typer.Option()]) -> None:
     raise_open_file_limit()
     cluster, cpu_s = load_config(config), time.process_time
     log_as_node(f"workers-{first}", "worker", cluster.secret)
@@ -54,7 +55,7 @@ def main(first: int, stop: int, within_s: float, config: Annotated[Path, typer.O
     async def be(number: int) -> None:
         _address.set(str(_FIRST_ADDRESS + number))
         await asyncio.sleep(within_s * (number - first) / (stop - first))
-        await run_worker(cluster, f"worker-{number}", cluster.workers, alone=False)
+        await run_worker(cluster, f"worker-{number}", replace(cluster.workers, rack=rack or None), alone=False)
 
     with (
         patch.object(uvloop, "Loop", _FromOwnAddress),

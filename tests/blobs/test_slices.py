@@ -47,7 +47,7 @@ def test_any_rounded_image_comes_back(image, tolerance):
     assert_comes_back(*rounded(image, tolerance))
 
 
-@pytest.mark.parametrize("shape", [(2, 2), (1, 8192), (8192, 3), (513, 512), (70, 8192)])
+@pytest.mark.parametrize("shape", [(2, 2), (1, 16384), (16384, 3), (513, 512), (70, 16384)])
 @pytest.mark.parametrize("most_steps", [0, 5, 1000, (1 << 21) - 1])
 @pytest.mark.parametrize("step", [0, 0.375])
 def test_every_shape_and_range_of_steps_comes_back(shape, most_steps, step):

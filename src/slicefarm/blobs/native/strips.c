@@ -2,6 +2,8 @@
 
 #include <string.h>
 
+#include "widest.h"
+
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLLED _Pragma("GCC unroll 32")
 #ifdef __clang__
@@ -64,11 +66,6 @@ static void swap_nibbles(uint8_t *restrict low, uint8_t *restrict high, size_t c
 #define TARGET __attribute__((target("avx512bw")))
 #define NAMED(name) name##_avx512
 #include "predict.h"
-
-#define WIDEST(name) \
-    (__builtin_cpu_supports("avx512bw") ? name##_avx512 : __builtin_cpu_supports("avx2") ? name##_avx2 : name##_portable)
-#else
-#define WIDEST(name) name##_portable
 #endif
 
 int to_residuals(const Strip *strip, const float *pixels, uint16_t *spans, uint8_t *planes, size_t *count, void *scratch) {

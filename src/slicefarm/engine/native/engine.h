@@ -32,7 +32,7 @@ enum {
     GROUP_ROWS = 8, /* Rows that share one calculation of the weights. */
     PARTS = 16,     /* Narrower lines are not judged. */
     MAX_LANES = 16,
-    MAX_COLUMNS = 8192,
+    MAX_COLUMNS = 16384,
     CACHE_LINE = 64,
 };
 

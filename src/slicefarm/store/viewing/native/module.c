@@ -5,6 +5,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "../../../blobs/native/widest.h"
+
 #define INLINE static inline __attribute__((always_inline))
 
 /* Fewer pixels are read sooner than the GIL comes back. */
@@ -36,10 +38,6 @@ INLINE int32_t nearest(float value) { return bits_of(value + 0x1.8p23f) - bits_o
 #define TARGET __attribute__((target("avx512bw")))
 #define NAMED(name) name##_avx512
 #include "planes.h"
-#define WIDEST(name) \
-    (__builtin_cpu_supports("avx512bw") ? name##_avx512 : __builtin_cpu_supports("avx2") ? name##_avx2 : name##_portable)
-#else
-#define WIDEST(name) name##_portable
 #endif
 
 static PyObject *pack(PyObject *module, PyObject *arguments) {

@@ -244,7 +244,7 @@ These are **still weaker**.
 | The sanitized run leaves out seven more files and a few single tests, and gives each test 900 s | It now covers all five native modules, and five more files. That the tests which left reach no other native code is their author's finding, and was not checked. They still run without the sanitizers |
 | A small re-run passes one from the archive | The old workload now asserts the opposite order, since small scans pass on purpose. A second case of equal sizes asserts the old order |
 | Dectris flats that are taken again replace the first only with `--retakes` | A narrower promise, with its upgrade step. Without the flag they are set aside, since [a still gives the same messages](marked-frames.md). The two tests assert what they did |
-| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and the page of promises now names them as known issues |
+| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and the page of promises now names them as known issues. *Later:* [the first is fixed](bug-older-segments-wait-for-repair.md) |
 
 These are **as strict as before**.
 

@@ -34,3 +34,6 @@ class MemoryLedger:
         await self.transact()
         self.served.update(found := {key: value for key, value in under(self.values, prefix).items() if key >= start})
         return found
+
+    async def first_key(self, prefix, start):
+        return min((key for key in await self.read_prefix(prefix) if key >= start), default=None)

@@ -35,7 +35,7 @@ from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name
-from slicefarm.model.segments import is_inner
+from slicefarm.model.segments import is_inner, outer_name
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -79,7 +79,8 @@ class Auditor:
                 raise
             failure = problem
         header, salvage, draining = entry.header, self._term.salvage, self._farm.fleet.draining
-        records, listings = await salvage.records(header, ""), await salvage.listings(header)
+        records = await salvage.records(header, "")
+        listings, _ = await self._broadcast.list_scan(self._stores, header.id)
         if failure.code == MANIFEST_MISSING and (manifest := header.manifest):
             could_have_it = {*manifest.holders, *self._stores.members.in_zone("tier")} - (
                 draining - {*manifest.holders}
@@ -101,10 +102,8 @@ class Auditor:
         plan = plan_repairs(records, listings, targets, True, draining)
         held = set[str]().union(*(listing.sound | listing.damaged for listing in listings.values()))
         copies = plan.copies or self._hand_over(header.id, held, listings, targets)
-        stores = self._farm.fleet.stores.items()  # A new leader may not have heard from the one that could take a copy.
-        is_early = plan.short and not all(it.lost or (it.report and store in listings) for store, it in stores)
         copied = await self._copier.take_a_round(header.id, copies)
-        return Outcome(RETRY_S) if is_early or copied < len(plan.copies) else Outcome()
+        return Outcome(0 if copied else RETRY_S if copies or plan.short else None, plan.at_risk)
 
     def _hand_over(self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], to: Targets) -> list[Copy]:
         draining, noted = self._farm.fleet.draining, self._farm.findings.handed_over
@@ -236,14 +235,15 @@ class Auditor:
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
         targets, draining = self._targets(scan), set(self._farm.fleet.draining)
-        is_in_use = not began.ended or bool(self._farm.catalog.users_of(scan))
-        awaited = set() if is_in_use else self._awaited(silent)
+        whole = await self._term.entry(outer_name(scan.name)) if is_inner(scan.id) else None
+        is_in_use = self._farm.planner.is_in_use(owner := whole.header if whole else began)
+        awaited = self._awaited(silent) if began.ended else set()
         # A damaged ledger may have lost a record of a complete scan. Its blob is then no orphan.
         knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
-        running, balancing = began.phase == "active", self._farm.balancing.is_moving(scan.id) and not is_in_use
+        running, balancing = owner.phase == "active", self._farm.balancing.is_moving(scan.id) and not is_in_use
         async with self._planning:
             repairs = await asyncio.to_thread(
-                plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing
+                plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing, is_in_use
             )
         if repairs.at_risk:
             self._farm.audits.found_at_risk(scan.id)

@@ -26,6 +26,7 @@ from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
+from slicefarm.model.segments import outer_id
 
 _ALERT_S = 90.0
 """After a store has started. A write that waits for a disk may name a copy that it had before."""
@@ -97,7 +98,8 @@ class Planner:
                 # Reported losses need not hold up those who wait for repairs.
                 is_news = bool(header.layout) and name in differing and name not in self._losses
                 is_news &= header.id != self._balancing.scan_id
-                self._audits.add(header.id, repair=self._audits.surveying or is_news, routine=True)
+                is_routine = outer_id(header.id) not in self._catalog.open
+                self._audits.add(header.id, repair=self._audits.surveying or is_news, routine=is_routine)
             elif header.ended and not header.archive:
                 whole.append(header.id)
             if self.belongs_in_archive(header):
@@ -140,6 +142,12 @@ class Planner:
             (header.ended and not (header.manifest and header.is_labelled))
             or has_stale_summary(header)
             or name in self._losses
+        )
+
+    def is_in_use(self, header: Header) -> bool:
+        """Whether this scan or series has yet to end, or a re-run reads it."""
+        return not header.ended or any(
+            header.id == it.id for scan in self._catalog.open.values() for it in scan.sources
         )
 
     def belongs_in_archive(self, header: Header) -> bool:

@@ -102,14 +102,16 @@ def plan_repairs(
     awaited: Collection[str] = (),
     running: bool = False,
     balancing: bool = False,
+    in_use: bool = False,
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
     Slices move to the tier once their scan has ended, and everything moves off stores that are `draining`. Copies on
-    the silent stores that are `awaited` are not made again. A scan that is `running` may pass the high-water mark.
+    the silent stores that are `awaited` are not made again, unless that leaves just one of a scan that is `in_use`.
+    A scan that is `running` may pass the high-water mark. For those two, a segment goes by its series.
     With `balancing`, copies are also made on emptier stores, and the next plan drops those on the fuller ones.
     """
-    plan = _Plan(listings, targets, ended, draining, awaited, running, balancing)
+    plan = _Plan(listings, targets, ended, draining, awaited, running, balancing, in_use)
     slots = plan.slots_out_of_order(records)
     wanted = {blob_name(slot, record.digest): slot for slot, record in records.items() if slot in slots}
     found, alike = defaultdict[str, list[str]](list), defaultdict[object, list[tuple[str, str]]](list)
@@ -155,6 +157,7 @@ class _Plan:
     awaited: Collection[str]
     running: bool
     balancing: bool
+    in_use: bool
 
     def __post_init__(self) -> None:
         self.repairs, self.moves, self.members = Repairs(), list[Copy](), self.targets.members
@@ -256,7 +259,7 @@ class _Plan:
             self.repairs.lost.append(slot)
 
     def _restore(self, blobs: list[str], source: str, staying: list[str], silent_holders: set[str]) -> None:
-        if staying and not silent_holders.isdisjoint(self.awaited):
+        if staying and not self.in_use and not silent_holders.isdisjoint(self.awaited):
             self.repairs.waiting += len(blobs)
             return
         self.repairs.at_risk = True

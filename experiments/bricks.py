@@ -45,7 +45,7 @@ class Planes(OnDemand):
             if not (plane := self.cache.get(name, 0)):
                 plane = Plane(unpack_slice(name, blob, self.image), describe_slice(name, blob)[1])
                 self.cache.keep(name, plane, 0)
-            plane.take(Box((0, y.start, x.start), (1, *window.shape)), window)
+            Plane.take([(plane, 0)], Box((0, y.start, x.start), (1, *window.shape)), window)
         return out
 
 

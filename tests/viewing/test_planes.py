@@ -31,14 +31,15 @@ def rounded(shape, span=3000, offset=0):
 )
 def test_a_plane_gives_the_very_bits_back_in_as_few_bytes_as_hold_them(span, offset, step, pixel_bytes):
     plane, out = Plane(image := rounded((601, 601), span, offset), step), np.empty((598, 593), np.float32)
-    assert plane.take(Box((0, 3, 8), (1, 598, 593)), out) and out.tobytes() == image[3:, 8:].tobytes()
+    assert Plane.take([(plane, 0)], Box((0, 3, 8), (1, 598, 593)), out) == [True]
+    assert out.tobytes() == image[3:, 8:].tobytes()
     assert plane.nbytes == pixel_bytes * image.size
 
 
 @pytest.mark.parametrize(("start", "factor"), [((0, 7, 0), 1), ((0, 0, -1), 1), ((0, 0, 0), 3)])
 def test_no_window_reaches_outside_its_plane(start, factor):
     with pytest.raises(ValueError, match="does not fit"):
-        Plane(rounded((10, 10)), STEP).take(Box(start, (1, 4, 4), (1, factor)), np.zeros((4, 4)))
+        Plane.take([(Plane(rounded((10, 10)), STEP), 0)], Box(start, (1, 4, 4), (1, factor)), np.zeros((4, 4)))
 
 
 def test_a_cache_keeps_what_was_used_last_and_decoding_ahead_replaces_only_what_is_idle():
@@ -46,7 +47,17 @@ def test_a_cache_keeps_what_was_used_last_and_decoding_ahead_replaces_only_what_
     for now_s, name in enumerate("abac"):
         cache.keep(name, value, now_s)
     assert cache.get("b", 4) is None and cache.size_bytes < 25_000
-    assert not cache.has_room(unused_since_s=1) and cache.has_room(unused_since_s=2.5)
+    assert not cache.has_room(10_000, unused_since_s=1) and cache.has_room(10_000, unused_since_s=2.5)
+    cache.keep("huge", np.zeros(30_000, np.uint8), 5)
+    assert cache.get("c", 6) is value and cache.get("huge", 6) is None and not cache.has_room(30_000, 9)
+
+
+@pytest.mark.parametrize(("peak", "pixel_bytes"), [(60_000, 2), (-60_000, 2), (70_000, 4)])
+def test_a_lone_bright_pixel_is_kept_exactly(peak, pixel_bytes):
+    (image := rounded((601, 601)))[7, 300] = np.float32(peak) * STEP
+    plane, out = Plane(image, STEP), np.empty_like(image)
+    assert Plane.take([(plane, 0)], Box((0, 0, 0), (1, 601, 601)), out) == [True] and np.array_equal(out, image)
+    assert plane.nbytes == pixel_bytes * image.size
 
 
 class Stores:
@@ -59,7 +70,7 @@ class Stores:
         self.copies = {(store, each.row): packed[each.row].blob for each in self.held for store in each.holders}
         self.cutters = {store: self._cutter(store, cache_bytes) for store in "abc"}
         self.reads, self.calls, self.state = 0, 0, "reconstructing"
-        self.gatherer = Gatherer(self._locate, self._ask)
+        self.gatherer = Gatherer(self._locate, self._ask, self.cutters["a"].threads)
 
     def _cutter(self, store, cache_bytes):
         async def find(slices):
@@ -69,13 +80,13 @@ class Stores:
             self.reads += 1
             return self.copies[store, held.row]
 
-        return Cutter(2, cache_bytes, find, fetch)
+        return Cutter(2, cache_bytes, 1e9, find, fetch)
 
     async def _locate(self, asked):
         self.calls += 1
         if self.fate:
             raise self.fate
-        return Located("1", asked.known, self.held[asked.known : self.final], [*"abc"], set(), self.state)
+        return Located("1", asked.known, self.held[asked.known : self.final], [*"abc"], set(), self.state, 75)
 
     async def _ask(self, store, piece):
         if store not in self.cutters:

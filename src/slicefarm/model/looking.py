@@ -185,6 +185,8 @@ class Located(msgspec.Struct, frozen=True, array_like=True):
     """Those of the tier."""
     down: set[str]
     state: str
+    side: int
+    """Of a slice."""
 
 
 class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -118,8 +118,8 @@ async def locate(term: Term, asked: Locate) -> Located:
     term.viewed_at["/".join(asked.scan.split("/")[:2])] = time.monotonic()
     known = asked.known if asked.term == term.fence.term else 0
     slices = [_held(scan, each.row) for each in scan.publications[known:]]
-    down = {name for name in fleet.stores if not fleet.is_up(name)}
-    answer = Located(term.fence.term, known, slices, [*fleet.members.in_zone("tier")], down, scan.state)
+    down, side = {name for name in fleet.stores if not fleet.is_up(name)}, scan.settings.slice_columns
+    answer = Located(term.fence.term, known, slices, [*fleet.members.in_zone("tier")], down, scan.state, side)
     if known < scan.settings.slices or not term.vouches_for(asked.scan_id, ()):
         await term.settle()
     return answer

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from collections import OrderedDict
@@ -19,6 +20,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, Box, Held, Locate, Located, Look, dtype_of, in_turn
 from slicefarm.model.ngff import BLOSC
 from slicefarm.net.tasks import all_of
+from slicefarm.net.threads import Threads
 from slicefarm.store.viewing.pieces import Piece, planes_of, room_for
 
 _MOST_VOLUMES = 256
@@ -27,6 +29,8 @@ _ASK_GAP_S = 0.05
 _LEADER_S = 4.0
 _SMALL_VOXELS = 2 * CHUNK_SIDE**3
 _LARGE_AT_ONCE = 8
+_FINISHED_PER_S = 3e8
+"""About so many voxels are packed, or made grey."""
 
 
 @dataclass
@@ -35,7 +39,7 @@ class _Volume:
     scan_id: str
     slices: dict[int, Held] = field(default_factory=dict)
     """The published ones, by row."""
-    told: Located = Located("", 0, [], [], set(), "")  # noqa: RUF009
+    told: Located = Located("", 0, [], [], set(), "", 0)  # noqa: RUF009
     asked_at: float = -math.inf
     """When the leader was asked for what it last `told`."""
     asking: asyncio.Task[Problem | None] | None = None
@@ -67,9 +71,12 @@ class _Volume:
 
 class Gatherer:
     def __init__(
-        self, locate: Callable[[Locate], Awaitable[Located]], ask: Callable[[str, Piece], Coroutine[Any, Any, Bytes]]
+        self,
+        locate: Callable[[Locate], Awaitable[Located]],
+        ask: Callable[[str, Piece], Coroutine[Any, Any, Bytes]],
+        threads: Threads,
     ) -> None:
-        self._locate, self._ask = locate, ask
+        self._locate, self._ask, self._threads = locate, ask, threads
         self._volumes: OrderedDict[tuple[str, str], _Volume] = OrderedDict()
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
 
@@ -84,11 +91,9 @@ class Gatherer:
             volume.shares(look.box.rows)
         if volume.told.state == "complete" and not volume.ahead:
             volume.ahead = asyncio.create_task(self._decode_ahead(volume))
-        if band.voxels <= _SMALL_VOXELS:
-            answer = _finished(look, await self._sums(volume, band))
-        else:
-            async with self._large:
-                answer = await asyncio.to_thread(_finished, look, await self._sums(volume, band))
+        async with self._large if band.voxels > _SMALL_VOXELS else contextlib.nullcontext():
+            finish = functools.partial(_finished, look, await self._sums(volume, band))
+            answer = await self._threads.run_briefly(finish, band.voxels / _FINISHED_PER_S)
         await self._hear_since(volume, time.monotonic() - LEASE_S)
         return answer
 
@@ -106,7 +111,9 @@ class Gatherer:
 
         async def add(store: str, slices: list[Held], failed: dict[str, str]) -> None:
             try:
-                piece = np.frombuffer(await self._ask(store, Piece(box, slices)), out.dtype).reshape(-1, *box.shape[1:])
+                piece = np.frombuffer(await self._ask(store, Piece(box, slices, volume.told.side)), out.dtype).reshape(
+                    -1, *box.shape[1:]
+                )
             except Problem as problem:
                 if problem.status != 503:
                     raise
@@ -140,7 +147,7 @@ class Gatherer:
         """Whoever has looked at some of a volume will probably look at more."""
         with contextlib.suppress(Problem):
             shares = volume.shares(sorted(volume.slices))
-            await all_of(self._ask(store, Piece(None, slices)) for store, slices in shares.items())
+            await all_of(self._ask(store, Piece(None, slices, volume.told.side)) for store, slices in shares.items())
 
     async def _hear_since(self, volume: _Volume, since: float) -> None:
         while volume.asked_at < since:

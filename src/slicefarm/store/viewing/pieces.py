@@ -5,7 +5,6 @@ import contextlib
 import functools
 import math
 import os
-import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -23,24 +22,30 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.looking import Box, Held
 from slicefarm.model.records import digest_of
 from slicefarm.net.tasks import all_of
-from slicefarm.store.viewing.planes import Cache, Plane, Sketch
+from slicefarm.net.threads import Threads
+from slicefarm.store.viewing.planes import SKETCH_BIN, Cache, Plane, Sketch
 
 Place = tuple[str, int, int]
 """A file, and a blob's offset and size in it. The size is 0 if the store knows of no such place."""
 
 _SKETCHES_SHARE = 1 / 12
-_QUICK_PIXELS = 1 << 21
-"""So many are cut on the event loop, sooner than a thread would come back with them."""
+_PIXELS_PER_S = 1e9
+"""About how fast they are cut."""
+_DECODING_BYTES_A_PIXEL = 14
+"""For the blob, its spectrum, the image and the plane."""
+_DEEP_ROWS = 256
+"""A box with more is no chunk of a fine level, whose neighbours would be asked for next."""
 _IN_USE_S = 60.0
 """Decoding ahead replaces nothing that was used so lately."""
 _QUIET_S = 1.0
-"""It decodes no slice a second time until no viewer has waited for a decoding for so long."""
+"""It rests until no first look has been under way for so long."""
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True):
     box: Box | None
     """Without one, the slices are only decoded ahead, and the answer is empty."""
     slices: list[Held]
+    side: int
 
 
 def room_for(box: Box, planes: int) -> NDArray[Any]:
@@ -57,110 +62,130 @@ def planes_of(box: Box, slices: list[Held]) -> dict[int, list[Held]]:
     return planes
 
 
+class _Lane:
+    """For decoding slices of about one size, so that a small one never waits behind large ones."""
+
+    def __init__(self, threads: int, memory_bytes: float, side: int) -> None:
+        self.width = max(1, min(threads + 2, int(memory_bytes / (_DECODING_BYTES_A_PIXEL * side**2))))
+        self.under_way, self.decoders = asyncio.Semaphore(self.width), ThreadPoolExecutor(threads)
+
+
 class Cutter:
     def __init__(
         self,
         threads: int,
         cache_bytes: float,
+        decoding_bytes: float,
         find: Callable[[list[Held]], Awaitable[list[Place]]],
         fetch: Callable[[Held], Awaitable[Bytes]],
     ) -> None:
         """Blobs are read straight from their places. `fetch` is slower, but knows the archive, and reports damage."""
-        self._threads, self._find, self._fetch = threads, find, fetch
-        self._decoders, self._cutters = ThreadPoolExecutor(threads), ThreadPoolExecutor(threads)
+        self._find, self._fetch, self.threads = find, fetch, Threads(threads)
+        self._lane = functools.cache(functools.partial(_Lane, threads, decoding_bytes))
         self._planes = Cache[Plane]((1 - _SKETCHES_SHARE) * cache_bytes)
         self._sketches = Cache[Sketch](_SKETCHES_SHARE * cache_bytes)
         self._decoding: dict[str, asyncio.Task[tuple[Plane, Sketch] | Problem]] = {}
-        self._under_way, self._scratch = asyncio.Semaphore(2 * threads), threading.local()
         self._ahead: dict[str, asyncio.Task[None]] = {}
-        self._threads_ahead, self._needed_s = max(1, threads // 4), -math.inf
+        self._threads_ahead, self._first_look_s = max(1, threads // 4), -math.inf
         self._few_ahead = asyncio.Semaphore(self._threads_ahead)
 
     async def cut(self, piece: Piece) -> NDArray[Any]:
         if not (box := piece.box):
             if (first := piece.slices[0].blob) not in self._ahead:
-                self._ahead[first] = asyncio.create_task(self._decode_ahead(piece.slices))
+                self._ahead[first] = asyncio.create_task(self._decode_ahead(piece))
                 self._ahead[first].add_done_callback(lambda _: self._ahead.pop(first))
             return np.empty(0)
         cache, now_s = self._sketches if Sketch.serves(box) else self._planes, time.monotonic()
-        planes = list(planes_of(box, piece.slices).values())
-        out, found = room_for(box, len(planes)), {each.row: cache.get(each.blob, now_s) for each in piece.slices}
-
-        def cut_what_is_kept() -> tuple[list[tuple[Held, int]], list[str]]:
-            lacking, lost = list[tuple[Held, int]](), list[str]()
-            for at, slices in enumerate(planes):
-                plane = out[at]
-                gone = [each.blob for each in slices if (kept := found[each.row]) and not kept.take(box, plane)]
-                if gone:
-                    plane.fill(0)
-                lost += gone
-                lacking += [(each, at) for each in slices if gone or not found[each.row]]
-            found.clear()
-            return lacking, lost
-
-        is_quick = out.size * box.bins[0] * (1 if Sketch.serves(box) else box.bins[1] ** 2) < _QUICK_PIXELS
-        lacking, lost = cut_what_is_kept() if is_quick else await _run(self._cutters, cut_what_is_kept)
-        for blob in lost:
-            cache.drop(blob)
-        if lacking:
-            await self._cut_anew(box, lacking, out)
+        planes = planes_of(box, piece.slices).values()
+        wanted = [(each, at, cache.get(each.blob, now_s)) for at, slices in enumerate(planes) for each in slices]
+        out, found = room_for(box, len(planes)), [entry for entry in wanted if entry[2]]
+        are_sound, spoilt = await self._take([(kept, at) for _, at, kept in found], box, out), set[int]()
+        for (each, at, _), is_sound in () if all(are_sound) else zip(found, are_sound, strict=True):
+            if not is_sound:
+                cache.drop(each.blob)
+                spoilt.add(at)
+                out[at] = 0
+        if lacking := [(each, at) for each, at, kept in wanted if not kept or at in spoilt]:
+            del wanted, found  # The cache may drop those meanwhile.
+            await self._cut_anew(box, lacking, out, self._lane_of(piece))
         return out
 
-    async def _cut_anew(self, box: Box, lacking: list[tuple[Held, int]], out: NDArray[Any]) -> None:
-        """Each piece has only a few slices in the decoders' queue, so a small one does not wait behind a large one."""
+    def _lane_of(self, piece: Piece) -> _Lane:
+        return self._lane(1 << (piece.side - 1).bit_length())
+
+    def _take(self, kept: list[tuple[Any, int]], box: Box, out: NDArray[Any]) -> Awaitable[list[bool]]:
+        take, wide = (Sketch.take, box.bins[1] // SKETCH_BIN) if Sketch.serves(box) else (Plane.take, box.bins[1])
+        pixels = len(kept) * box.shape[1] * box.shape[2] * wide**2
+        return self.threads.run_briefly(functools.partial(take, kept, box, out), pixels / _PIXELS_PER_S)
+
+    async def _cut_anew(self, box: Box, lacking: list[tuple[Held, int]], out: NDArray[Any], lane: _Lane) -> None:
+        """Each piece has only a few slices in the lane's queue, so a small one does not wait behind a large one.
+
+        A *first look* through many slices keeps only their sketches, and leaves their planes to decoding ahead.
+        """
         jobs = zip(lacking, await self._find([each for each, _ in lacking]), strict=True)
-        is_coarse, failures = Sketch.serves(box), dict[int, str]()
+        is_coarse, is_deep, failures = Sketch.serves(box), len(box.rows) > _DEEP_ROWS, dict[int, str]()
+
+        async def cut(each: Held, place: Place) -> NDArray[Any] | None:
+            kept = (self._sketches if is_coarse else self._planes).get(each.blob, now_s := time.monotonic())
+            if kept and all(await self._take([(kept, 0)], box, window := room_for(box, 1))):
+                return window
+            if is_first := is_coarse or (is_deep and not self._sketches.get(each.blob, now_s)):
+                self._first_look_s = now_s
+            if isinstance(decoded := await self._decoded(each, place, lane, lasts=not is_first), Problem):
+                failures[each.row] = decoded.detail
+                return None
+            if not all(await self._take([(decoded[is_coarse], 0)], box, window := room_for(box, 1))):
+                raise unavailable("This store has no memory to spare for viewers.")
+            return window
 
         async def work() -> None:
             for (each, at), place in jobs:
-                kept = (self._sketches if is_coarse else self._planes).get(each.blob, time.monotonic())
-                if not (kept and kept.take(box, window := room_for(box, 1)[0])):
-                    self._needed_s = time.monotonic()
-                    if isinstance(decoded := await self._decoded(each, place, lasts=not is_coarse), Problem):
-                        failures[each.row] = decoded.detail
-                        continue
-                    plane, sketch = decoded
-                    if not (sketch if is_coarse else plane).take(box, window := room_for(box, 1)[0]):
-                        raise unavailable("This store has no memory to spare for viewers.")
-                out[at] = window if box.bins == (1, 1) else out[at] + window
+                if (window := await cut(each, place)) is not None:
+                    out[at] = window[0] if box.bins == (1, 1) else out[at] + window[0]
 
-        await all_of(work() for _ in range(min(len(lacking), 2 * self._threads)))
+        await all_of(work() for _ in range(min(len(lacking), lane.width)))
         if failures:
             raise Problem(503, "unavailable", failures[min(failures)], {"rows": list(failures)})
 
-    async def _decode_ahead(self, slices: list[Held]) -> None:
+    async def _decode_ahead(self, piece: Piece) -> None:
         async def work(jobs: Iterator[tuple[Held, Place]]) -> None:
             for each, place in jobs:
                 async with self._few_ahead:
                     while not self._planes.get(each.blob, now_s := time.monotonic()):
-                        if not self._planes.has_room(now_s - _IN_USE_S):
+                        if not self._planes.has_room(4 * piece.side**2, now_s - _IN_USE_S):
                             return
-                        if self._sketches.get(each.blob, now_s) and now_s < self._needed_s + _QUIET_S:
+                        if now_s < self._first_look_s + _QUIET_S:
                             await asyncio.sleep(_QUIET_S)
                             continue
                         is_own = each.blob not in self._decoding
-                        await self._decoded(each, place, lasts=True)
+                        await self._decoded(each, place, self._lane_of(piece), lasts=True)
                         if is_own:
                             break
 
         with contextlib.suppress(Problem):
-            jobs = zip(slices, await self._find(slices), strict=True)
+            jobs = zip(piece.slices, await self._find(piece.slices), strict=True)
             await all_of(work(jobs) for _ in range(self._threads_ahead))
 
-    async def _decoded(self, held: Held, place: Place, lasts: bool) -> tuple[Plane, Sketch] | Problem:
+    async def _decoded(self, held: Held, place: Place, lane: _Lane, lasts: bool) -> tuple[Plane, Sketch] | Problem:
         """All who ask share one decoding, which outlasts those who leave. The plane is kept only if it `lasts`."""
         if held.blob not in self._decoding:
-            self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lasts))
+            self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lane, lasts))
         return await asyncio.shield(self._decoding[held.blob])
 
-    async def _decode_and_keep(self, held: Held, place: Place, lasts: bool) -> tuple[Plane, Sketch] | Problem:
+    async def _decode_and_keep(
+        self, held: Held, place: Place, lane: _Lane, lasts: bool
+    ) -> tuple[Plane, Sketch] | Problem:
+        def decode(read: Callable[[], Bytes]) -> Awaitable[tuple[Plane, Sketch]]:
+            return asyncio.wrap_future(lane.decoders.submit(lambda: _decode(held.blob, read(), lasts)))
+
         try:
-            async with self._under_way:
+            async with lane.under_way:
                 try:
-                    plane, sketch = await _run(self._decoders, lambda: self._decode(held.blob, _read(*place), lasts))
+                    plane, sketch = await decode(lambda: _read(*place))
                 except (OSError, DamagedError):
                     blob = await self._fetch(held)
-                    plane, sketch = await _run(self._decoders, functools.partial(self._decode, held.blob, blob, lasts))
+                    plane, sketch = await decode(lambda: blob)
         except (Problem, DamagedError, OSError, MemoryError) as error:
             return unavailable(f"Slice {held.row} cannot be read. {error}")
         finally:
@@ -171,20 +196,14 @@ class Cutter:
             asyncio.get_running_loop().call_later(0.02, plane.loosen)  # Those who waited for it have it first.
         return plane, sketch
 
-    def _decode(self, name: str, blob: Bytes, lasts: bool) -> tuple[Plane, Sketch]:
-        shape, step = describe_slice(name, blob)
-        if (image := getattr(self._scratch, "image", None)) is None or image.shape != shape:
-            image = self._scratch.image = np.empty(shape, np.float32)
-        unpack_slice(name, blob, image)
-        if not name.endswith(digest_of(npy_header(shape), image.data)):
-            raise DamagedError(f"{name} does not have the digest in its name")
-        return (plane := Plane(image, step, lasts)), Sketch(plane, shape[0])
+
+def _decode(name: str, blob: Bytes, lasts: bool) -> tuple[Plane, Sketch]:
+    image = unpack_slice(name, blob)
+    if not name.endswith(digest_of(npy_header(image.shape), image.data)):
+        raise DamagedError(f"{name} does not have the digest in its name")
+    return Plane(image, describe_slice(name, blob)[1] if lasts else 0, lasts), Sketch(image)
 
 
 def _read(path: str, offset: int, size: int) -> bytes:
     with Path(path).open("rb", buffering=0) as pack:
         return os.pread(pack.fileno(), size, offset)
-
-
-def _run(pool: ThreadPoolExecutor, work: Callable[[], Any]) -> Awaitable[Any]:
-    return asyncio.wrap_future(pool.submit(work))

@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 from collections import OrderedDict
+from collections.abc import Sequence
 from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
@@ -20,15 +21,15 @@ _ENTRY_BYTES, _MOST_ENTRIES = 1024, 40_000
 
 
 class Plane:
-    """A slice's exact pixels, in the form that native/planes.h describes."""
+    """A slice's exact pixels, in one of the forms that native/planes.h describes."""
 
     def __init__(self, image: Image, step: float, lasts: bool = True) -> None:
-        """One that does not last takes memory that was used before. New pages can cost as much as decoding."""
-        self._values = _memory(2 * image.size, lasts)
-        if (base := _native.pack(image, step, self._values)) is None:
-            self._values, step = _memory(4 * image.size, lasts), 0
+        """One that does not last is just the image. New pages can cost as much as decoding."""
+        self._values: mmap.mmap | memoryview = _memory(2 * image.size) if lasts else image.data.cast("B")
+        if (base := _native.pack(image, step, self._values) if lasts else 0) is None:
+            self._values, step, base = _memory(4 * image.size), 0, -1
             np.invert(image.view(np.uint32).reshape(-1), out=np.frombuffer(self._values, np.uint32))
-        self._form, self.nbytes = (len(image), step, base or 0), len(self._values)
+        self._form, self.nbytes = (self._values, len(image), step * lasts, base), len(self._values)
 
     def loosen(self) -> None:
         """From now on its pages may be lost."""
@@ -36,29 +37,36 @@ class Plane:
             with contextlib.suppress(OSError):  # It is only advice.
                 self._values.madvise(mmap.MADV_FREE)
 
-    def take(self, box: Box, out: NDArray[Any]) -> bool:
-        """Copies the box's window to float32, or adds its bins' sums to float64. If it was lost, `out` is spoilt."""
+    @staticmethod
+    def take(planes: Sequence[tuple["Plane", int]], box: Box, out: NDArray[Any]) -> list[bool]:
+        """Copies the box's window of each to its place in float32, or adds its bins' sums there in float64.
+
+        One that was lost gives False, and has spoilt its place.
+        """
         window = *box.start[1:], *box.shape[1:], box.bins[1] * (out.itemsize == 8)
-        return _native.take(self._values, self._form, window, out)
+        return _native.take([(plane._form, at) for plane, at in planes], window, out)
 
 
 class Sketch:
     """The sums of a slice's blocks of 8 x 8. They serve the coarse levels, which every viewer opens first."""
 
-    def __init__(self, plane: Plane, side: int) -> None:
-        self._sums = np.zeros((side // SKETCH_BIN,) * 2)
-        plane.take(Box((0, 0, 0), (1, *self._sums.shape), (1, SKETCH_BIN)), self._sums)
+    def __init__(self, image: Image) -> None:
+        self._sums = np.zeros((len(image) // SKETCH_BIN,) * 2)
+        whole = Box((0, 0, 0), (1, *self._sums.shape), (1, SKETCH_BIN))
+        Plane.take([(Plane(image, 0, lasts=False), 0)], whole, self._sums)
         self.nbytes = self._sums.nbytes
 
     @staticmethod
     def serves(box: Box) -> bool:
         return not any(number % SKETCH_BIN for number in (box.bins[1], *box.start[1:]))
 
-    def take(self, box: Box, out: NDArray[Any]) -> bool:
-        (y, x, n), (height, width) = (each // SKETCH_BIN for each in (*box.start[1:], box.bins[1])), out.shape
-        window = self._sums[y : y + n * height, x : x + n * width]
-        out += window if n == 1 else window.reshape(height, n, -1).sum(1).reshape(height, width, n).sum(2)
-        return True
+    @staticmethod
+    def take(sketches: Sequence[tuple["Sketch", int]], box: Box, out: NDArray[Any]) -> list[bool]:
+        (y, x, n), (_, height, width) = (each // SKETCH_BIN for each in (*box.start[1:], box.bins[1])), out.shape
+        for sketch, at in sketches:
+            window = sketch._sums[y : y + n * height, x : x + n * width]
+            out[at] += window if n == 1 else window.reshape(height, n, -1).sum(1).reshape(height, width, n).sum(2)
+        return [True] * len(sketches)
 
 
 class _Sized(Protocol):
@@ -83,28 +91,29 @@ class Cache(Generic[T]):
 
     def keep(self, blob: str, value: T, now_s: float) -> None:
         self.drop(blob)
+        if self._cost(value.nbytes) > self.limit_bytes:  # It would only push out all the others.
+            return
         self._entries[blob] = value, now_s
-        self.size_bytes += self._cost(value)
+        self.size_bytes += self._cost(value.nbytes)
         while self.size_bytes > self.limit_bytes:
             self.drop(next(iter(self._entries)))
 
     def drop(self, blob: str) -> None:
         if entry := self._entries.pop(blob, None):
-            self.size_bytes -= self._cost(entry[0])
+            self.size_bytes -= self._cost(entry[0].nbytes)
 
-    def has_room(self, unused_since_s: float) -> bool:
-        """For one more like the latest, in place of nothing that was used since then."""
-        if not self._entries:
-            return self.limit_bytes > 0
-        (_, used_s), (latest, _) = next(iter(self._entries.values())), next(reversed(self._entries.values()))
-        return self.size_bytes + self._cost(latest) <= self.limit_bytes or used_s < unused_since_s
+    def has_room(self, size_bytes: int, unused_since_s: float) -> bool:
+        """For one more, in place of nothing that was used since then."""
+        if (cost := self._cost(size_bytes)) > self.limit_bytes:
+            return False
+        return self.size_bytes + cost <= self.limit_bytes or next(iter(self._entries.values()))[1] < unused_since_s
 
-    def _cost(self, value: T) -> int:
-        return max(value.nbytes + _ENTRY_BYTES, int(self.limit_bytes / _MOST_ENTRIES))
+    def _cost(self, size_bytes: int) -> int:
+        return max(size_bytes + _ENTRY_BYTES, int(self.limit_bytes / _MOST_ENTRIES))
 
 
-def _memory(size_bytes: int, lasts: bool) -> mmap.mmap | memoryview:
-    if size_bytes < _MAPPED_BYTES or not lasts:
+def _memory(size_bytes: int) -> mmap.mmap | memoryview:
+    if size_bytes < _MAPPED_BYTES:
         return np.empty(size_bytes, np.uint8).data
     memory = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):

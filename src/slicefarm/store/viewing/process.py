@@ -132,8 +132,9 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
 
     neighbours = sum(each.host == node.host for each in config.membership.values())
     default_bytes = _MEMORY_SHARE * min(total_bytes(), allowed_bytes()) / max(1, neighbours)
-    cutter = Cutter(cores, default_bytes if node.view_cache_mb is None else 1e6 * node.view_cache_mb, find, fetch)
-    gatherer, has_ended = Gatherer(locate, ask), asyncio.Event()
+    cache_bytes = default_bytes if node.view_cache_mb is None else 1e6 * node.view_cache_mb
+    cutter = Cutter(cores, cache_bytes, default_bytes / 2, find, fetch)
+    gatherer, has_ended = Gatherer(locate, ask, cutter.threads), asyncio.Event()
     routes = [web.post("/bands", give_band), web.post("/pieces", give_piece)]
     front = Front(routes, checks(noting_use))
     keep_collecting_garbage()

@@ -10,13 +10,16 @@
 #define INLINE static inline __attribute__((always_inline))
 
 /* Fewer pixels are read sooner than the GIL comes back. */
-enum { MAX_SIDE = 1 << 15, MANY_PIXELS = 1 << 16 };
+enum { MAX_SIDE = 1 << 15, MANY_PIXELS = 1 << 17 };
+enum { MOST_STEPS = 1 << 22, RUN = 512, SAMPLED_SHARE = 61, SKETCH_BIN = 8, LINES_AHEAD = 12, CACHE_LINE = 64 };
 
 typedef struct {
-    const void *values;
+    Py_buffer values;
     Py_ssize_t side;
     float step;
     int base;
+    Py_ssize_t at; /* Its place in what is cut. */
+    bool sound;
 } Plane;
 
 typedef struct {
@@ -59,25 +62,38 @@ static bool is_within(Py_ssize_t first, Py_ssize_t count, Py_ssize_t bin, Py_ssi
     return 0 <= first && first <= side && 0 <= count && 0 <= bin && count <= (side - first) / (bin ? bin : 1);
 }
 
+static bool describe(PyObject *item, const Window *w, Py_ssize_t places, Plane *p) {
+    if (!PyArg_Parse(item, "((y*nfi)n)", &p->values, &p->side, &p->step, &p->base, &p->at)) return false;
+    if (p->side <= MAX_SIDE && is_within(w->y, w->height, w->bin, p->side) && is_within(w->x, w->width, w->bin, p->side) &&
+        p->values.len >= p->side * p->side * (p->step ? 2 : 4) && 0 <= p->at && p->at < places)
+        return true;
+    PyErr_SetString(PyExc_ValueError, "The window does not fit");
+    return false;
+}
+
 static PyObject *take(PyObject *module, PyObject *arguments) {
-    Py_buffer values, out;
-    Plane p;
+    PyObject *items, *result = NULL;
+    Py_buffer out;
     Window w;
-    if (!PyArg_ParseTuple(arguments, "y*(nfi)(nnnnn)w*", &values, &p.side, &p.step, &p.base, &w.y, &w.x, &w.height, &w.width,
-                          &w.bin, &out))
+    if (!PyArg_ParseTuple(arguments, "O!(nnnnn)w*", &PyList_Type, &items, &w.y, &w.x, &w.height, &w.width, &w.bin, &out))
         return NULL;
-    p.values = values.buf;
-    PyObject *result = NULL;
-    if (p.side <= MAX_SIDE && is_within(w.y, w.height, w.bin, p.side) && is_within(w.x, w.width, w.bin, p.side) &&
-        values.len >= p.side * p.side * (p.step ? 2 : 4) && out.len == w.height * w.width * (w.bin ? 8 : 4)) {
-        PyThreadState *state = w.height * w.width * (w.bin ? w.bin * w.bin : 1) >= MANY_PIXELS ? PyEval_SaveThread() : NULL;
-        const bool sound = WIDEST(take)(&p, &w, out.buf);
+    const bool is_sane = is_within(0, w.height, w.bin, MAX_SIDE) && is_within(0, w.width, w.bin, MAX_SIDE);
+    const Py_ssize_t count = PyList_Size(items), area = is_sane ? w.height * w.width : 0, size = area * (w.bin ? 8 : 4);
+    Plane *planes = calloc(count + 1, sizeof *planes);
+    bool fits = planes || PyErr_NoMemory();
+    for (Py_ssize_t k = 0; fits && k < count; k++)
+        fits = describe(PyList_GetItem(items, k), &w, size ? out.len / size : 1, planes + k);
+    if (fits) {
+        PyThreadState *state = count * area * (w.bin ? w.bin * w.bin : 1) >= MANY_PIXELS ? PyEval_SaveThread() : NULL;
+        for (Plane *p = planes; p < planes + count; p++) p->sound = WIDEST(take)(p, &w, (char *)out.buf + p->at * size);
         if (state) PyEval_RestoreThread(state);
-        result = PyBool_FromLong(sound);
-    } else {
-        PyErr_SetString(PyExc_ValueError, "The window does not fit");
+        result = PyList_New(count);
     }
-    PyBuffer_Release(&values), PyBuffer_Release(&out);
+    for (Py_ssize_t k = 0; planes && k < count; k++) {
+        if (result) PyList_SetItem(result, k, PyBool_FromLong(planes[k].sound));
+        PyBuffer_Release(&planes[k].values);
+    }
+    PyBuffer_Release(&out), free(planes);
     return result;
 }
 

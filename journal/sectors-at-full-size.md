@@ -10,7 +10,24 @@ one worker's centre has to reach 63 others, and the slowest of 64 unequal machin
 
 The layout is that of [the manual](../docs/performance.md#method), since the targets are stated for it. A few runs are enough to see which step is long. The comparison in turn with 0.8.0 waits until the tuning is done.
 
-## State
+## The answer: they do not hold
 
-It has not been run. `python -m experiments.rehearse benchmarks.machines` gave right slices for a small ordinary scan on loopback, so the scripts work.
-The runs on one machine already miss the CPU target by a factor of two, so that tuning comes first whatever the answer is.
+These are single runs of ebd5ab56, on machines with AVX-512. Every slice was right.
+
+| Seconds | Tail | First look | Acknowledgements: median; p99; most | From due to saved, the last frame | GB returned after it was due |
+|---|---|---|---|---|---|
+| Plain | 5.0 | 2.5 | 0.9; 3.0; 4.3 | 1.4 | 3.6 of 13.1 |
+| Ordinary | 4.2 | 3.2 | 0.6; 2.0; 3.2 | 1.5 | 2.8 of 12.6 |
+
+The re-run took 22.1 s. The plain scan took 852 core-seconds: workers 466, stores 326, the ledger 41 and coordinators 20. No machine's cores were full.
+
+None of my three suspects was the main cause. **It is the slowest frame.** Workers add in order, so each frame that straggled stopped all 64 of them, for up to 1.5 s.
+In the plain scan's last 2.5 s the link carried 0.3 GB/s back, and a quarter of all sectors crossed after the end. One machine never showed this, since its links are equal and have no limit.
+
+- The same stops made sound workers look late. The plain scan got 64 backups, and 11.8% of its updates were repeated.
+- The centre was found 0.7 s after the last frame was saved, and the slices took 2.0 s more.
+- etcd used 1.2 cores for 100 frames a second.
+
+## The next question
+
+Stragglers can be imitated on one machine with capped links, but only by guessing how these machines' links behave. **Do the changes that work on such an imitation shorten the real tail?** That takes the same two runs again.

@@ -6,8 +6,10 @@ A line of voxels from each answer, or from some fifty of many, is checked agains
 
 import argparse
 import asyncio
+import contextlib
 import dataclasses
 import io
+import itertools
 import multiprocessing
 import os
 import ssl
@@ -15,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -42,29 +44,32 @@ class Viewing:
     columns: int = flag(2048, "of the volume")
     angles: int = flag(1000, "of its scan")
     live_rows: int = flag(256, "of the live scan, which has 3,000 angles at 200 a second")
-    viewers: int = flag(16, "beside the live scan")
+    viewers: int = flag(16, "beside the live scan. Every eighth looks at the scan before it")
     pause_s: float = flag(1.0, "for which each of those looks at what it got")
     mbit_s: float = flag(1000.0, "for each viewer")
     stores: int = flag(4, "in the cluster")
     store_cores: int | None = flag(None, "default: an even share", int)
     repeats: int = flag(3, "of each cold case, and of the live scan")
-    on_demand: bool = flag(False, "also time one viewer with a cache for just one layer of chunks")
+    on_demand: bool = flag(False, "give the stores a cache for just one layer of chunks")
     data_in: Path | None = flag(None, "where the cluster keeps its data meanwhile", Path)
+    keep: Path | None = flag(None, "a folder that keeps the volume for the next run instead", Path)
 
 
 @dataclass(frozen=True)
 class Seen:
     case: str
     took_s: float
+    scan: str
     start: tuple[int, ...]
     bin: int
     line: Any
 
 
 class Viewer:
-    def __init__(self, cluster: Path, url: str, load: Viewing, seed: int) -> None:
+    def __init__(self, cluster: Path, scan: str, url: str, load: Viewing, seed: int) -> None:
+        self._scan, rows = scan, load.rows if scan == _SCAN else load.live_rows
         self._access, self._load, self._free_at = load_access(cluster), load, 0.0
-        self._random, self._shape = np.random.default_rng(seed), (load.rows, load.columns, load.columns)
+        self._random, self._shape = np.random.default_rng(seed), (rows, load.columns, load.columns)
         self._http, delay_s = requests.Session(), self._delay_s
         self._http.trust_env, self._http.verify = False, str(cluster.with_name("viewers.pem"))
 
@@ -85,7 +90,7 @@ class Viewer:
 
     def _region(self, index: tuple[slice, ...]) -> Any:
         query = "&".join(f"{axis}={part.start}:{part.stop}" for axis, part in zip("zyx", index, strict=True))
-        url, file = f"{self._access.endpoints[0]}/v1/scans/{_SCAN}/region?{query}", io.BytesIO()
+        url, file = f"{self._access.endpoints[0]}/v1/scans/{self._scan}/region?{query}", io.BytesIO()
         with self._http.get(url, headers={"Authorization": f"Bearer {self._access.token}"}, stream=True) as reply:
             reply.raise_for_status()
             for piece in reply.iter_content(1 << 19):
@@ -101,7 +106,8 @@ class Viewer:
         voxels = self._region(index) if way == "region" else self._levels[level][index]
         first = start[0] + sizes[0] // 2, start[1] + sizes[1] // 2, start[2]
         line = voxels[sizes[0] // 2, sizes[1] // 2].copy()
-        return Seen(f"{case} by {way}", time.monotonic() - began_s, tuple(a << level for a in first), 1 << level, line)
+        took_s = time.monotonic() - began_s
+        return Seen(f"{case} by {way}", took_s, self._scan, tuple(a << level for a in first), 1 << level, line)
 
     def cuts(self, level: int) -> Seen:
         level, whole = level % len(self._levels), max(self._shape)
@@ -120,8 +126,8 @@ def _named(prefix: str, *seen: Seen) -> list[Seen]:
     return [dataclasses.replace(each, case=f"{prefix}: {each.case}") for each in seen]
 
 
-def _keep_looking(cluster: Path, url: str, load: Viewing, seed: int, stop: Path) -> list[Seen]:
-    viewer, seen = Viewer(cluster, url, load, seed), list[Seen]()
+def _keep_looking(cluster: Path, scan: str, url: str, load: Viewing, seed: int, stop: Path) -> list[Seen]:
+    viewer, seen = Viewer(cluster, scan, url, load, seed), list[Seen]()
     while not stop.exists():
         seen.append(viewer.any_part(seed + len(seen)))
         time.sleep(load.pause_s)
@@ -150,45 +156,81 @@ def _begin(client: Client, cluster: Path, scan: str, **settings: object) -> subp
 
 
 def _processes() -> dict[psutil.Process, str]:
-    roles = {}
+    roles, known = {}, {"store", "coordinator", "ledger", "worker", "simulate"}
     for process in psutil.Process().children(recursive=True):
-        if role := process.status() != "zombie" and {"store", "coordinator", "ledger"}.intersection(process.cmdline()):
-            roles[process] = "viewing" if process.nice() > os.nice(0) else role.pop()
-        elif process.name() == "etcd":
-            roles[process] = "ledger"
+        with contextlib.suppress(psutil.NoSuchProcess):
+            role = next(iter(known.intersection(process.cmdline())), "ledger" if process.name() == "etcd" else "others")
+            roles[process] = "viewing" if role == "store" and process.nice() > os.nice(0) else role
     return roles
 
 
-def _core_s() -> Counter[str]:
-    used: Any = Counter()
-    for process, role in _processes().items():
-        used[role] += sum(process.cpu_times()[:2])
-    return Counter(used)
+class _Usage:
+    """The CPU of the cluster's processes, from now on."""
+
+    def __init__(self) -> None:
+        self._began_s, self._before = time.monotonic(), self._core_s()
+
+    @staticmethod
+    def _core_s() -> dict[tuple[str, int], float]:
+        used = {}
+        for process, role in _processes().items():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                used[role, process.pid] = sum(process.cpu_times()[:2])
+        return used
+
+    def cores(self) -> dict[str, list[float]]:
+        took_s, cores = time.monotonic() - self._began_s, defaultdict(list)
+        for key, core_s in sorted(self._core_s().items()):
+            cores[key[0]].append((core_s - self._before.get(key, 0)) / took_s)
+        return cores
+
+    def __str__(self) -> str:
+        return ", ".join(f"{role} {sum(each):.1f} ({max(each):.1f})" for role, each in self.cores().items())
 
 
 def _lose_caches() -> None:
-    lost = [process for process, role in _processes().items() if role == "viewing"]
-    print("Viewing, user and system core-s:", [[*map(round, process.cpu_times()[:2])] for process in lost], flush=True)
-    for process in lost:
+    for process in (lost := [process for process, role in _processes().items() if role == "viewing"]):
         process.kill()
     psutil.wait_procs(lost)
     time.sleep(1)
 
 
-def _beside_scans(client: Client, cluster: Path, url: str, load: Viewing) -> None:
+def _first_look(when: str, viewer: Viewer, level: int | None) -> Seen:
+    usage = _Usage()
+    seen = viewer.cuts(level) if level else viewer.look("vertical cut", "region", [1 << 15, 1 << 15, 1])
+    print(f"Viewing's cores, {when}:", *(f"{each:.1f}" for each in usage.cores()["viewing"]), flush=True)
+    return _named(when, seen)[0]
+
+
+def _until_warm() -> None:
+    """For a minute at most."""
+    for waited_s in range(3, 60, 3):
+        usage = _Usage()
+        time.sleep(3)
+        if sum(usage.cores()["viewing"]) < 0.5:
+            print(f"The stores were idle after {waited_s - 3} s.", flush=True)
+            return
+
+
+def _beside_scans(client: Client, cluster: Path, load: Viewing) -> None:
     with ProcessPoolExecutor(load.viewers, multiprocessing.get_context("spawn"), os.nice, (19,)) as pool:
         list(pool.map(time.sleep, [1] * load.viewers))  # They stand for other machines, and so give way.
-        for run in range(2 * load.repeats):
-            scan, stop, viewers = f"bench/live-{run}", cluster.with_name(f"stop-{run}"), load.viewers * (run % 2)
+        scans = [f"bench/live-{os.getpid()}-{run}" for run in range(2 * load.repeats)]
+        for run, scan in enumerate(scans):
+            stop, viewed = cluster.with_name(f"stop-{os.getpid()}-{run}"), [*[_SCAN] * 7, scans[run - 1]]
             with _begin(client, cluster, scan, rows=load.live_rows, columns=load.columns, angles=3000, fps=200):
-                before, began_s = _core_s(), time.monotonic()
-                looking = [pool.submit(_keep_looking, cluster, url, load, 100 * run + n, stop) for n in range(viewers)]
+                usage = _Usage()
+                looking = [
+                    pool.submit(_keep_looking, cluster, name, client.link(name), load, 100 * run + n, stop)
+                    for n, name in zip(range(load.viewers * (run % 2)), itertools.cycle(viewed))
+                ]
                 tail_s = client.wait(scan).tail_s
                 stop.touch()
-                cores = {k: round(v / (time.monotonic() - began_s), 2) for k, v in sorted((_core_s() - before).items())}
-            print(f"Tail beside {viewers} viewers: {tail_s:.2f} s. Cores: {cores}", flush=True)
-            _check_and_show(client, [each for future in looking for each in future.result()])
-            client.delete(scan)
+                print(f"Tail beside {len(looking)} viewers: {tail_s:.2f} s. Cores (busiest): {usage}", flush=True)
+            if looking:
+                _check_and_show(client, [each for future in looking for each in future.result()])
+                for name in scans[run - 1 : run + 1]:
+                    client.delete(name)
 
 
 def _check_and_show(client: Client, seen: list[Seen]) -> None:
@@ -197,7 +239,7 @@ def _check_and_show(client: Client, seen: list[Seen]) -> None:
         times[each.case].append(each.took_s)
     for each in seen[:: 1 + len(seen) // 50]:
         (z, y, x), n = each.start, each.bin
-        voxels = client.volume(_SCAN, range(z, z + n))[:, y : y + n, x : x + n * len(each.line)]
+        voxels = client.volume(each.scan, range(z, z + n))[:, y : y + n, x : x + n * len(each.line)]
         assert np.array_equal(voxels.reshape(n, n, -1, n).mean((0, 1, 3), np.float64).astype("f4"), each.line), each
     for case, took in times.items():
         spread = "n = {}, median {:.2f}, p99 {:.2f}".format(len(took), *np.percentile(took, [50, 99]))
@@ -209,28 +251,27 @@ def measure(arguments: argparse.Namespace) -> str:
     plan = LocalPlan(
         workers=4, stores=load.stores, store_cores=load.store_cores, coordinators=2, tls=True, group_share=1
     )
-    with tempfile.TemporaryDirectory(prefix="slicefarm-", dir=load.data_in) as data:
-        with local_cluster(Path(data) / "cluster", plan) as cluster, Client.from_file(cluster) as client:
-            cluster.with_name("viewers.pem").write_text(load_access(cluster).authority or "")
+    plan = dataclasses.replace(plan, view_cache_mb=128e-6 * load.columns**2 if load.on_demand else None)
+    with (
+        tempfile.TemporaryDirectory(prefix="slicefarm-", dir=load.data_in) as data,
+        local_cluster(load.keep or Path(data) / "cluster", plan) as cluster,
+        Client.from_file(cluster) as client,
+    ):
+        is_new, seen = not (authority := cluster.with_name("viewers.pem")).exists(), []
+        authority.write_text(load_access(cluster).authority or "")
+        if is_new:
             with _begin(client, cluster, _SCAN, rows=load.rows, columns=load.columns, angles=load.angles, fps=50):
-                viewer = Viewer(cluster, url := client.link(_SCAN), load, 0)
+                viewer = Viewer(cluster, _SCAN, client.link(_SCAN), load, 1)
                 client.wait(_SCAN)
-                seen = _named("just final", viewer.cuts(-1))
-            for _ in range(load.repeats):
-                for level in (-1, -2, None):
-                    _lose_caches()
-                    first = (
-                        viewer.cuts(level) if level else viewer.look("vertical cut", "region", [1 << 15, 1 << 15, 1])
-                    )
-                    seen += _named("cold", first)
-            _check_and_show(client, seen + _named("warm", *map(viewer.any_part, range(8 * load.repeats))))
-            if load.viewers:
-                _beside_scans(client, cluster, url, load)
-        if load.on_demand:
-            plan = dataclasses.replace(plan, view_cache_mb=128e-6 * load.columns**2)
-            with local_cluster(Path(data) / "cluster", plan) as cluster, Client.from_file(cluster) as client:
-                viewer = Viewer(cluster, client.link(_SCAN), load, 0)
-                _check_and_show(client, _named("on demand", *map(viewer.any_part, range(8))))
+                seen.append(_first_look("just final", viewer, -1))
+        viewer = Viewer(cluster, _SCAN, client.link(_SCAN), load, 0)
+        for level in [-1, None] * load.repeats:
+            _lose_caches()
+            seen.append(_first_look("cold", viewer, level))
+        _until_warm()
+        _check_and_show(client, seen + _named("warm", *map(viewer.any_part, range(8 * load.repeats))))
+        if load.viewers:
+            _beside_scans(client, cluster, load)
     return "Every check passed."
 
 

@@ -4,7 +4,7 @@
 - bricks: the layer is cut into ready, packed Zarr chunks, which are kept in a bounded cache.
 - planes: as released. Each slice is kept by itself, in two bytes a pixel.
 
-`python -m benchmarks.viewers --on-demand` times the first on a whole cluster, with a cache for one layer.
+`python -m benchmarks.viewers --on-demand` times the first on a whole cluster, and sitecustomize.py the second.
 """
 
 import itertools

@@ -1,0 +1,1 @@
+"""What a store keeps for viewers: nothing, ready chunks, or planes."""

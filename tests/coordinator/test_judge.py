@@ -48,7 +48,7 @@ def test_the_rows_of_a_worker_that_falls_silent_at_the_end_are_spread_before_its
     stage.run(at_s)
     del stage.workers["w7"]
     stage.run(20)
-    assert stage.tails_s["g/a"] < 2.5 and stage.backups >= 8
+    assert stage.tails_s["g/a"] < 1.6 and stage.backups >= 8
 
 
 @pytest.mark.parametrize("link_mb_s", [None, 1000])
@@ -79,6 +79,16 @@ def test_slices_that_wait_behind_an_earlier_scans_on_a_thin_link_are_not_late():
     assert len(stage.tails_s) == 2 and stage.backups == 0
 
 
+@pytest.mark.parametrize("link_mb_s", [3, 10])
+def test_a_scan_that_waits_for_its_window_on_a_thin_link_is_not_given_to_idle_workers(link_mb_s):
+    stage = BusyStage(8, gups=5, link_mb_s=link_mb_s)
+    for number in range(3):
+        stage.stream(f"g/{number}", settings(96, 512, 200, deadline_s=120))
+        stage.run(2)
+    stage.run(120)
+    assert len(stage.tails_s) == 3 and stage.backups == 0
+
+
 def test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle():
     stage, needed = BusyStage(4, gups=0.015), 0
     for number in range(12):
@@ -107,9 +117,10 @@ def test_a_worker_that_began_to_return_late_costs_little(calm_s):
     stage.stream("g/a", kestrel())
     stage.returning["w7"] = 0
     stage.run(32.5)
+    assert stage.backups == 0
     stage.returning = {}
     stage.run(120)
-    assert stage.tails_s["g/a"] < calm_s + 1 and stage.backups <= 32
+    assert stage.tails_s["g/a"] < calm_s + 1
 
 
 def test_a_worker_with_a_thin_share_of_the_link_is_late_only_once_its_slices_should_have_crossed():
@@ -316,14 +327,14 @@ def test_a_whole_team_with_slow_paths_is_backed_up_by_workers_that_have_not_been
     assert stage.tails_s["g/a"] < 20
 
 
-def test_workers_whose_first_slices_are_held_up_have_no_row_repeated_twice():
+def test_workers_whose_first_slices_are_held_up_are_left_alone_while_their_scan_has_time():
     stage = BusyStage(4, gups=0.05)
     scan = stage.stream("g/a", settings(96, 256, 150, fps=15))
     stage.returning = {"w0": 1e-9, "w1": 1e-9, "w2": 1e-9}
     stage.run(22)
     stage.returning = {}
     stage.run(1)
-    assert scan.state == "complete" and stage.updates <= scan.settings.updates(96 + 72, 150)
+    assert scan.state == "complete" and not stage.backups
 
 
 def test_choked_workers_are_backed_up_after_a_minute_however_long_the_deadline():

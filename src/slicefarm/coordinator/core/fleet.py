@@ -26,6 +26,8 @@ from slicefarm.model.segments import outer_id
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
+LATENCY_S = 0.75
+"""However small it is, a task waits for orders, for a fetch and for a write to the ledger. A report may be as late."""
 STORE_DOWN_S = 1.0
 """A store that is silent for this long gets no readers, and writers try it last."""
 STORE_LOST_S = 3.0
@@ -99,12 +101,19 @@ class Worker:
     """It said that it was leaving, or another has started under its name since it last reported."""
     late_for_s: float = 0
     """It was found far too slow, and for so much longer gets rows only if no other can take them."""
+    due_s: float = 0
+    is_silent: bool = False
+    """When its next report should come, and whether that is overdue. It then gets rows only if no other can."""
     revoked: set[Task] = field(default_factory=set)
     """Tasks that it was told to drop, and may still report."""
 
     @property
     def late(self) -> bool:
         return self.late_for_s > 0
+
+    @property
+    def is_prompt(self) -> bool:
+        return not (self.late_for_s > 0 or self.is_silent)
 
 
 @dataclass
@@ -214,6 +223,7 @@ class Fleet:
             report, worker.leases, worker.has_news = replace(latest, leaving=True), {}, True
         self.meters.worker_reported(worker.report, report)
         worker.report, worker.heard_s = report, self.now_s
+        worker.due_s, worker.is_silent = self.now_s + self.hold_of(worker), False
         return worker
 
     def store_reported(self, report: StoreReport) -> bool:
@@ -234,6 +244,8 @@ class Fleet:
         """Returns whether a store has just been given up on. `held_up` says that some frames are hard to read."""
         self.now_s += elapsed_s
         self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
+        for worker in self.workers.values():
+            worker.is_silent = self.now_s > worker.due_s + LATENCY_S
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self._judge_crowding(elapsed_s)
         busy = sum(bool(worker.leases) for worker in self.workers.values())

@@ -5,8 +5,12 @@ up. Whatever slows all workers, such as the link or a store, makes none quicker 
 
 While a scan has time, quicker means three times as quick, and nobody counts as quicker than is usual for that scan.
 Once its deadline is at risk, a quarter is enough, however few are so quick. That repeats a row only once.
+
+A verdict is put off for as long as that costs nothing, since the worker may yet catch up.
 """
 
+import functools
+import itertools
 import math
 import statistics
 from collections import Counter, defaultdict
@@ -14,10 +18,9 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from slicefarm.coordinator.core.costs import USABLE, Costs, able_to_take
-from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.fleet import LATENCY_S, LEASE_S, Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S, Pace
-from slicefarm.coordinator.core.leases.windows import FULL
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S
@@ -25,12 +28,12 @@ from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
 
 _SLOWER, _SLOWER_AT_RISK = 3.0, 1.25
 _SOONER, _SOONER_S = 0.8, 1.0
-_LATENCY_S = 0.75
-"""However small it is, a task waits for orders, for a fetch and for a write to the ledger."""
 _CONFIRM_S = 0.5
 """One reading of a worker's speed may be a pause."""
 _CROWDED = 4
-"""Times as much patience. A full link, busy stores and one that has just stopped make some wait longer than others."""
+"""Times as much patience. Busy stores, and one that has just stopped, make some wait longer than others."""
+_CHUNK_ANGLES = 16
+"""A fetch shows no progress until about so many have come."""
 _TRYING_OTHERS = 0.25
 """Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
 
@@ -105,13 +108,11 @@ class _Race:
         references = scan.settings.position("projections", 0)
         for worker in self._own.keys() | {w for boot in pacing.slices if (w := fleet.workers.get(boot))}:
             leases, boot, windows = self._own.get(worker, []), worker.report.boot, fleet.windows_of(scan, worker)
-            summing, summed_s, angle_s = self._costs(worker, 0), 0.0, 0.0
+            summing, summed_s, step_s = self._costs(worker, 0), 0.0, 0.0
             for lease in leases:  # A dark or flat that has come counts like a projection that is added.
-                steps, each_s = (
-                    lease.projections + min(references, lease.fetched),
-                    summing.summing_s(len(lease.rows), 1),
-                )
-                summed_s, angle_s = summed_s + each_s * max(0, steps - lease.steps), max(angle_s, each_s)
+                steps, rows = lease.projections + min(references, lease.fetched), len(lease.rows)
+                summed_s += summing.summing_s(rows, steps - lease.steps) if steps > lease.steps else 0
+                step_s = max(step_s, summing.summing_s(rows, 1), summing.fetching_s(rows, _CHUNK_ANGLES))
                 lease.steps = steps
             slice_s, is_silent = self._costs(worker, 1).returning_s, fleet.now_s - worker.heard_s > 2 * fleet.hold_s
             is_due = (
@@ -120,7 +121,7 @@ class _Race:
                 windows.returning > 1 and not scan.waits and any(lease.is_summed(scan) for lease in leases),
             )
             returned_s = slice_s * max(0, pacing.slices.get(boot, 0) - before.get(boot, 0))
-            for stage, done in enumerate([(summed_s, angle_s or math.inf), (returned_s, slice_s)]):
+            for stage, done in enumerate([(summed_s, step_s or math.inf), (returned_s, slice_s)]):
                 is_timed = is_due[stage] and not scan.blocked
                 pacing.paces[boot][stage].observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
                 used_s[worker, stage] += elapsed_s if is_timed and not scan.reads_archive else done[0]
@@ -137,8 +138,11 @@ class _Race:
         for stage in 0, 1:
             each = [pace.slowness() for pace in self.tried(stage)]
             self._usual[stage] = statistics.median_low(each) if len(each) > 1 else overall[stage]
+        if late := [lease.rows for _, lease in self._held if lease.late and not lease.progress.failing_s]:
+            pacing.repeated.update(self._covered().intersection(itertools.chain(*late)))
         for worker, lease in self._held:  # A verdict that nobody has acted on is made again.
             is_stuck = lease.progress.failing_s > IN_VAIN_S and not held_up
+            is_stuck |= worker.is_silent and self._left_s < LEASE_S  # To await its leases' end would add to the tail.
             lease.late = is_stuck or worker.late or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
         before, pacing.doubted_s = pacing.doubted_s, {}
         pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
@@ -160,12 +164,12 @@ class _Race:
             self._loads[worker].add(scan, ready_s, all_s - ready_s)
 
     def overtaken(self) -> Iterator[tuple[Worker, Lease]]:
-        """One whose transfers fail takes no link, and counts towards its rows' tries."""
+        """One that is silent, or whose transfers fail, takes no link, and counts towards its rows' tries."""
+        covered = functools.cache(self._covered)
         for worker, lease in self._held:
-            if lease.late and not lease.progress.failing_s:
-                self._pacing.repeated.update(self._covered().intersection(lease.rows))
-                if self._covered(max(1, lease.projections)) >= self._scan.unpublished.intersection(lease.rows):
-                    yield worker, lease
+            is_moving = lease.late and not (lease.progress.failing_s or worker.is_silent)
+            if is_moving and covered(max(1, lease.projections)) >= self._scan.unpublished.intersection(lease.rows):
+                yield worker, lease
 
     def _covered(self, projections: int = 0) -> set[int]:
         """The rows of the sound leases that have got so far."""
@@ -174,8 +178,7 @@ class _Race:
     def _late_leases(self, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
         scan, fleet, left_s = self._scan, self._fleet, self._left_s
         sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
-        ways = zip(fleet.meters.link_flows(lately=True), self._rates, strict=True)
-        graces_s = [(_LATENCY_S + fleet.hold_s) * (_CROWDED if flow > FULL * rate else 1) for flow, rate in ways]
+        graces_s = [self._grace_s(0), self._grace_s(1)]
         fastest = max((worker.report.speed.gups(scan.settings.columns) for worker in self._loads), default=0)
 
         def least_slowness(worker: Worker) -> list[float]:
@@ -190,15 +193,22 @@ class _Race:
         waiting_rows = len(scan.unpublished - self._covered()) if runners else 0
         in_time_s = USABLE * scan.settings.deadline_s - (0 if scan.unsaved else fleet.now_s - scan.silent_since_s)
         patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
-        fields = dict[tuple[bool, bool], tuple[list[_Runner], _Runner]]()
+        field = functools.cache(functools.partial(self._rivals, sound))
+        # Their pace is unknown, so they put the deadline at risk only once the others could soon no longer save it.
+        halted = {w for w in runners if any(pace.idle_s > LATENCY_S for pace in self._pacing.paces[w.report.boot])}
         for worker in sorted(runners, key=lambda worker: -runners[worker].end_s(left_s)):
             if (tail_s := runners[worker].end_s(left_s) - left_s) <= _SOONER_S:
                 return
             leases, paces = sound[worker], self._pacing.paces[worker.report.boot]
             is_at_risk = tail_s > in_time_s or max(pace.idle_s for pace in paces) > USUAL_DEADLINE_S
             is_at_risk &= not held_up and any(self._pacing.repeated.isdisjoint(lease.rows) for lease in leases)
+            if is_at_risk and worker in halted and max(pace.idle_s for pace in paces) < USUAL_DEADLINE_S:
+                spare_rows = (
+                    each.more_rows_by(left_s + in_time_s - patience_s, left_s) for each in field(True, False)[0]
+                )
+                is_at_risk = waiting_rows + sum(runners[other].rows for other in halted) > sum(spare_rows)
             view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > patience_s
-            rivals, best = fields.get(view) or fields.setdefault(view, self._rivals(sound, *view))
+            rivals, best = field(*view)
             at_best = self._runner(worker, leases, least_slowness(worker))
             if not best.outruns(at_best, times := _SLOWER_AT_RISK if is_at_risk else _SLOWER):
                 continue
@@ -215,6 +225,12 @@ class _Race:
                 waiting_rows = rows
                 leases.remove(lease)
                 yield worker, lease, best.outruns(at_best, _SLOWER)
+
+    def _grace_s(self, stage: int) -> float:
+        """A link with a queue is never shared evenly, and what one worker leaves of it is not lost."""
+        reports, least_s = (w.report for w in self._own if w.report.behind_link), LATENCY_S + self._fleet.hold_s
+        queued_s = sum(each.waiting_bytes.get(self._scan.id, (0, 0))[stage] for each in reports) / self._rates[stage]
+        return max(least_s, min(queued_s, _SLOWER * least_s)) if len(self._own) > 1 else least_s
 
     def _on_link_s(self, rows: int, height: int) -> float:
         """The least tail that the link allows, if so many rows are begun in tasks of that height."""
@@ -239,7 +255,7 @@ class _Race:
         rivals = [
             self._runner(worker, sound.get(worker, []), [slowness(worker, 0), slowness(worker, 1)])
             for worker in able
-            if worker.report.boot not in self._pacing.shunned_s and not worker.late
+            if worker.report.boot not in self._pacing.shunned_s and worker.is_prompt
             if worker in sound or self._loads[worker].has_room_for(scan)
         ]
         row_s, slice_s = (min((rival[field] for rival in rivals), default=math.inf) for field in (2, 3))

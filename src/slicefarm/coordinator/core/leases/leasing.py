@@ -148,9 +148,9 @@ class Leasing:
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
         queue = sorted(scans + stand_ins, key=self._place)
         grants = first_come(queue, self._fleet, self._containing)
-        before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("judging leases"):
             self._judge_leases(queue)
+        before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
             reserved = reserved_in(self._catalog)
             reserved_bytes = reserved.running_bytes + reserved.stalled_bytes

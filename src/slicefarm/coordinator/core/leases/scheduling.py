@@ -107,7 +107,7 @@ def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Work
         failing.update(w for w in fleet.workers.values() if any(scan.id in e.lenders for e in w.leases.values()))
     able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
-    quick = [worker for worker in trusted if not (worker.late or worker.report.boot in scan.pacing.shunned_s)]
+    quick = [worker for worker in trusted if worker.is_prompt and worker.report.boot not in scan.pacing.shunned_s]
     return quick or ([] if rows.held_by_late else trusted)
 
 

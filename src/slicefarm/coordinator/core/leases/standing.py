@@ -27,7 +27,7 @@ def volumes_per_s(scan: Scan, workers: list[Worker]) -> float:
 
 def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[Worker, Task]]:
     """All its rows, or none."""
-    workers = [w for w in fleet.workers_in_use() if not w.late and w.report.engine == volume.header.engine]
+    workers = [w for w in fleet.workers_in_use() if w.is_prompt and w.report.engine == volume.header.engine]
     settings, rate = volume.settings, volumes_per_s(volume, workers)
     if volume.publications or rate * AHEAD_S < 1:
         return []

@@ -4,7 +4,7 @@ import contextlib
 import sys
 import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -25,6 +25,7 @@ class BareCluster:
     folder: Path
     config: ClusterConfig
     _stack: contextlib.ExitStack
+    ledgers: list[psutil.Process] = field(default_factory=list)
 
     @property
     def file(self) -> Path:
@@ -59,6 +60,5 @@ def bare_cluster(plan: LocalPlan) -> Iterator[BareCluster]:
         cluster = BareCluster(Path(folder), lay_out(Path(folder), plan, None, ports), stack)
         (cluster.folder / "cluster.toml").write_bytes(msgspec.toml.encode(cluster.config))
         cluster.file.write_bytes(msgspec.json.encode(operator_access(cluster.config)))
-        for node in cluster.config.ledgers:
-            cluster.start("ledger", node.name)
+        cluster.ledgers.extend(cluster.start("ledger", node.name) for node in cluster.config.ledgers)
         yield cluster

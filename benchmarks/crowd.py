@@ -25,13 +25,13 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 import psutil
 
 from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.observer import Observation, Watching, observe
 from benchmarks.sender import Sending, memory_for_frames, merged, send
-from benchmarks.usage import family_cpu_s
 from benchmarks.verifier import Verdict, verify
 from benchmarks.volumes import needed_bytes
 from benchmarks.workload import Workload
@@ -45,6 +45,7 @@ from slicefarm.local.ports import Ports
 from slicefarm.local.processes import supervising
 from slicefarm.local.readiness import wait_until_ready
 from slicefarm.model.config import WorkerSettings
+from slicefarm.net.loops import run_together
 
 T = TypeVar("T")
 
@@ -73,7 +74,7 @@ class Figures(msgspec.Struct, kw_only=True):
     verdict: Verdict | None = None
     done_s: float = math.inf
     cores: dict[str, tuple[float, float]]
-    """Of each role's busiest node: over the run, and in its busiest five seconds."""
+    """Of whichever node of each role is busiest in each second: over the run, and in the busiest five seconds."""
     saturated_s: int
     """Seconds in which this machine had no cores to spare, so that the nodes slowed each other."""
     counters: dict[str, int]
@@ -132,6 +133,7 @@ def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareClust
             borders = [str(crowd.workers * number // crowd.processes) for number in range(crowd.processes + 1)]
             processes = {
                 "leader": [cluster.start("coordinator", node.name) for node in cluster.config.coordinators],
+                "ledger": cluster.ledgers,
                 "store": [cluster.start("store", node.name) for node in cluster.config.stores],
                 "link": [cluster.run(link, "benchmarks.link_part", config=link) for link in links],
             }
@@ -153,24 +155,45 @@ def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareClust
                     shutil.copy(log, crowd.logs)
 
 
+class CpuMeter:
+    """It reads the nodes' processes once a second."""
+
+    def __init__(self, processes: dict[str, list[psutil.Process]]) -> None:
+        self._families = {
+            role: [[node, *node.children(recursive=True)] for node in group] for role, group in processes.items()
+        }
+        self._cpu_s = {role: list[list[float]]() for role in processes}
+        self.saturated_s = 0
+
+    async def keep_reading(self) -> None:
+        began_s = time.monotonic()
+        psutil.cpu_percent(percpu=True)
+        for second in itertools.count(1):
+            for role, families in self._families.items():
+                self._cpu_s[role].append([sum(sum(each.cpu_times()[:2]) for each in family) for family in families])
+            await asyncio.sleep(began_s + second - time.monotonic())
+            busy = psutil.cpu_percent(percpu=True)
+            self.saturated_s += statistics.mean(busy[core] for core in os.sched_getaffinity(0)) > 100 * _SATURATED
+
+    @property
+    def cores(self) -> dict[str, tuple[float, float]]:
+        """As in `Figures`."""
+        cores = {}
+        for role, cpu_s in self._cpu_s.items():
+            busiest = np.diff(cpu_s, axis=0).max(axis=1)
+            cores[role] = float(busiest.mean()), float(np.convolve(busiest, [1 / _BUSIEST_S] * _BUSIEST_S).max())
+        return cores
+
+
 class _Meters:
     """They keep what was last heard, since a leader that has collapsed tells nothing."""
 
     def __init__(self, cluster: BareCluster, processes: dict[str, list[psutil.Process]]) -> None:
-        self._cluster, self._processes = cluster, processes
-        self._cpu_s = {process: list[float]() for group in processes.values() for process in group}
-        self._busy = list[float]()
+        self._cluster, self._processes, self._cpu = cluster, processes, CpuMeter(processes)
         self._link_before, self.counters = self._link_bytes(), dict[str, int]()
 
     async def keep_reading(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._keep_asking())
-            while True:
-                for process, readings in self._cpu_s.items():
-                    readings.append(family_cpu_s(process))
-                each = psutil.cpu_percent(percpu=True)
-                self._busy.append(statistics.mean(each[core] for core in os.sched_getaffinity(0)) / 100)
-                await asyncio.sleep(1)
+        await run_together(self._keep_asking(), self._cpu.keep_reading())
 
     async def _keep_asking(self) -> None:
         async with self._cluster.client() as client:
@@ -180,13 +203,9 @@ class _Meters:
                 await asyncio.sleep(_BUSIEST_S)
 
     def figures(self) -> Figures:
-        def cores(cpu_s: list[float]) -> tuple[float, float]:
-            busiest_s = max((b - a for a, b in zip(cpu_s, cpu_s[_BUSIEST_S:], strict=False)), default=math.nan)
-            return (cpu_s[-1] - cpu_s[0]) / max(1, len(cpu_s) - 1), busiest_s / _BUSIEST_S
-
         return Figures(
-            cores={role: max(cores(self._cpu_s[one]) for one in group) for role, group in self._processes.items()},
-            saturated_s=sum(busy > _SATURATED for busy in self._busy),
+            cores=self._cpu.cores,
+            saturated_s=self._cpu.saturated_s,
             counters=self.counters,
             link_gb=tuple((b - a) / 1e9 for a, b in zip(self._link_before, self._link_bytes(), strict=True)),
         )

@@ -137,7 +137,10 @@ def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, sh
             times.append((due_at, time.time()))
 
     async def send() -> None:
-        async with AsyncClient.from_file(cluster) as client, contextlib.aclosing(Pool(lambda _: access.token)) as pool:
+        async with (
+            AsyncClient.from_file(cluster) as client,
+            contextlib.aclosing(Pool(lambda _: access.token, access.authority)) as pool,
+        ):
             await client.open(_NAME, settings)
             accepted = await pool.request("PUT", access.endpoints[0], path, msgspec.json.encode(settings))
             urls = msgspec.json.decode(accepted, type=Accepted).ingest

@@ -89,6 +89,17 @@ def test_a_scan_that_waits_for_its_window_on_a_thin_link_is_not_given_to_idle_wo
     assert len(stage.tails_s) == 3 and stage.backups == 0
 
 
+def test_a_worker_that_is_held_up_for_some_seconds_long_before_the_last_frame_is_left_to_catch_up():
+    stage = BusyStage(16, gups=200, link_mb_s=1000)
+    stage.stream("g/a", settings(512, 2048, 3000))
+    stage.run(8)
+    stage.computing = {next(filter(stage.rows, stage.workers)): 0}
+    stage.run(4.5)
+    stage.computing = {}
+    stage.run(30)
+    assert "g/a" in stage.tails_s and stage.backups == 0
+
+
 def test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle():
     stage, needed = BusyStage(4, gups=0.015), 0
     for number in range(12):

@@ -104,6 +104,8 @@ class Worker:
     due_s: float = 0
     is_silent: bool = False
     """When its next report should come, and whether that is overdue. It then gets rows only if no other can."""
+    is_starved: bool = False
+    """Its cores mostly waited for frames between its last two reports."""
     revoked: set[Task] = field(default_factory=set)
     """Tasks that it was told to drop, and may still report."""
 
@@ -222,6 +224,7 @@ class Fleet:
             latest = max(report, worker.report, key=lambda report: report.cpu_s)
             report, worker.leases, worker.has_news = replace(latest, leaving=True), {}, True
         self.meters.worker_reported(worker.report, report)
+        worker.is_starved = 2 * (report.usage.starved_s - worker.report.usage.starved_s) > self.now_s - worker.heard_s
         worker.report, worker.heard_s = report, self.now_s
         worker.due_s, worker.is_silent = self.now_s + self.hold_of(worker), False
         return worker

@@ -111,6 +111,7 @@ class _Race:
             summing, summed_s, step_s = self._costs(worker, 0), 0.0, 0.0
             for lease in leases:  # A dark or flat that has come counts like a projection that is added.
                 steps, rows = lease.projections + min(references, lease.fetched), len(lease.rows)
+                steps = max(steps, lease.steps, lease.fetched * worker.is_starved)  # One frame can hold up the others.
                 summed_s += summing.summing_s(rows, steps - lease.steps) if steps > lease.steps else 0
                 step_s = max(step_s, summing.summing_s(rows, 1), summing.fetching_s(rows, _CHUNK_ANGLES))
                 lease.steps = steps
@@ -227,10 +228,10 @@ class _Race:
                 yield worker, lease, best.outruns(at_best, _SLOWER)
 
     def _grace_s(self, stage: int) -> float:
-        """A link with a queue is never shared evenly, and what one worker leaves of it is not lost."""
+        """It is longer while waiting costs nothing: others fill the link, or the last frame is far off."""
         reports, least_s = (w.report for w in self._own if w.report.behind_link), LATENCY_S + self._fleet.hold_s
         queued_s = sum(each.waiting_bytes.get(self._scan.id, (0, 0))[stage] for each in reports) / self._rates[stage]
-        return max(least_s, min(queued_s, _SLOWER * least_s)) if len(self._own) > 1 else least_s
+        return max(least_s, min(max(queued_s * (len(self._own) > 1), self._left_s / 2), _SLOWER * least_s))
 
     def _on_link_s(self, rows: int, height: int) -> float:
         """The least tail that the link allows, if so many rows are begun in tasks of that height."""

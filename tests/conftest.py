@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from slicefarm.local.cluster import local_cluster
-from tests import tidying
+from tests import s3, tidying
 from tests.plans import steady_plan
 
 SHARED = Path(__file__).resolve().parents[2] / "shared"
@@ -19,6 +19,7 @@ def pytest_configure(config):
     """Puts this environment's `slicefarm` first on PATH, for the tests that run it as a user would."""
     os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     config.pluginmanager.register(tidying)
+    config.pluginmanager.register(s3)
 
 
 @pytest.fixture(scope="session")

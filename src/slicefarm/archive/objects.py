@@ -9,23 +9,37 @@ from typing import Protocol
 from slicefarm.blobs.format import Bytes
 
 
+class UnreadableError(OSError):
+    """Reading it keeps failing. It may still be sound, but putting it again would not destroy it."""
+
+
 class Archive(Protocol):
     location: str
     """By which the operator knows it."""
+    reads_at_once: int = 4
+    question: str = "Is it mounted?"
+    """For an operator who finds it empty."""
 
     def opened(self) -> AbstractContextManager["Archive"]:
         """It stays the same place, even if another is mounted at its location meanwhile."""
 
+    def try_out(self, key: str) -> None:
+        """Puts an empty object, and fails if this place lacks something that is asked for here."""
+        self.put(key, b"")
+
     def put(self, key: str, content: Bytes) -> None:
-        """Readers see all of it or none. It outlasts a power cut once its prefix is synced."""
+        """Readers see all of it or none. Once its prefix is synced, they do see it, and it outlasts a power cut."""
 
     def get(self, key: str) -> bytes:
-        """From the medium, and no cache. Raises `FileNotFoundError` if there is no such object."""
+        """As the medium has had it since `opened`. Raises `FileNotFoundError` if there is no such object."""
 
     def get_range(self, key: str, size: int, offset: int) -> bytes: ...
 
     def names(self, prefix: str = "") -> list[str]:
         """Lists what lies directly under it. Never takes what it cannot read for empty."""
+
+    def is_empty(self, prefix: str) -> bool:
+        return not self.names(prefix)
 
     def delete(self, key_or_prefix: str) -> None:
         """It need not exist."""

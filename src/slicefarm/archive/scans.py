@@ -7,9 +7,10 @@ archive, to scrub, and to protect what was archived with a single copy.
 import contextlib
 import errno
 import logging
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from slicefarm.archive.objects import Archive
+from slicefarm.archive.objects import Archive, UnreadableError
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import DamagedError
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ARCHIVE_SECOND_COPIES, ArchiveCheck
@@ -47,6 +48,12 @@ def read_sound(archive: Archive, key: str, description: bytes | None = None) -> 
     return content
 
 
+def needs_writing(archive: Archive, key: str) -> bool:
+    with contextlib.suppress(UnreadableError):
+        return read_sound(archive, key) is None
+    return True
+
+
 def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], description: bytes | None) -> ArchiveCheck:
     """What cannot be read, such as another account's file, may be sound. So it stays, and holds up nothing else."""
     check, prefixes = _Check(archive), prefixes_of(scan_id)
@@ -56,12 +63,15 @@ def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], descrip
     for prefix in prefixes:
         with check.noting("read", key := prefix + ARCHIVE_DESCRIPTION):
             if description and not read_sound(archive, key, description):
-                check.rewrite(key, description)
+                check.put(prefix, ARCHIVE_DESCRIPTION, description)
         with check.noting("use", prefix):
             if is_all_written:
                 archive.abort_puts(prefix)
             archive.sync(prefix)  # Also for what was there already: its writer may have died before its own sync.
             synced.add(prefix)
+            for blob in check.read_back(prefix, description) & sound_under.keys():
+                sound_under[blob].add(prefix)
+                check.mended += 1
     copies = {blob: len(under & synced) or min(1, len(under)) for blob, under in sound_under.items()}
     return ArchiveCheck(copies, check.mended, check.trouble, check.forbidden)
 
@@ -69,36 +79,49 @@ def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], descrip
 class _Check:
     def __init__(self, archive: Archive) -> None:
         self._archive, self.mended, self.trouble, self.forbidden = archive, 0, "", dict[str, str]()
+        self._written = defaultdict[str, list[str]](list)
 
     def mend(self, blob: str, prefixes: list[str]) -> set[str]:
-        """Returns those under which it is sound now."""
-        contents = dict[str, bytes | None]()
+        """Returns those under which it was sound already."""
+        contents, unreadable = dict[str, bytes | None](), dict[str, str]()
         for prefix in prefixes:
             with self.noting("read", prefix + blob):
-                contents[prefix] = read_sound(self._archive, prefix + blob)
+                try:
+                    contents[prefix] = read_sound(self._archive, prefix + blob)
+                except UnreadableError as error:
+                    unreadable[prefix] = self._cannot("read", prefix + blob, error)
         if not (sound := next(filter(None, contents.values()), None)):
             if len(contents) < len(prefixes):
-                self.forbidden[blob] = self.trouble
+                self.forbidden[blob] = min(unreadable.values(), default=self.trouble)
             return set()
-        for prefix in [prefix for prefix, content in contents.items() if not content]:
-            if prefix == prefixes[0] or self._archive.modified_ns(prefix + blob) is not None:
+        for prefix in [*unreadable, *(prefix for prefix, content in contents.items() if not content)]:
+            if prefix in (prefixes[0], *unreadable) or self._archive.modified_ns(prefix + blob) is not None:
                 shown = f"{self._archive.location}/{prefix}{blob}"
                 log.warning("Mending %s from its other copy.", shown, extra={"event": "archive_damaged"})
-            if self.rewrite(prefix + blob, sound):
-                contents[prefix], self.mended = sound, self.mended + 1
+            self.put(prefix, blob, sound)
         return {prefix for prefix, content in contents.items() if content}
 
-    def rewrite(self, key: str, content: bytes) -> bool:
-        with self.noting("write", key):
-            self._archive.put(key, content)
-            if read_sound(self._archive, key, content) is None:
-                raise OSError(errno.EIO, "It reads back damaged")
-            return True
-        return False
+    def put(self, prefix: str, name: str, content: bytes) -> None:
+        with self.noting("write", prefix + name):
+            self._archive.put(prefix + name, content)
+            self._written[prefix].append(name)
+
+    def read_back(self, prefix: str, description: bytes | None) -> set[str]:
+        """What was put there and is sound."""
+        sound = set[str]()
+        for name in self._written[prefix]:
+            with self.noting("write", prefix + name):
+                if read_sound(self._archive, prefix + name, description) is None:
+                    raise OSError(errno.EIO, "It reads back damaged")
+                sound.add(name)
+        return sound
 
     @contextlib.contextmanager
     def noting(self, action: str, key: str) -> Iterator[None]:
         try:
             yield
         except OSError as error:
-            self.trouble = f"Cannot {action} {self._archive.location}/{key}: {error.strerror}."
+            self.trouble = self._cannot(action, key, error)
+
+    def _cannot(self, action: str, key: str, error: OSError) -> str:
+        return f"Cannot {action} {self._archive.location}/{key}: {error.strerror}."

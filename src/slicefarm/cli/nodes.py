@@ -43,7 +43,8 @@ def up(
     placement: Annotated[Placement, typer.Option(help="Where slices are saved first.")] = LocalPlan.placement,
     link_mb_s: Annotated[float | None, typer.Option(help="Cap the workers' link at this many MB/s each way.")] = None,
     gups: Gups = None,
-    archive_dir: Annotated[Path | None, typer.Option(help="The folder that scans are archived to.")] = None,
+    archive_dir: Annotated[str | None, typer.Option(help="The folder, or s3://BUCKET/PREFIX, to archive to.")] = None,
+    s3_access: Annotated[Path | None, typer.Option(help="A file with that bucket's endpoint and keys.")] = None,
 ) -> None:
     """Run a cluster on this machine until SIGINT or SIGTERM."""
     from slicefarm.local.cluster import local_cluster
@@ -62,6 +63,7 @@ def up(
         link_mb_s=link_mb_s,
         gups=gups,
         archive_dir=archive_dir,
+        s3_access=s3_access,
     )
     log_as_text()
     adopt_orphans()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from slicefarm.archive.opening import open_archive
 from slicefarm.blobs.protocol import archive_identity
 from slicefarm.client.access import operator_access
 from slicefarm.local.archive import create_archive, refuse_to_share, refuse_to_strand
@@ -66,7 +67,7 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     identity, holds_scans = archive_identity(config.secret), False
     if previous and previous.archive_dir and config.archive_dir and config.archive_dir != previous.archive_dir:
         archived = _ask_for_archived(folder, config)
-        refuse_to_strand(archived.scans, Path(previous.archive_dir), Path(config.archive_dir))
+        refuse_to_strand(archived.scans, previous.archive_dir, open_archive(config))
         identity, holds_scans = archived.identity or identity, bool(archived.scans)
     if config.archive_dir and config.archive_dir != (previous and previous.archive_dir):
         create_archive(config, identity, holds_scans)

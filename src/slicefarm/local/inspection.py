@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from slicefarm.archive.opening import open_archive
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.ledger.formats import why_not_private
 from slicefarm.model.config import ClusterConfig, Node, is_loopback
@@ -80,7 +81,12 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
     if config.uses_etcd and any(node in config.ledgers for node in here) and not shutil.which("etcd"):
         yield "Three ledgers need etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server"
     archives = any(store in here for store in config.membership.values() if store.zone == "tier")
-    if config.archive_dir and archives and not _is_writable_folder(Path(config.archive_dir)):
+    if config.s3_access and archives:
+        try:
+            open_archive(config).is_empty("0/")
+        except OSError as error:
+            yield f"The archive {config.archive_dir} cannot be used: {error.strerror}."
+    elif config.archive_dir and archives and not _is_writable_folder(Path(config.archive_dir)):
         yield f"archive_dir {config.archive_dir} is not a folder that this user may write. Is it mounted?"
 
 

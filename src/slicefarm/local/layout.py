@@ -43,6 +43,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
     shared: dict[str, Any] = {"disk_share": 1 / len(homes), "cores": store_cores, "view_cache_mb": plan.view_cache_mb}
     stores = [StoreNode(**place(name), machine=machine, zone=zone, **shared) for name, (machine, zone) in homes.items()]
     relayed = [*ledgers, *coordinators, *stores] if plan.link_mb_s else []
+    archive_dir, s3_access = choose_archive(directory, plan, previous)
     config = ClusterConfig(
         secret=previous.secret if previous else secrets.token_hex(32),
         ledgers=ledgers,
@@ -54,7 +55,8 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         link_shared=plan.shared_link,
         capacities=plan.capacities,
         task_rows=plan.task_rows,
-        archive_dir=choose_archive(directory, plan.archive_dir, previous),
+        archive_dir=archive_dir,
+        s3_access=s3_access,
         archive_after_s=plan.archive_after_s,
         group_share=plan.group_share,
         relays={node.url: msgspec.structs.replace(node, port=port(node.name, "relay")).url for node in relayed},

@@ -33,7 +33,8 @@ class LocalPlan:
     link_mb_s: float | None = None
     gups: float | None = None
     archive_dir: Path | str | None = None
-    """Defaults to the one that the cluster had before, if any."""
+    s3_access: Path | str | None = None
+    """These two default to those that the cluster had before, if any."""
 
     shared_link: bool = False
     """Whether `link_mb_s` caps the sum of both directions, rather than each."""

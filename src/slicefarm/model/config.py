@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from slicefarm.model.buckets import check_archive_settings
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import invalid
 from slicefarm.model.membership import Membership
@@ -163,7 +164,9 @@ class ClusterConfig(
     ended_copies: Literal[2, 3] | None = None
     """Of a scan that has ended. By default three if the tier has six machines or more, and otherwise two."""
     archive_dir: Text | None = None
-    """A folder on the facility's file system that every store of the tier has mounted."""
+    """A folder on the facility's file system that every store of the tier has mounted, or s3://BUCKET/PREFIX."""
+    s3_access: Text | None = None
+    """For the latter, a file on those stores with the endpoint and the keys."""
     archive_after_s: Positive | None = None
     """Ended scans are archived this long after they were accepted. By default, only when someone asks."""
     group_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = GROUP_SHARE
@@ -193,6 +196,7 @@ class ClusterConfig(
             raise ValueError("A SQLite ledger dies with its disk, so a cluster of several machines needs three ledgers")
         if self.archive_after_s and not self.archive_dir:
             raise ValueError("archive_after_s needs an archive_dir")
+        check_archive_settings(self.archive_dir, self.s3_access)
         for zone in {"tier", self.placement}:
             if self.membership.machines(self.membership.in_zone(zone)) < 2:
                 raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}: see host and machine")

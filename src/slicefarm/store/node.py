@@ -12,8 +12,8 @@ from typing import Any
 from aiohttp import web
 from prometheus_client import Gauge
 
-from slicefarm.archive.folder import FolderArchive
 from slicefarm.archive.identity import follow_move
+from slicefarm.archive.opening import open_archive
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
@@ -31,7 +31,7 @@ from slicefarm.net.metrics import Meter
 from slicefarm.net.server import health_route
 from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.service import ArchiveService
-from slicefarm.store.archiving.source import ArchiveSource
+from slicefarm.store.archiving.source import source_for
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
@@ -73,11 +73,11 @@ def cores_of(node: StoreNode) -> int:
 async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket) -> None:
     outbox, previews = Outbox(node.name), Previews()
     places = LedgerPlaces(config.ledgers, node, config.membership)
-    archive = FolderArchive(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
+    archive = open_archive(config) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
     free.set_function(lambda: disk.last_free_bytes)
-    archived = ArchiveSource(archive, outbox.to_repair.add) if archive else None
+    archived = source_for(archive, outbox.to_repair.add) if archive else None
     with (
         Threads(_WRITER_THREADS) as write_pool,
         Threads(BAND_THREADS) as band_pool,

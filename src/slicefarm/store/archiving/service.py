@@ -15,7 +15,7 @@ from aiohttp import web
 
 from slicefarm.archive.identity import Identity
 from slicefarm.archive.objects import Archive
-from slicefarm.archive.scans import check_and_mend, names_in_either_tree, prefixes_of, read_sound
+from slicefarm.archive.scans import check_and_mend, names_in_either_tree, needs_writing, prefixes_of
 from slicefarm.blobs.protocol import (
     NOT_SOLE_OWNER,
     ArchiveCheck,
@@ -79,8 +79,8 @@ class ArchiveService:
     def _own(self, name: str) -> Iterator[Identity]:
         with self._archive.opened() as archive:
             if not (identity := Identity(archive, name)).is_there():
-                advice = "If it is, and the archive is new, run `slicefarm begin-archive` to create that file."
-                raise unavailable(f"{self._lacks(name)}. Is it mounted? {advice}")
+                advice = "If so, and the archive is new, run `slicefarm begin-archive` to create that file."
+                raise unavailable(f"{self._lacks(name)}. {archive.question} {advice}")
             identity.claim(self._ledgers.current())
             yield identity
 
@@ -90,7 +90,7 @@ class ArchiveService:
     def _probe(self, _: str, asked: ArchiveProbe) -> bool:
         with self._archive.opened() as archive:
             if asked.step == "put":
-                archive.put(asked.name, b"")
+                archive.try_out(asked.name)
             elif asked.step == "delete":
                 archive.delete(asked.name)
             return archive.modified_ns(asked.name) is not None
@@ -101,7 +101,7 @@ class ArchiveService:
             identity, places = Identity(archive, name), self._ledgers.current()
             if not identity.is_there():
                 if asked.scan_ids and 2 * len({*asked.scan_ids} & {*archive.names()}) <= len(asked.scan_ids):
-                    advice = "Is it mounted? If they are lost for good, create that file, which may be empty."
+                    advice = f"{archive.question} If they are lost for good, create that file, which may be empty."
                     raise Problem(409, "conflict", f"{self._lacks(name)}, and scans that were archived. {advice}")
                 identity.refuse_to_be_second(places)
                 identity.create(places)
@@ -114,7 +114,7 @@ class ArchiveService:
                 raise unavailable(doubt)
             archive, (prefix, _) = identity.archive, prefixes_of(asked.scan_id)
             for blob in for_a_while(self._disk.held(asked.scan_id, asked.blobs)):
-                if read_sound(archive, prefix + blob) is None:
+                if needs_writing(archive, prefix + blob):
                     with contextlib.suppress(NoCopyError):  # The disk has reported it, and the check will not find it.
                         archive.put(prefix + blob, self._disk.read_whole(asked.scan_id, blob, prove=True))
             archive.sync(prefix)
@@ -138,7 +138,7 @@ class ArchiveService:
     def _erase(self, name: str, asked: ArchiveErasure) -> None:
         with self._own(name) as identity:
             archive, places = identity.archive, self._ledgers.current()
-            is_there = names_in_either_tree(archive, f"{asked.scan_id}/")
+            is_there = not all(map(archive.is_empty, prefixes_of(asked.scan_id)))
             if is_there and (doubt := identity.why_not_to_erase(places, asked.is_of_earlier_release)):
                 raise Problem(409, NOT_SOLE_OWNER, doubt)
             if is_there and not identity.has_attended(asked.deleted_at, places):

@@ -1,4 +1,4 @@
-"""Reading from the archive. Its file system may hang, so only a few threads of its own ever touch it."""
+"""Reading from the archive. It may hang, so only a few threads of its own ever touch it."""
 
 import asyncio
 import contextlib
@@ -8,15 +8,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from slicefarm.archive.objects import Archive
+from slicefarm.archive.folder import FolderArchive
+from slicefarm.archive.objects import Archive, UnreadableError
 from slicefarm.archive.scans import prefixes_of
-from slicefarm.blobs.format import ReadAt
+from slicefarm.blobs.bands import Band
+from slicefarm.blobs.format import ReadAt, RowShape
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 
 T = TypeVar("T")
 
-_THREADS = 4
 _TIMEOUT_S = 10.0
 _PROBE_S = 0.25
 
@@ -27,7 +28,7 @@ class ArchiveSource(BlobSource):
     def __init__(self, archive: Archive, on_bad_copy: Callable[[str], None]) -> None:
         super().__init__(Path(archive.location), on_bad_copy)  # Native code reads bands straight from its files.
         self._archive = archive
-        self._pool = ThreadPoolExecutor(_THREADS)
+        self._pool = ThreadPoolExecutor(archive.reads_at_once)
 
     async def run(self, work: Callable[[], T]) -> T:
         try:
@@ -51,7 +52,8 @@ class ArchiveSource(BlobSource):
                     break
             return count
 
-        counts = await asyncio.gather(*(self.run(keep_reading) for _ in range(_THREADS)), return_exceptions=True)
+        readers = (self.run(keep_reading) for _ in range(self._archive.reads_at_once))
+        counts = await asyncio.gather(*readers, return_exceptions=True)
         return sum(count for count in counts if isinstance(count, int)) / (time.monotonic() - began)
 
     def has(self, scan_id: str, name: str) -> bool:
@@ -77,8 +79,23 @@ class ArchiveSource(BlobSource):
         def read_at(size: int, offset: int) -> bytes:
             try:
                 return self._archive.get_range(first, size, offset)
-            except (FileNotFoundError, PermissionError):
+            except (FileNotFoundError, PermissionError, UnreadableError):
                 self._on_bad_copy(scan_id)
                 return self._archive.get_range(other, size, offset)
 
         yield read_at
+
+
+class _RemoteSource(ArchiveSource):
+    """Each band takes a round trip, so they are fetched side by side."""
+
+    def __init__(self, archive: Archive, on_bad_copy: Callable[[str], None]) -> None:
+        super().__init__(archive, on_bad_copy)
+        self._fetchers = ThreadPoolExecutor(archive.reads_at_once)
+
+    def read_bands(self, scan_id: str, names: list[str], shape: RowShape, rows: range) -> list[Band | None]:
+        return list(self._fetchers.map(lambda it: self._read_band(scan_id, it, shape, rows), names, timeout=_TIMEOUT_S))
+
+
+def source_for(archive: Archive, on_bad_copy: Callable[[str], None]) -> ArchiveSource:
+    return (ArchiveSource if isinstance(archive, FolderArchive) else _RemoteSource)(archive, on_bad_copy)

@@ -18,7 +18,7 @@ from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
 
 BATCH_BYTES = 100e6
-_MOST_IN_A_BATCH = 256
+_MOST_IN_A_BATCH = 2048
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,208 @@
+"""Keeps blobs in bundles, since an object store charges by the request. To its users each blob is still an object.
+
+Blobs that are put wait in memory until their prefix is synced. A blob is mended by putting it in a later bundle, so
+nothing is overwritten or erased before its scan is deleted. Blobs that are objects of their own, as in a folder's
+archive that was copied here, count as older than any bundle.
+"""
+
+import contextlib
+import errno
+import itertools
+import re
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import partial
+from typing import NamedTuple
+
+from cachetools import LRUCache, TTLCache, cached
+
+from slicefarm.archive.bundles import Bundle, Index, kind_and_number, pack_bundle, read_index
+from slicefarm.archive.objects import Archive, UnreadableError
+from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes, DamagedError
+from slicefarm.blobs.protocol import BLOB_PATTERN
+
+_BLOB = re.compile(f"(.*/)({BLOB_PATTERN})")
+_BUNDLE_BYTES = 128 << 20
+_SMALL_BLOB_BYTES, _PAGE_BYTES, _FRAME_INDEX_BYTES = 128 << 10, 1 << 20, 20 << 10
+_CACHED_BYTES, _CACHED_NAMES, _CACHED_S = 128 << 20, 100_000, 10.0
+_WHOLE_OBJECT = range(MAX_BLOB_BYTES)
+
+
+class _Listing(NamedTuple):
+    bundles: list[Bundle]
+    """The latest first."""
+    others: set[str]
+
+
+class BundledArchive(Archive):
+    """Any thread may read. Only one may use what `opened` gives, which begins with nothing cached."""
+
+    def __init__(self, objects: Archive, parent: "BundledArchive | None" = None) -> None:
+        self.location, self.reads_at_once, self.question = objects.location, objects.reads_at_once, objects.question
+        self._objects, self._parent = objects, parent
+        self._unsynced, self._unsynced_bytes = defaultdict[str, dict[str, Bytes]](dict), 0
+        self._failures: dict[str, Exception] = {}
+        """By a bundle's key, so that each of its blobs does not fail anew. Only an opened archive keeps them."""
+        listings = TTLCache[object, _Listing](_CACHED_NAMES, _CACHED_S, getsizeof=lambda it: 1 + sum(map(len, it)))
+        indexes = LRUCache[object, Index](_CACHED_NAMES, getsizeof=lambda it: len(it.places))
+        spans = TTLCache[object, bytes](_CACHED_BYTES, _CACHED_S, getsizeof=len)
+        self._listing = cached(listings, condition=threading.Condition())(self._list)
+        self._index = cached(indexes, condition=threading.Condition())(self._read_index)
+        self._span = cached(spans, condition=threading.Condition())(self._read)
+
+    @contextlib.contextmanager
+    def opened(self) -> Iterator[Archive]:
+        with self._objects.opened() as objects:
+            own = BundledArchive(objects, self)
+            try:
+                yield own
+            finally:
+                vars(own).clear()  # Its caches refer to it, and would otherwise wait for the garbage collector.
+
+    def put(self, key: str, content: Bytes) -> None:
+        if not (blob := _BLOB.fullmatch(key)):
+            self._objects.put(key, content)
+            return
+        self._unsynced[blob[1]][blob[2]] = content
+        self._unsynced_bytes += len(content)
+        if self._unsynced_bytes >= _BUNDLE_BYTES:
+            self.sync(*self._unsynced)
+
+    def sync(self, *prefixes: str) -> None:
+        for prefix in self._unsynced.keys() & prefixes:
+            blobs = self._unsynced.pop(prefix)
+            self._unsynced_bytes -= sum(map(len, blobs.values()))
+            generation = 1 + max((it.generation for it in self._listing(prefix).bundles), default=0)
+            self._listing.cache_clear()
+            for kind, names in itertools.groupby(sorted(blobs), lambda name: kind_and_number(name)[0]):
+                unreadable = (key for key, error in self._failures.items() if isinstance(error, UnreadableError))
+                given_up = (key.removeprefix(prefix) for key in unreadable if key.startswith(f"{prefix}bundle-{kind}"))
+                name, content = pack_bundle({name: blobs[name] for name in names}, generation, given_up)
+                self._objects.put(prefix + name, content)
+        self._objects.sync(*prefixes)
+
+    def get(self, key: str) -> bytes:
+        if not (blob := _BLOB.fullmatch(key)):
+            return self._objects.get(key)
+        holder, place = self._find(blob[1], blob[2])
+        return self._cut(holder, place, _page_of(place))
+
+    def get_range(self, key: str, size: int, offset: int) -> bytes:
+        """What will be asked for next comes with it: the neighbours of a small blob, and the rest of a slice."""
+        if not (blob := _BLOB.fullmatch(key)):
+            return self._objects.get_range(key, size, offset)
+        holder, place = self._find_even_if_new(blob[1], blob[2])
+        ahead = place[: _CACHED_BYTES // 8 if blob[2].startswith("slices.") else _FRAME_INDEX_BYTES]
+        return self._cut(holder, place[offset : offset + size], _page_of(place) or ahead)
+
+    def names(self, prefix: str = "") -> list[str]:
+        """Bundles are named too, so a prefix that has only damaged ones is not empty."""
+        bundles, names = self._list(prefix)
+        given_up = set[str]()
+        for bundle in bundles:
+            names.add(bundle.name)
+            try:
+                index = (self._parent or self)._index(prefix + bundle.name)
+            except (DamagedError, UnreadableError) as error:
+                if isinstance(error, UnreadableError) and bundle.name not in given_up:
+                    raise
+                continue
+            names.update(index.places)
+            given_up.update(index.given_up)
+        return list(names)
+
+    def is_empty(self, prefix: str) -> bool:
+        return self._objects.is_empty(prefix)
+
+    def modified_ns(self, key: str) -> int | None:
+        """A blob has no time of its own."""
+        if not (blob := _BLOB.fullmatch(key)):
+            return self._objects.modified_ns(key)
+        with contextlib.suppress(FileNotFoundError):
+            self._find_even_if_new(blob[1], blob[2])
+            return 0
+        return None
+
+    def delete(self, key_or_prefix: str) -> None:
+        """Blobs go only with their whole prefix."""
+        self._objects.delete(key_or_prefix)
+
+    def try_out(self, key: str) -> None:
+        self._objects.try_out(key)
+
+    def put_if(self, key: str, old: bytes, new: bytes) -> bool:
+        return self._objects.put_if(key, old, new)
+
+    def abort_puts(self, prefix: str) -> None:
+        self._objects.abort_puts(prefix)
+
+    def is_copy_of(self, location: str, key: str) -> bool | None:
+        return self._objects.is_copy_of(location, key)
+
+    def _find_even_if_new(self, prefix: str, blob: str) -> tuple[str, range]:
+        with contextlib.suppress(FileNotFoundError):
+            return self._find(prefix, blob)
+        if not self._parent:
+            self._listing.cache_clear()
+        return self._find(prefix, blob)
+
+    def _find(self, prefix: str, blob: str) -> tuple[str, range]:
+        """The key of the object that has it, and its place there."""
+        (kind, number), listing = kind_and_number(blob), self._listing(prefix)
+        failure: OSError = FileNotFoundError(errno.ENOENT, "No bundle has it")
+        for bundle in listing.bundles:
+            if bundle.first <= number <= bundle.last and bundle.kind == kind:
+                try:
+                    if place := self._index(prefix + bundle.name).places.get(blob):
+                        return prefix + bundle.name, place
+                except (DamagedError, FileNotFoundError):
+                    continue
+                except OSError as error:
+                    failure = error
+        if blob not in listing.others:
+            raise failure
+        return prefix + blob, _WHOLE_OBJECT
+
+    def _list(self, prefix: str) -> _Listing:
+        found = {name: Bundle.named(name) for name in self._objects.names(prefix)}
+        return _Listing(sorted(filter(None, found.values()), reverse=True), {n for n, it in found.items() if not it})
+
+    def _read_index(self, key: str) -> Index:
+        with self._remembering_failure(key):
+            return read_index(partial(self._read, key))
+
+    def _cut(self, key: str, wanted: range, span: range) -> bytes:
+        """By way of that span, if it covers them."""
+        if span and span.start <= wanted.start and wanted.stop <= span.stop:
+            return self._span(key, len(span), span.start)[wanted.start - span.start : wanted.stop - span.start]
+        return self._read(key, len(wanted), wanted.start)
+
+    def _read(self, key: str, size: int, offset: int) -> bytes:
+        """A server that finds an object damaged answers with an error, or stops half way, every time."""
+        with self._remembering_failure(key):
+            with contextlib.suppress(OSError):
+                return self._objects.get_range(key, size, offset)
+            try:
+                return self._objects.get_range(key, size, offset)
+            except (FileNotFoundError, PermissionError):
+                raise
+            except OSError as error:
+                raise UnreadableError(None, error.strerror) from error
+
+    @contextlib.contextmanager
+    def _remembering_failure(self, key: str) -> Iterator[None]:
+        if failure := self._failures.get(key):
+            raise failure.with_traceback(None)
+        try:
+            yield
+        except (OSError, DamagedError) as error:
+            if self._parent:
+                self._failures[key] = error
+            raise
+
+
+def _page_of(place: range) -> range:
+    """Empty unless the blob is small. Pages overlap, so that such a blob lies in one."""
+    start = place.start - place.start % _PAGE_BYTES
+    return range(start, start + _PAGE_BYTES + _SMALL_BLOB_BYTES) if len(place) <= _SMALL_BLOB_BYTES else range(0)

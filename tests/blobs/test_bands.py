@@ -29,7 +29,7 @@ def unpacked(band, rows, frame):
 
 
 @pytest.mark.parametrize("dtype", PIXEL_BYTES)
-@pytest.mark.parametrize("columns", [2, 7, 8, 31, 32, 33, 100, 8192])
+@pytest.mark.parametrize("columns", [2, 7, 8, 31, 32, 33, 100, 8192, 16384])
 def test_every_band_has_the_frames_own_bytes(dtype, columns):
     frame, shape = every_width(dtype, columns), (columns, PIXEL_BYTES[dtype])
     blob = pack_frame(NAME, frame.tobytes(), shape)

@@ -14,6 +14,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.errors import Problem
 from slicefarm.model.flips import FLIPPED_BACK
+from slicefarm.model.old_formats import upgraded_settings
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, LeftOut, Recipe, Rerun, Sweep
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
@@ -138,6 +139,15 @@ def test_what_earlier_releases_made_keeps_its_width():
     ] == [176, 128]
     recipes = [Recipe(id="", settings=skipping, engine="", software=f"slicefarm 0.{minor}.0") for minor in (4, 7, 8)]
     assert [recipe.settings.slice_columns for recipe in recipes] == [128, 176, 128]
+
+
+def test_a_half_acquisition_that_0_8_cut_to_its_limit_stays_cut():
+    wide, header = replace(TURN, columns=5000, center=100), Header("a", "complete", 0, "engine")
+    old = replace(header, recipe_format=3)
+    assert [upgraded_settings(each, wide, None).slice_columns for each in (old, header)] == [8192, 9800]
+    assert upgraded_settings(old, centred := replace(wide, center=2500), None) == centred
+    recipes = [Recipe(id="", settings=wide, engine="", software=f"slicefarm 0.{minor}.0") for minor in (7, 8, 9)]
+    assert [recipe.settings.slice_columns for recipe in recipes] == [8192, 8192, 9800]
 
 
 @pytest.mark.parametrize("name", ["center", "tilt_deg", "ring_strength", "deadline_s"])

@@ -53,7 +53,7 @@ def test_the_largest_scan_with_every_other_frame_bad_fits_the_ledger_and_keeps_i
     for row in range(MAX_SIDE):
         publish(stage, scan, row, flicker)
     stage.farm.catalog.compact(scan)
-    assert settle_within_limits(stage) < 5e6
+    assert settle_within_limits(stage) < 60 * (MAX_ANGLES + MAX_SIDE)
     stage.fail_over()
     assert stage.farm.catalog.in_memory(scan.id).recipe().left_out == (replace(flicker.left_out[0], rows=MAX_SIDE),)
 

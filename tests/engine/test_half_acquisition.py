@@ -53,14 +53,14 @@ def error(image, truth):
         (360, None, {"slice_width": 150}, 150),
         (360, 10, {"pick_projections": tuple(range(36))}, 100),
         (360, 10, {"skip_projections": tuple(range(36))}, 100),
-        (360, 100, {"columns": 5000}, 8192),
+        (360, 100, {"columns": 9000}, 16384),
     ],
 )
 def test_the_width_follows_from_the_settings(degrees, center, changes, side):
     settings = settings_of(degrees, center, **changes)
     assert (settings.slice_columns, settings.knows_slice_columns) == (side, True)
     assert settings.chosen.slice_columns == side
-    assert any("only the inner" in warning for warning in warnings_about(settings, None, Flaws(), 1)) == (side == 8192)
+    assert any("only the inner" in warning for warning in warnings_about(settings, None, Flaws(), 1)) == (side == 16384)
 
 
 def test_until_the_centre_is_found_all_sizes_are_the_most_that_they_can_be():

@@ -71,7 +71,7 @@ async def test_a_body_without_a_length_is_refused_once_it_is_too_long(server):
 
 async def test_a_body_with_too_many_values_is_refused_before_it_is_decoded(server):
     assert await server.status("a", b"1," * 100_000, Content_Length=200_000) == 200
-    assert await server.status("a", b"1," * 200_000, Content_Length=400_000) == 422
+    assert await server.status("a", b"1," * 450_000, Content_Length=900_000) == 422
 
 
 async def test_one_group_s_unfinished_bodies_leave_room_for_others_and_are_dropped(server, monkeypatch):

@@ -91,7 +91,7 @@ def test_a_file_of_39000_projections_gives_a_series_or_any_one_volume(tmp_path):
     angles = np.arange(39_000) * 0.6
     path = dxchange(tmp_path / "a.h5", data=numbered(39_000), theta=(angles.astype("f4"), "deg"))
     with pytest.raises(Problem, match=r"--window.*--pick-projections"):
-        Read(path)
+        Read(dxchange(tmp_path / "b.h5", data=np.ones((100_001, 1, 2), "u2")))
     assert_windows(volumes(path, window=300), np.arange(39_000).reshape(130, 300), angles)
     picked = range(38_100, 38_400)
     assert_windows(volumes(path, pick_projections=tuple(picked)), [picked], angles)

@@ -31,7 +31,7 @@ ReadAt = Callable[[int, int], Bytes]
 RowShape = tuple[int, int]
 """A frame's columns, and the bytes of one pixel."""
 
-MAX_BLOB_BYTES = 300_000_000
+MAX_BLOB_BYTES = 1_200_000_000
 CHECKSUM_BYTES = 8
 HEADER = struct.Struct("<4sIQ")
 ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}

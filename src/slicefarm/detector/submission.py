@@ -30,7 +30,8 @@ from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wr
 from slicefarm.model.errors import Problem
 from slicefarm.model.metadata import joined
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
-from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST, FileScan
+from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
+from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.neighbours import SHARED, STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 

@@ -11,6 +11,7 @@ Recipe formats. A scan keeps its own for ever, since its slices must keep their 
 
 1   (up to 0.4.0) neither rounds slices nor makes any wider than the detector, whatever the settings imply
 2   (up to 0.7.0) makes slices as wide as if no projection were skipped
+3   (up to 0.8.0) makes no slice wider than 8,192
 """
 
 from collections.abc import Collection, Mapping
@@ -88,11 +89,13 @@ def upgraded_settings(header: Header, settings: ScanSettings, search: CenterSear
     """Those that give the same slices today. They are stored again later, so applying this twice changes nothing."""
     if header.recipe_format < 3:
         settings = settings.as_wide_as_in_0_7()
-    if header.recipe_format > 1:
+    if header.recipe_format > 3:
         return settings
     last = settings.columns - 1
     centered = replace(settings, center=search.center) if search and 0 <= search.center <= last else settings
     never_sliced = header.ended and centered.center is None
+    if header.recipe_format > 1:
+        return settings if never_sliced else replace(settings, slice_width=centered.as_narrow_as_in_0_8().slice_width)
     narrowed = centered.slice_columns > settings.columns and not never_sliced
     return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else settings.slice_width)
 

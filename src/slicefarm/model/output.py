@@ -2,7 +2,7 @@
 
 import math
 
-MAX_SIDE = 8192
+MAX_SIDE, MAX_SIDE_IN_0_8 = 16_384, 8192
 STITCHED_FROM = 0.1
 """Of the detector's width: how far from the middle the axis of a half acquisition is, at the least."""
 _FINEST_PACKED_TOLERANCE = 3e-6

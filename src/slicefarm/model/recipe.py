@@ -11,6 +11,7 @@ from msgspec import UNSET, UnsetType
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata, checked, joined
+from slicefarm.model.output import MAX_SIDE_IN_0_8
 from slicefarm.model.phase import check_optics
 from slicefarm.model.processing import COUNTING, QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
@@ -277,6 +278,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         """Results of earlier releases keep their recipes, and their widths."""
         if self.software.startswith(_WIDE_DESPITE_SKIPS):
             msgspec.structs.force_setattr(self, "settings", self.settings.as_wide_as_in_0_7())
+        if self.software.startswith((*_WIDE_DESPITE_SKIPS, "slicefarm 0.8.")) and self.settings.center is not None:
+            msgspec.structs.force_setattr(self, "settings", self.settings.as_narrow_as_in_0_8())
         settings = self.settings
         if self.software.startswith(_UNSTITCHED) and settings.center and settings.slice_columns > settings.columns:
             msgspec.structs.force_setattr(self, "settings", settings.changed({"slice_width": settings.columns}))
@@ -341,9 +344,9 @@ def warnings_about(
         )
     if search and search.doubt:
         found.append(search.doubt)
-    view = settings.view_columns_about(settings.center)
-    if view > MAX_SIDE and settings.center is not None and settings.slice_width is None:
-        found.append(f"The turn shows {view:,} columns, but slices hold only the inner {MAX_SIDE:,}.")
+    view, side = settings.view_columns_about(settings.center), settings.unbinned_slice_columns
+    if view > side and settings.center is not None and side in (MAX_SIDE, MAX_SIDE_IN_0_8):
+        found.append(f"The turn shows {view:,} columns, but slices hold only the inner {side:,}.")
     if flaws.bad_pixels + flaws.mended_samples / angles - flaws.saturated_pixels > _NO_BEAM_SHARE * pixels:
         found.append("Most of the detector measured nothing. Was the beam on, and are flats and darks the right ones?")
     found += (some.sentence(rows, origin) for some in flaws.left_out)

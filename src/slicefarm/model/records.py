@@ -54,7 +54,7 @@ from slicefarm.model.flaws import FlawTally
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.recipe import Flaws
 
-FORMAT, RECIPE_FORMAT = 5, 3
+FORMAT, RECIPE_FORMAT = 5, 4
 """`old_formats` lists the earlier ones."""
 FORMAT_KEY = "format"
 LEADER_KEY = "leader"

@@ -16,7 +16,7 @@ from msgspec.structs import force_setattr, replace
 from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata, checked
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
-from slicefarm.model.output import OutputGeometry
+from slicefarm.model.output import MAX_SIDE_IN_0_8, OutputGeometry
 from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import runs, turns, turns_across_pauses
@@ -31,7 +31,7 @@ PixelType = Literal["uint8", "uint16", "uint32", "float32"]
 FRAME_KINDS: tuple[FrameKind, ...] = get_args(FrameKind)
 PIXEL_BYTES: dict[PixelType, int] = {"uint8": 1, "uint16": 2, "uint32": 4, "float32": 4}
 
-MAX_ANGLES = 30_000
+MAX_ANGLES = 100_000
 """In one volume."""
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
@@ -285,6 +285,11 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             return self
         wide = replace(self, blank_projections=self.skip_projections)
         return wide if wide.is_full_turn else self
+
+    def as_narrow_as_in_0_8(self) -> "ScanSettings":
+        """Up to that release no slice was wider than 8,192."""
+        is_cut = self.columns <= MAX_SIDE_IN_0_8 < min(2 * self.columns, self.unbinned_slice_columns)
+        return replace(self, slice_width=MAX_SIDE_IN_0_8) if is_cut else self
 
     @property
     def known_center(self) -> float:

@@ -10,8 +10,8 @@ from slicefarm.net.allowance import Allowance
 from slicefarm.net.server import BODY, charged_to, require_still_in_force
 
 MAX_JSON_BYTES = 4_000_000
-_MOST_VALUES = 150_000
-"""The largest scan has a third fewer. Two million fit in a body, and would take 0.1 s to decode."""
+_MOST_VALUES = 400_000
+"""The largest scan has a quarter fewer. Two million fit in a body, and would take 0.1 s to decode."""
 _ALL_BYTES = 16 * MAX_JSON_BYTES
 _ARRIVAL_S = 20.0
 

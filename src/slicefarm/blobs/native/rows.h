@@ -17,7 +17,7 @@
 #error "Frames are packed for little-endian machines only."
 #endif
 
-enum { MOST_ROWS = 8192, MOST_COLUMNS = 8192, CHECKSUM_BYTES = 4 };
+enum { MOST_ROWS = 16384, MOST_COLUMNS = 16384, CHECKSUM_BYTES = 4 };
 
 typedef struct {
     size_t columns, pixel_bytes;

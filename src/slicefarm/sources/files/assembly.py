@@ -3,8 +3,7 @@
 import contextlib
 import itertools
 import re
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Mapping
 from pathlib import Path, PurePath
 from typing import Any
 
@@ -30,19 +29,19 @@ from slicefarm.model.scan import (
     ScanSettings,
     stored_turn,
 )
-from slicefarm.model.selection import runs, turns
+from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack, listed
+from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frame, Frames, Stack, listed
+from slicefarm.sources.files.file_scan import FileScan, Level
 from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
-from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
+from slicefarm.sources.files.pixels import are_unsigned, pixel_type
 from slicefarm.sources.files.readings import choose
-from slicefarm.sources.files.series import as_series
+from slicefarm.sources.files.series import LONG_FILE, as_series, in_places, one_volume
 from slicefarm.sources.files.views import on_other_darks, viewed
-from slicefarm.sources.source import Pixels
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
 SOURCE_FILE = "source_file"
@@ -51,58 +50,6 @@ FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
 _JUDGED = 600
 """This many projections are enough to choose among readings of the angles."""
-
-
-class FileScan:
-    """A `Source` that reads frames only when they are asked for."""
-
-    def __init__(self, settings: ScanSettings, frames: Mapping[FrameKind, Sequence[Frame]]) -> None:
-        self.files = {frame.stack.path for some in frames.values() for frame in some if frame.stack.path}
-        """Every file that the scan is read from."""
-        self.settings, self._frames = settings, frames
-        self.blanks = set[int]()
-        """The projections of a series that hold only zeros."""
-        self.packed = any(frame.stack.packed for frame in frames["projections"])
-        self.readers = READERS if self.packed else 1
-        """How many threads it pays to read with."""
-
-    def frame(self, kind: FrameKind, index: int) -> Frame:
-        return self._frames[kind][index]
-
-    def volume(self, number: int) -> "FileScan":
-        """The ordinary scan of one window of a series. Any other scan is its own volume 0."""
-        if not self.settings.is_series:
-            return self
-        window, settings = self.settings.windowing.projections_of(number), self.settings.volume(number)
-        projections = self._frames["projections"][window.start : window.stop]
-        blanks = [settings.position("projections", place - window.start) for place in self.blanks.intersection(window)]
-        volume = FileScan(skipping_blanks(settings, blanks), {**self._frames, "projections": projections})
-        volume.files = self.files
-        return volume
-
-    def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
-        some, dtype = [self._frames[kind][index] for index in frames], self.settings.dtype
-        if (together := read_together(some, rows)) is not None and together.dtype == dtype:
-            return together
-        band = np.empty((len(frames), len(rows), self.settings.columns), dtype)
-        for out, frame in zip(band, some, strict=True):
-            convert(frame.read(rows), out)
-        return band
-
-
-@dataclass
-class _Level:
-    """A `Stack` with the same counts everywhere."""
-
-    counts: float
-    frame_shape: tuple[int, int]
-    name: str = "dark_field_value"
-    dtype: np.dtype[Any] = field(default=np.dtype(np.float32))
-    packed: bool = False
-    path: Path | None = None
-
-    def read(self, index: int, rows: range) -> Pixels:
-        return np.full((len(rows), self.frame_shape[1]), self.counts, self.dtype)
 
 
 def assemble(
@@ -188,8 +135,8 @@ def assemble(
     series: dict[str, Any] = {}
     if choices.window:
         series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), choices, notes)
-    elif len(as_taken) > MAX_ANGLES:
-        as_taken = as_taken[_one_volume(reading.degrees[as_taken], recipe, notes)]
+    elif len(as_taken) > LONG_FILE and (choices.pick_projections or choices.turn is not None):
+        as_taken = as_taken[one_volume(reading.degrees[as_taken], recipe, notes)]
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
@@ -208,7 +155,7 @@ def assemble(
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
     if series:
         settings = skipping_blanks(replace(settings, **contents.optics() | merged(inherited, recipe)), blanks)
-        return _in_places(settings, frames, places.tolist(), places[is_blank].tolist())
+        return in_places(settings, frames, places.tolist(), places[is_blank].tolist())
     blanks += (settings.position("projections", 0) + np.flatnonzero(is_blank)).tolist()
     if not recipe.keys() & {"turn", "pick_projections"}:
         inherited |= stored_turn(settings.angles_deg, own.turn, bool(choices.angles or choices.angle_range))
@@ -218,29 +165,6 @@ def assemble(
     if recorded and own.blank_projections is UNSET and "skip_projections" not in recipe:
         settings = settings.as_wide_as_in_0_7()
     return FileScan(skipping_blanks(settings, blanks), frames)
-
-
-def _in_places(
-    settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]], places: list[int], blanks: list[int]
-) -> FileScan:
-    zeros = Frame(_Level(0, (settings.rows, settings.columns), dtype=np.dtype(settings.dtype)), 0)
-    placed = dict(zip(places, frames["projections"], strict=True))
-    scan = FileScan(settings, {**frames, "projections": [placed.get(k, zeros) for k in range(settings.angles)]})
-    scan.blanks = {*blanks, *set(range(settings.angles)).difference(places)}
-    return scan
-
-
-def _one_volume(degrees: Degrees, recipe: dict[str, Any], notes: list[str]) -> list[int]:
-    """A file that is too long is cut to the projections that the `recipe` picks. That choice is spent."""
-    picked, skipped = recipe.pop("pick_projections", ()), set(recipe.pop("skip_projections", ()))
-    if (turn := recipe.pop("turn", None)) is not None:
-        require_within("turn", turn, 0, len(every := turns(degrees.tolist())) - 1)
-        picked = every[turn]
-    kept = sorted(set(picked) - skipped)
-    require_within("The number of picked projections", len(kept), 1, MAX_ANGLES)
-    require_within("The last picked projection", kept[-1], 0, len(degrees) - 1)
-    notes.append(f"Of the file's {len(degrees)} projections, the scan has only these, from 0: {runs(kept)}.")
-    return kept
 
 
 def _present(name: str, stored: Frames, choices: Choices) -> list[int]:
@@ -448,7 +372,7 @@ def _dark_level(contents: Contents, shape: tuple[int, int]) -> list[Frame]:
             contents.notes.append("There are no darks, so the dark level is taken as zero.")
         return []
     contents.notes.append(f"There are no darks, so the file's dark_field_value of {level:g} stands in for them.")
-    return [Frame(_Level(level, shape), 0)]
+    return [Frame(Level(level, shape), 0)]
 
 
 def _source(contents: Contents) -> ScanMetadata:

@@ -19,10 +19,11 @@ from slicefarm.model.paths import is_dir
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
 from slicefarm.sources.files import hdf5
-from slicefarm.sources.files.assembly import FileScan, assemble
+from slicefarm.sources.files.assembly import assemble
 from slicefarm.sources.files.awaited import Awaited
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import Frame, Frames, reading
+from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import DatasetStack
 from slicefarm.sources.files.opening import Opening

@@ -21,11 +21,12 @@ from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import hdf5, hdf5_lists, hdf5_search, tiff
 from slicefarm.sources.files.angle_text import read_angles
-from slicefarm.sources.files.assembly import FRAME_RANGES, FileScan, assemble
+from slicefarm.sources.files.assembly import FRAME_RANGES, assemble
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
 from slicefarm.sources.files.coverage import of_projections
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
+from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import without_spare_places
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn

@@ -4,17 +4,24 @@ A file's projections get their *places* in the series from their angles. A place
 zeros, which are skipped: a frame that was lost, or the half turn that the camera let pass between two volumes.
 """
 
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from msgspec import UNSET
 
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import MAX_PROJECTIONS
+from slicefarm.model.processing import require_within
+from slicefarm.model.scan import MAX_ANGLES, MAX_PROJECTIONS, FrameKind, ScanSettings
+from slicefarm.model.selection import runs, turns
 from slicefarm.model.windowing import Windowing
 from slicefarm.sources.files.angle_steps import Degrees, Indexes
 from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.contents import Frame
+from slicefarm.sources.files.file_scan import FileScan, Level
 
+LONG_FILE = 30_000
+"""Of a file with more projections, only those that were picked make the scan."""
 _OFF_STEPS = 0.25
 """An encoder's readings may be this far from even steps."""
 _SPARSEST = 8
@@ -74,3 +81,26 @@ def _on_even_steps(degrees: Degrees, notes: list[str]) -> tuple[float, float, In
     if off > _OFF_STEPS / 10:
         notes.append(f"The angles are evened out, which moves them by up to {off * abs(step):.2g} degrees.")
     return round(float(degrees[0] + start), 9) + 0.0, float(f"{step:.12g}"), places.astype(int)
+
+
+def in_places(
+    settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]], places: list[int], blanks: list[int]
+) -> FileScan:
+    zeros = Frame(Level(0, (settings.rows, settings.columns), dtype=np.dtype(settings.dtype)), 0)
+    placed = dict(zip(places, frames["projections"], strict=True))
+    scan = FileScan(settings, {**frames, "projections": [placed.get(k, zeros) for k in range(settings.angles)]})
+    scan.blanks = {*blanks, *set(range(settings.angles)).difference(places)}
+    return scan
+
+
+def one_volume(degrees: Degrees, recipe: dict[str, Any], notes: list[str]) -> list[int]:
+    """A long file is cut to the projections that the `recipe` picks. That choice is spent."""
+    picked, skipped = recipe.pop("pick_projections", ()), set(recipe.pop("skip_projections", ()))
+    if (turn := recipe.pop("turn", None)) is not None:
+        require_within("turn", turn, 0, len(every := turns(degrees.tolist())) - 1)
+        picked = every[turn]
+    kept = sorted(set(picked) - skipped)
+    require_within("The number of picked projections", len(kept), 1, MAX_ANGLES)
+    require_within("The last picked projection", kept[-1], 0, len(degrees) - 1)
+    notes.append(f"Of the file's {len(degrees)} projections, the scan has only these, from 0: {runs(kept)}.")
+    return kept

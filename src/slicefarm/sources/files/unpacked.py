@@ -14,7 +14,7 @@ import numpy as np
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
-from slicefarm.sources.files.assembly import FileScan
+from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.source import Pixels
 
 log = logging.getLogger(__name__)

@@ -13,9 +13,9 @@ import numpy as np
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files import splits
-from slicefarm.sources.files.assembly import FileScan
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import Contents, Frame
+from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.tiff import is_tiff
 from slicefarm.sources.files.tiff_pages import described_images, frames_in

@@ -22,6 +22,7 @@ _EVERY_NS, _WRITE_EVERY_S = 1_000_000, 0.5
 def _profile(folder: Path) -> None:
     from concurrent.futures import ThreadPoolExecutor
 
+    from slicefarm.net.front import Request
     from slicefarm.net.threads import Threads
 
     spent, sampled_s, written_s = Counter[str](), time.thread_time(), 0.0
@@ -53,6 +54,11 @@ def _profile(folder: Path) -> None:
 
         return lambda pool, work, *rest: start(pool, functools.partial(timed, work), *rest)
 
+    def counting(request, response, head_of=Request.head_of):
+        spent[f"count {request.method} {request.target.split('/')[1]}"] += 1
+        return head_of(request, response)
+
+    Request.head_of = counting
     Threads.start, ThreadPoolExecutor.submit = timing(Threads.start), timing(ThreadPoolExecutor.submit)
     signal.signal(signal.SIGALRM, sample)
     (libc := ctypes.CDLL(None)).timer_create(

@@ -288,8 +288,9 @@ async def test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_s
     pace.priority("projections", 0, time.monotonic() - 5.6)  # So frame 100 is 0.6 s late.
     path = {"group": "g", "kind": "projections", "index": "100"}
     request = SimpleNamespace(match_info=path, headers={}, check_size=max, has_arrived=True, read_body=hang_up)
+    lanes = SimpleNamespace(of=lambda _: queue)
     with pytest.raises(ConnectionResetError):
-        await Ingest(None, None, queue.gate, None, Tally(), None, None, None)._save(request, "g/early", scan)
+        await Ingest(None, None, lanes, None, Tally(), None, None)._save(request, "g/early", scan)
     serving = [await queue.add(scan_id="late", **frame) for _ in range(10)]
     assert await queue.after(0) == "++++++++.."
     for turn in serving[:2]:

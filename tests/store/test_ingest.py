@@ -29,7 +29,7 @@ async def test_a_manifest_is_called_missing_only_if_the_header_still_names_it(me
         return b""
 
     stores = types.SimpleNamespace(members=types.SimpleNamespace(in_zone=lambda _: ["s0"]), read_manifest=read_manifest)
-    ingest = Ingest(types.SimpleNamespace(transact=transact), None, None, None, None, None, stores, None)
+    ingest = Ingest(types.SimpleNamespace(transact=transact), None, None, None, None, None, stores)
     with pytest.raises(Problem) as refusal:
         await ingest._read("g/a", ["projections/0"])
     assert refusal.value.code == code
@@ -47,7 +47,8 @@ async def test_a_small_frame_is_not_saved_if_its_token_was_revoked_while_it_wait
     request.read_body = AsyncMock(return_value=bytes(4))
     settings = ScanSettings(rows=1, columns=2, angles_deg=(0, 90), darks=0, flats=1)
     scan = Header("ab", "active", 1, "engine"), settings, Timetable(settings), Layout(settings, 1, {})
+    lanes = MagicMock(of=lambda _: MagicMock(gate=MagicMock(enter=revoke)))
     with pytest.raises(Problem) as refusal:
-        await Ingest(None, saver, MagicMock(enter=revoke), None, Tally(), None, None, None)._save(request, "g/a", scan)
+        await Ingest(None, saver, lanes, None, Tally(), None, None)._save(request, "g/a", scan)
     assert refusal.value.status == 401
     saver.save.assert_not_called()

@@ -88,8 +88,7 @@ async def assert_joins(stores, holders=("s0", "s1")):
 async def test_two_stores_keep_each_part_and_join_them(stores):
     for layer in (FIRST, SECOND):
         assert await stores.send("/layers", layer) == ["s0", "s1"]
-        with stores.services["s1"].reading(SCAN, layer.name) as read_at:
-            assert read_at(len(layer.blob), 0) == layer.blob
+        assert stores.services["s1"].read(SCAN, layer.name) == layer.blob
     assert not stores.copies()
     await assert_joins(stores)
 
@@ -222,8 +221,8 @@ async def test_unused_layers_give_their_room_back_once_their_scan_is_over(stores
         while stores.pack("s0").exists() and FIRST.blob[-100:] in stores.pack("s0").read_bytes():
             await asyncio.sleep(0.05)
     expiring.cancel()
-    with pytest.raises(NoCopyError), stores.services["s0"].reading(SCAN, FIRST.name):
-        pass
+    with pytest.raises(NoCopyError):
+        stores.services["s0"].read(SCAN, FIRST.name)
 
 
 async def test_a_nearly_full_disk_takes_no_layers(stores):

@@ -10,6 +10,7 @@ A slice that can travel in parts has its blocks' checksums seeded with its row a
 or taken from it, by writing another index.
 """
 
+import bisect
 import contextlib
 import functools
 import itertools
@@ -31,7 +32,9 @@ ReadAt = Callable[[int, int], Bytes]
 RowShape = tuple[int, int]
 """A frame's columns, and the bytes of one pixel."""
 
-MAX_BLOB_BYTES = 1_200_000_000
+MAX_BLOB_BYTES = 2_000_000_000
+HUGE_BYTES = 64 << 20
+"""A larger frame or slice takes so long, and so much memory, that it is kept out of the way of others."""
 CHECKSUM_BYTES = 8
 HEADER = struct.Struct("<4sIQ")
 ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
@@ -39,7 +42,7 @@ ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
 
 _PIXEL_BYTES = {magic: size for size, magic in ROWS_MAGICS.items()}
 _MAX_BLOCKS = 1 << 16
-_PIECE_BYTES = 1 << 20
+_PIECE_BYTES, _CHECKED_BYTES = 1 << 20, 4 << 20
 
 blosc.use_threads = False  # Its own threads share one global context.
 
@@ -128,12 +131,23 @@ def read_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape, rows: r
 
 
 def verify(name: str, read_at: ReadAt) -> Index:
-    index = read_index(name, read_at)
-    if index.shape:
-        read_rows(name, read_at, index, index.shape, range(index.blocks))
-    else:
-        read_blocks(name, read_at, index, range(index.blocks))
+    for _ in checked_pieces(name, read_at, index := read_index(name, read_at)):
+        pass
     return index
+
+
+def checked_pieces(name: str, read_at: ReadAt, index: Index, first: int = 0) -> Iterator[Bytes]:
+    """The stored bytes from that block on, a few megabytes at a time."""
+    while first < index.blocks:
+        start = index.offsets[first]
+        blocks = range(first, bisect.bisect_left(index.offsets, start + _CHECKED_BYTES, first + 1, index.blocks))
+        piece = read_at(index.offsets[blocks.stop] - start, start)
+        if index.shape:
+            read_rows(name, in_memory(piece, start), index, index.shape, blocks)
+        else:
+            read_blocks(name, in_memory(piece, start), index, blocks)
+        yield piece
+        first = blocks.stop
 
 
 def checked_size(name: str, data: memoryview) -> int:
@@ -178,8 +192,9 @@ def blocks_of(name: str, read_at: ReadAt, index: Index) -> Blocks:
     return Blocks(index.blocks, at)
 
 
-def in_memory(blob: Bytes) -> ReadAt:
-    return lambda size, offset: memoryview(blob)[offset : offset + size]
+def in_memory(blob: Bytes, start: int = 0) -> ReadAt:
+    """`start` is where these bytes begin in the blob."""
+    return lambda size, offset: memoryview(blob)[offset - start : offset - start + size]
 
 
 def _unpack_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape) -> Iterator[Bytes]:

@@ -33,6 +33,8 @@ class Form(abc.ABC):
 
     adds_up = False
     """Whether each part can be unpacked as it comes, into an image that holds those before it."""
+    streams = True
+    """Whether `as_file` holds only a piece at a time."""
 
     @abc.abstractmethod
     def shape(self, blocks: Blocks) -> tuple[int, int]: ...
@@ -124,6 +126,8 @@ class _Layers(Form):
 
 class _Sectors(Form):
     """Cells of the slice's spectrum. A block has the digest of the one before it, and a chunk of their codec."""
+
+    streams = False
 
     def shape(self, blocks: Blocks) -> tuple[int, int]:
         return (codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).columns,) * 2

@@ -9,19 +9,21 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
+from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from slicefarm.blobs.format import DamagedError
 from slicefarm.blobs.parts import KIND, Assembly, Split
 from slicefarm.blobs.strips import Image
 from slicefarm.client.endpoints import Endpoints
-from slicefarm.client.packed import Fetcher
+from slicefarm.client.packed import STREAMS, Fetcher
 from slicefarm.model.api import PARTS_A_PAGE, PartLink, PartLinks
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.memory_limit import free_bytes
+from slicefarm.net.pool import server_and_path
 from slicefarm.net.tasks import together
 
-_POLL_S, _TRIES = 0.25, 3
+_POLL_S, _TRIES, _PARTS_A_REQUEST = 0.25, 3, 16
 _MEMORY_SHARE = 0.25
 """Of what is free at the start, for parts that stay packed."""
 
@@ -30,8 +32,22 @@ _MEMORY_SHARE = 0.25
 class _Row:
     parts: Assembly = field(default_factory=Assembly)
     coming: list[PartLink] = field(default_factory=list)
-    fetching: asyncio.Task[None] | None = None
+    is_fetching: bool = False
+    failures: int = 0
     changing: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    def next_store(self) -> str:
+        """That of the next part which follows those that it has, or else empty."""
+        while self.coming and (self.coming[0].base not in ("", self.parts.digest) or self.failures >= _TRIES):
+            self.coming.pop(0)
+            self.failures = 0
+        return server_and_path(self.coming[0].url)[0] if self.coming else ""
+
+    def add(self, part: Split) -> None:
+        del self.coming[:1]
+        if part.base in ("", self.parts.digest):
+            self.parts, self.failures = self.parts if part.base else Assembly(), 0
+            self.parts.add(part.name, part.blob)
 
     async def advance(self, room: Image, fetcher: Fetcher) -> None:
         """If that fails, it has no parts."""
@@ -49,6 +65,8 @@ class EarlyParts:
         """The images that parts may be unpacked into as they come, by row."""
         self._rows = defaultdict[int, _Row](_Row)
         self._left_bytes = _MEMORY_SHARE * free_bytes()
+        self._streams = asyncio.Semaphore(STREAMS // 2)
+        """They are not those of final slices, which a silent store would otherwise hold up."""
         self._task: asyncio.Task[None] | None = None
 
     def follow(self, awaited: Collection[int], fetcher: Fetcher) -> None:
@@ -64,10 +82,10 @@ class EarlyParts:
 
     async def take(self, row: int) -> Assembly:
         """The parts of a published row, once they no longer change."""
-        if fetching := self._rows[row].fetching:  # It may be waiting for a store that has fallen silent.
-            fetching.cancel()
         async with self._rows[row].changing:
-            return self._rows.pop(row).parts
+            taken = self._rows.pop(row)
+            parts, taken.parts, taken.coming = taken.parts, Assembly(), []  # An answer may still be on its way.
+            return parts
 
     async def _follow(self, awaited: Collection[int], fetcher: Fetcher) -> None:
         after = 0
@@ -79,11 +97,16 @@ class EarlyParts:
                 after += len(links)
                 for link in (link for link in links if link.row in awaited):
                     self._rows[link.row].coming.append(link)
+                by_store = defaultdict[str, list[_Row]](list)
                 for number, row in self._rows.items():
-                    if row.coming and not row.fetching:
-                        row.fetching = tasks.create_task(self._fetch_all(row, fetcher))
+                    if not row.is_fetching and (store := row.next_store()):
+                        row.is_fetching = True
+                        by_store[store].append(row)
                     elif row.parts.can_advance and number in self.rooms and not row.changing.locked():
                         tasks.create_task(self._unpack(number, row, awaited, fetcher))
+                for rows in by_store.values():
+                    for first in range(0, len(rows), _PARTS_A_REQUEST):
+                        tasks.create_task(self._fetch_all(rows[first : first + _PARTS_A_REQUEST], fetcher))
                 await asyncio.sleep(0 if len(links) == PARTS_A_PAGE else _POLL_S)
 
     async def _unpack(self, number: int, row: _Row, awaited: Collection[int], fetcher: Fetcher) -> None:
@@ -92,21 +115,27 @@ class EarlyParts:
                 self._left_bytes += row.parts.packed_bytes
                 await row.advance(self.rooms[number], fetcher)
 
-    async def _fetch_all(self, row: _Row, fetcher: Fetcher) -> None:
-        while row.coming:
-            async with row.changing, fetcher.streams:
-                await self._fetch(row, row.coming.pop(0))
-        row.fetching = None
+    async def _fetch_all(self, rows: list[_Row], fetcher: Fetcher) -> None:
+        while self._left_bytes > 0 and (store := next(filter(None, map(_Row.next_store, rows)), "")):
+            async with self._streams:
+                if wanted := [row for row in rows if row.next_store() == store]:
+                    await self._fetch(wanted, fetcher)
+        for row in rows:
+            row.is_fetching = False
 
-    async def _fetch(self, row: _Row, link: PartLink) -> None:
-        name = blob_name(slot(KIND, link.row), link.digest)
-        for _ in range(_TRIES):
-            if link.base not in ("", row.parts.digest) or self._left_bytes <= 0:
-                return
-            with contextlib.suppress(Problem, DamagedError):
-                part = Split.of(name, (await self._stores.ask("GET", link.url)).body)
-                if part.base in ("", row.parts.digest):
-                    row.parts = row.parts if part.base else Assembly()
-                    row.parts.add(name, part.blob)
-                    self._left_bytes -= len(part.blob)
-                return
+    async def _fetch(self, rows: list[_Row], fetcher: Fetcher) -> None:
+        """The next part of each. A store sends as many of them as it has, and as fit in an answer."""
+        by_name = {blob_name(slot(KIND, row.coming[0].row), row.coming[0].digest): row for row in rows}
+        parts, others = list[Split](), {LABEL_HEADER: ",".join(list(by_name)[1:])}
+        with contextlib.suppress(Problem, DamagedError):
+            answer = await self._stores.ask("GET", rows[0].coming[0].url, headers=others)
+            blobs = (
+                await fetcher.in_thread(BlobBatch.checked, answer.headers.get(LABEL_HEADER, ""), answer.body)
+            ).blobs
+            parts = [Split.of(name, blob) for name, blob in blobs.items() if name in by_name]
+        for row in rows:
+            row.failures += not parts
+        for part in parts:
+            async with by_name[part.name].changing:
+                by_name[part.name].add(part)
+            self._left_bytes -= len(part.blob)

@@ -13,13 +13,14 @@ from typing import TypeVar
 import numpy as np
 
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
-from slicefarm.blobs.format import Bytes, DamagedError
+from slicefarm.blobs.format import HUGE_BYTES, Bytes, DamagedError
 from slicefarm.blobs.parts import BASE_HEADER, KIND
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
 from slicefarm.model.api import FIRST_SLICE_HEADER
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_slot, digest_of
+from slicefarm.net.memory_limit import free_bytes
 from slicefarm.net.pool import Answer
 from slicefarm.net.tasks import all_of
 
@@ -31,6 +32,8 @@ log = logging.getLogger(__name__)
 
 STREAMS = 16
 _TRIES = 3
+_ROOM_A_STREAM = 8
+"""Unpacking a slice takes up to four times its size, and half of the free memory is left to the caller."""
 
 
 class Fetcher:
@@ -41,8 +44,10 @@ class Fetcher:
         self.bases: dict[int, str] = {}
         """By row, the digest of the last part that the caller has. `unpack` may then get only those after it."""
         self._ask, self._scan, self._kind = ask, scan, kind
-        self._a_request, self.streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(STREAMS)
-        self.threads = min(STREAMS, len(os.sched_getaffinity(0)))
+        fitting = free_bytes() / (_ROOM_A_STREAM * unpacked_bytes) if unpacked_bytes > HUGE_BYTES else STREAMS
+        streams = max(1, min(STREAMS, int(fitting)))
+        self._a_request, self.streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(streams)
+        self.threads = min(streams, len(os.sched_getaffinity(0)))
         self._pool = ThreadPoolExecutor(self.threads, "slicefarm-unpack")
 
     def close(self) -> None:

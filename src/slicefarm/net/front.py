@@ -177,11 +177,11 @@ class Streamed(web.StreamResponse):
     def prepared(self) -> bool:
         return self._connection is not None
 
-    async def prepare(self, request: Any) -> None:
+    async def prepare(self, request: Any, first: Sequence[Bytes] = ()) -> None:
         self._connection = request.connection
-        await self.write(request.head_of(self))
+        await self.write([request.head_of(self), *first])
 
-    async def write(self, data: Bytes) -> None:
+    async def write(self, data: Body) -> None:
         assert self._connection
         self._connection.allow(_READER_SILENCE_S)
         await self._connection.send(b"", data)

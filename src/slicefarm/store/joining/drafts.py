@@ -56,10 +56,10 @@ class Draft:
                 runs += draft._pages(tail), heading
         Draft._write(blobs, runs)
 
-    def read_at(self, size: int, offset: int) -> Bytes:
-        """Of what was appended. It is not checked, and an abandoned draft may give zeros."""
+    def read_at(self, size: int, offset: int, head: bytes = b"") -> Bytes:
+        """Of what was appended, after the `head`. It is not checked, and an abandoned draft may give zeros."""
         with self._disk.refusing():
-            return self._pack.read(max(0, min(size, self.size - offset)), self.room.offset + offset)
+            return self._pack.read(max(0, min(size, self.size - offset)), self.room.offset + offset, head)
 
     def abandon(self) -> None:
         """It does nothing after a commit."""

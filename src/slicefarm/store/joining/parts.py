@@ -8,14 +8,14 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from aiohttp import web
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
+from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.parts import JOINS, KIND, Kept, Split
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
@@ -68,15 +68,13 @@ class PartService:
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", f"/{way}{BATCH_PATH}", functools.partial(self._put, way)) for way in (KIND, JOINS)]
 
-    @contextlib.contextmanager
-    def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
-        """Like that of a `BlobSource`, for an early part."""
+    def read(self, scan_id: str, name: str) -> Bytes:
+        """An early part, checked, or else `NoCopyError`. It blocks."""
         if not (stacks := self._scans.get(scan_id)):
             raise NoCopyError(name)
         _, row, digest = name.split(".")
-        blob = functools.cache(lambda: stacks.early_part(int(row), digest))
         try:
-            yield lambda size, offset: memoryview(blob())[offset : offset + size]
+            return stacks.early_part(int(row), digest)
         except (Problem, DamagedError) as error:
             raise NoCopyError(name) from error
 

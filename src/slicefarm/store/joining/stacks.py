@@ -110,11 +110,11 @@ class Stacks:
         return {part: stack.draft.size or len(part.blob) for part, stack in stacks.items()}
 
     def early_part(self, row: int, digest: str) -> Bytes:
-        """As it came, for a reader. It is not checked."""
+        """As it came, for a reader."""
         stack, stop = self._find(row, digest)
         if stack.joined_as:
             raise unavailable("The slice is whole by now.")
-        return self._read(stack, self._bases.get((row, digest), stack.note.pieces[stop - 1].base), stop)[1]
+        return self._checked(stack, self._bases.get((row, digest), stack.note.pieces[stop - 1].base), stop)[1]
 
     def since(self, digest: str, part: Split) -> Bytes:
         """This part, joined with all that lie between that digest and it, or else with all before it."""
@@ -174,14 +174,11 @@ class Stacks:
                 return stack, digests.index(digest) + 1
         raise unavailable(f"This store has no draft with the part {digest}.")
 
-    def _read(self, stack: _Stack, since: str, stop: int) -> tuple[str, Bytes]:
+    def _checked(self, stack: _Stack, since: str, stop: int) -> tuple[str, Bytes]:
         note, pieces = stack.note, stack.note.pieces[:stop]
         start = next((place for place, piece in enumerate(pieces) if piece.base == since), 0)
-        name, data = f"{KIND}.{note.row}.{pieces[-1].digest}", stack.draft.read_at
-        return name, b"".join([note.head(name, pieces[start:]), data(_size(pieces[start:]), _size(pieces[:start]))])
-
-    def _checked(self, stack: _Stack, since: str, stop: int) -> tuple[str, Bytes]:
-        name, blob = self._read(stack, since, stop)
+        name = f"{KIND}.{note.row}.{pieces[-1].digest}"
+        blob = stack.draft.read_at(_size(pieces[start:]), _size(pieces[:start]), note.head(name, pieces[start:]))
         blob_format.verify(name, blob_format.in_memory(blob))
         return name, blob
 

@@ -64,6 +64,9 @@ class BlobSource(abc.ABC):
     @abc.abstractmethod
     def has(self, scan_id: str, name: str) -> bool: ...
 
+    def is_damaged(self, scan_id: str, name: str) -> bool:
+        return (scan_id, name) in self._damaged
+
     def read_bands(self, scan_id: str, names: list[str], shape: RowShape, rows: range) -> list[Band | None]:
         """Checked. None where it has no sound copy of those rows."""
         found = [band for file in self._places(scan_id, names) for band in bands.read_bands(*file, shape, rows)]
@@ -74,7 +77,7 @@ class BlobSource(abc.ABC):
 
         That implies `uncached`, since the page cache can hold sound bytes long after the medium has lost them.
         """
-        prove |= (scan_id, name) in self._damaged
+        prove |= self.is_damaged(scan_id, name)
         with self.judging(scan_id, name):
             blob = self._whole(scan_id, name, uncached or prove)
             index = blob_format.verify(name, in_memory := blob_format.in_memory(blob))

@@ -30,9 +30,7 @@ PAGE_BYTES = 4096
 """Each append starts on a new page, so it never rewrites a block that holds synced blobs."""
 
 _MAGIC = b"SFP1 "
-_IN_THE_PACK = re.compile(_MAGIC + rb"([-.\w]+ \d{15} \d{9} \d{4} \d{4} \w{8})\n")
-_HEADER_BYTES = len(_MAGIC) + 46
-"""Without the name."""
+_IN_THE_PACK = re.compile(_MAGIC + rb"([-.\w]+ \d{15} \d{9,} \d{4} \d{4} \w{8})\n")
 _WINDOW_BYTES, _LONGEST_HEADER_BYTES = 1 << 14, 512
 
 Read = Callable[[int, int], Bytes | None]
@@ -64,7 +62,7 @@ def lay_out(blobs: Mapping[str, Bytes], start: int, at: int) -> tuple[list[Bytes
     pieces, texts, lines = list[Bytes](), [b"\n"], list[Line]()  # That ends a torn line.
     at += 1
     for name, blob in blobs.items():
-        offset, size = start + _HEADER_BYTES + len(name), len(blob)
+        offset, size = start + _header_bytes(name, len(blob)), len(blob)
         if size >= DIRECT_BYTES:  # Pages of memory that are also pages of the file reach the disk without a copy.
             offset += (np.frombuffer(blob, np.uint8).ctypes.data - offset) % PAGE_BYTES
         stop = offset + size if len(texts) < len(blobs) else page_after(offset + size)
@@ -77,7 +75,7 @@ def lay_out(blobs: Mapping[str, Bytes], start: int, at: int) -> tuple[list[Bytes
 
 def heading(label: str, offset: int, size: int) -> tuple[bytes, int, Line]:
     """For a blob with pages of its own: what stands before it in the pack, where that starts, and its line."""
-    start = (offset - _HEADER_BYTES - len(label)) // PAGE_BYTES * PAGE_BYTES
+    start = (offset - _header_bytes(label, size)) // PAGE_BYTES * PAGE_BYTES
     line = Line(label, offset, size, start, page_after(offset + size))
     return (_MAGIC + text_of(*line[:5])).rjust(offset - start, b"\0"), start, line
 
@@ -164,8 +162,12 @@ def _is_sound(read: Read, line: Line) -> bool:
     return True
 
 
+def _header_bytes(label: str, size: int) -> int:
+    return len(_MAGIC) + len(label) + 37 + len(b"%09d" % size)
+
+
 def text_of(label: str, offset: int, size: int, start: int, stop: int) -> bytes:
-    """Its numbers have fixed widths, since the offset depends on the line's own length."""
+    """Only a size of a gigabyte or more changes its length, on which the offset depends."""
     text = b"%s %015d %09d %04d %04d" % (label.encode(), offset, size, offset - start, stop - offset - size)
     return signed(text) + b"\n"
 

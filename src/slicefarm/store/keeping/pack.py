@@ -245,9 +245,11 @@ class Pack:
                 self._reclaim()
                 self._remove_if_empty()
 
-    def read(self, size: int, offset: int) -> bytes:
+    def read(self, size: int, offset: int, head: bytes = b"") -> memoryview:
+        """The bytes follow the `head`, without being copied for that."""
+        (room := np.empty(len(head) + size, np.uint8).data)[: len(head)] = head
         with _opened(self._pack, os.O_RDONLY) as pack:
-            return os.pread(pack, size, offset)
+            return room[: len(head) + os.preadv(pack, [room[len(head) :]], offset)]
 
     def open(self, name: str, until: contextlib.ExitStack) -> Extent:
         """The bytes stay readable until the stack is closed, even if the blob is dropped. Closing never waits."""

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.format import HUGE_BYTES, Bytes
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.net.memory_limit import allowed_bytes, total_bytes
@@ -42,6 +42,8 @@ class RecentFrames:
         if frames := {name: memoryview(blob) for name, blob in blobs.items() if name.startswith(FRAME_KINDS)}:
             buffers = {id(view.obj): view.obj for view in frames.values()}  # A view keeps all of its buffer.
             size_bytes = sum([memoryview(each).nbytes for each in buffers.values()]) + _BYTES_AN_ENTRY * len(frames)
+            if size_bytes > max(HUGE_BYTES, self._most_bytes / 4):  # It would push out all the others.
+                return
             self._batches.append(_Batch(now_s := time.monotonic(), scan_id, frames, size_bytes))
             self._scans.setdefault(scan_id, {}).update(frames)
             self._since_s.update(dict.fromkeys(map(id, frames.values()), now_s))

@@ -11,6 +11,8 @@
 #include <unistd.h>
 
 enum { PAGE = 4096, TMPFS_MAGIC = 0x01021994 };
+/* A huge blob goes to the disk in such steps, or other writes would queue behind all of it. */
+enum { WRITE_BYTES = 16 << 20 };
 
 /* The whole pages of a piece that can go to the disk from where they are, if the piece is written at `position`. */
 static struct iovec in_place(struct iovec piece, size_t position) {
@@ -41,7 +43,10 @@ static size_t to_pages(const struct iovec *pieces, size_t count, char *spare, st
 
 static int write_all(int file, struct iovec *runs, size_t count, off_t offset) {
     while (count) {
-        ssize_t written = pwritev(file, runs, count < IOV_MAX ? count : IOV_MAX, offset);
+        size_t taken = 1, size = runs->iov_len;
+        while (taken < count && taken < IOV_MAX && (size += runs[taken].iov_len) <= WRITE_BYTES) taken++;
+        ssize_t written = runs->iov_len > WRITE_BYTES ? pwrite(file, runs->iov_base, WRITE_BYTES, offset)
+                                                      : pwritev(file, runs, taken, offset);
         if (written < 0) return errno;
         offset += written;
         for (; count && (size_t)written >= runs->iov_len; count--) written -= runs++->iov_len;

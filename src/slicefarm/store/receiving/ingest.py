@@ -24,13 +24,13 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
-from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Pieces, Request, route
 from slicefarm.net.server import SCAN_PATH, parse, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
-from slicefarm.store.receiving.gate import Gate, Turn
+from slicefarm.store.receiving.gate import Turn
+from slicefarm.store.receiving.lanes import Lanes
 from slicefarm.store.receiving.urgency import Timetable, Urgency
 from slicefarm.store.saving.commits import Saved
 from slicefarm.store.saving.saver import Saver
@@ -53,16 +53,15 @@ class Ingest:
         self,
         ledger: Ledger,
         saver: Saver,
-        gate: Gate,
+        lanes: Lanes,
         urgency: Urgency,
         tally: Tally,
         packers: Threads,
         stores: Stores,
-        allowance: Allowance,
     ) -> None:
         self._manifests = ManifestReader(stores)
-        self._ledger, self._saver, self._gate, self._urgency, self._packers = ledger, saver, gate, urgency, packers
-        self._allowance, self._tally = allowance, tally
+        self._ledger, self._saver, self._lanes, self._urgency = ledger, saver, lanes, urgency
+        self._packers, self._tally = packers, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
 
@@ -71,7 +70,7 @@ class Ingest:
 
     async def _put_frames(self, request: Request) -> Pieces:
         name = f"{request.match_info['group']}/{request.match_info['name']}"
-        self._gate.count_work(1)
+        self._lanes.usual.gate.count_work(1)
         try:
             return await self._save(request, name, self._scans.get(name) or await self._meet(requested_scan(request)))
         except Problem as problem:
@@ -79,7 +78,7 @@ class Ingest:
                 await self._look_up(requested_scan(request))
             raise
         finally:
-            self._gate.count_work(-1)
+            self._lanes.usual.gate.count_work(-1)
 
     async def _save(self, request: Request, name: str, scan: _Scan) -> Pieces:
         (header, settings, timetable, layout), kind, slots = scan, request.match_info["kind"], list[str]()
@@ -95,7 +94,7 @@ class Ingest:
         priority = timetable.priority(kind, index, time.monotonic(), age_s)
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
-        frames, counted_bytes, has_left = list[Frame](), 0, False
+        gate, frames, counted_bytes, has_left = self._lanes.of(layout.pixel_bytes).gate, list[Frame](), 0, False
 
         def leave() -> None:
             nonlocal has_left
@@ -103,10 +102,10 @@ class Ingest:
                 has_left = True
                 frames.clear()
                 self._tally.under_way_bytes -= counted_bytes
-                self._gate.leave(turn)
+                gate.leave(turn)
 
         try:
-            await self._gate.enter(turn)
+            await gate.enter(turn)
             self._tally.under_way_bytes += (counted_bytes := layout.pixel_bytes)
             frames = await self._receive(request, turn, layout, slots)
             digests = [frame.digest for frame in frames]
@@ -120,7 +119,7 @@ class Ingest:
             request.must_finish = True
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
-            is_patient = self._gate.patience_s(turn.group) == math.inf
+            is_patient = gate.patience_s(turn.group) == math.inf
             saved = await self._save_at_home(header, frames, leave if is_patient else frames.clear)
         finally:
             leave()
@@ -135,10 +134,11 @@ class Ingest:
         if turn.has_arrived:
             body = await request.read_body(layout.most_bytes, layout.is_exact)
         else:
-            with self._allowance.holding(f"group {turn.group!r}", layout.pixel_bytes) as hold:
-                async with self._allowance.giving_way(hold):
+            gate, allowance, _ = self._lanes.of(layout.pixel_bytes)
+            with allowance.holding(f"group {turn.group!r}", layout.pixel_bytes) as hold:
+                async with allowance.giving_way(hold):
                     body = await request.read_body(layout.most_bytes, layout.is_exact)
-                await self._gate.arrived(turn)
+                await gate.arrived(turn)
         await require_still_in_force(request)
         self._tally.frames += len(slots)
         self._tally.frame_bytes += layout.pixel_bytes

@@ -14,7 +14,6 @@ from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.net.accepting import most_open_files
-from slicefarm.net.allowance import Allowance
 from slicefarm.net.crowd import MOST_CLIENTS, Crowd
 from slicefarm.net.front import Front
 from slicefarm.net.keys import keys_of
@@ -25,8 +24,8 @@ from slicefarm.net.server import checks, greeting_route
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
-from slicefarm.store.receiving.gate import Gate
 from slicefarm.store.receiving.ingest import Ingest
+from slicefarm.store.receiving.lanes import Lanes
 from slicefarm.store.receiving.receiver import Receiver
 from slicefarm.store.receiving.urgency import Urgency
 from slicefarm.store.saving.commits import Commit, Saved
@@ -36,8 +35,6 @@ from slicefarm.store.saving.saver import Saver
 
 _PACKER_THREADS = 16
 """They never touch the disk, so a store whose disk hangs still passes frames on."""
-_RATIO_OF_ROLES = 8.0
-"""Roles are few, so each may take more of an allowance than a group may."""
 _PART_OF_THE_FILES = 1 / 2
 """For clients' connections."""
 
@@ -55,14 +52,12 @@ class Intake:
     ) -> None:
         self._stores, self.writer, self.meter = stores, writer, meter
         self.urgency, self.tally, self.strain = Urgency(), Tally(), Strain()
-        self.gate, self._saver = Gate(self.urgency, self.tally, self.strain), Saver(writer, commit, self.strain)
+        self._lanes = lanes = Lanes(self.urgency, self.tally, self.strain)
+        self.gate, self._saver = lanes.usual.gate, Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of, stores.handshake)
-        self._ingest = Ingest(
-            ledger, self._saver, self.gate, self.urgency, self.tally, self._packers, stores, Allowance()
-        )
-        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
-        self.receiver = Receiver(self.gate, self.tally, writer, Allowance(ratio=_RATIO_OF_ROLES), self._packers)
+        self._ingest = Ingest(ledger, self._saver, lanes, self.urgency, self.tally, self._packers, stores)
+        self.receiver = Receiver(lanes, self.tally, writer, self._packers)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())))
         self.context = answering(node, keys) if node.uses_tls else None
 
@@ -79,4 +74,4 @@ class Intake:
     async def run(self) -> None:
         with self._packers:
             async with contextlib.aclosing(self._register):
-                await run_together(self._saver.run(), self.gate.run())
+                await run_together(self._saver.run(), self._lanes.run())

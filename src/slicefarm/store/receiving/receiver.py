@@ -12,12 +12,12 @@ from slicefarm.blobs.format import MAX_BLOB_BYTES, DamagedError
 from slicefarm.blobs.protocol import BLOB_PATTERN, PRIORITY_HEADER, SCAN_ID_PATTERN, Priority
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
-from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Pieces, Request, route
 from slicefarm.net.server import ROLE, message_response, parse
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
-from slicefarm.store.receiving.gate import Gate, Turn
+from slicefarm.store.receiving.gate import Turn
+from slicefarm.store.receiving.lanes import Lanes
 from slicefarm.store.saving.copies import CopyWriter
 
 _CHECKED_BYTES_PER_S = 8e9
@@ -25,9 +25,8 @@ BATCH_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PA
 
 
 class Receiver:
-    def __init__(self, gate: Gate, tally: Tally, writer: CopyWriter, allowance: Allowance, checkers: Threads) -> None:
-        self._checkers = checkers
-        self._gate, self._tally, self._writer, self._allowance = gate, tally, writer, allowance
+    def __init__(self, lanes: Lanes, tally: Tally, writer: CopyWriter, checkers: Threads) -> None:
+        self._lanes, self._tally, self._writer, self._checkers = lanes, tally, writer, checkers
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -36,12 +35,12 @@ class Receiver:
         ]
 
     async def _put_copy(self, request: Request) -> Pieces:
-        self._gate.count_work(1)
+        self._lanes.usual.gate.count_work(1)
         try:
             async with self.receiving(request) as (scan_id, batch):
                 await self._writer.write_here(scan_id, batch)
         finally:
-            self._gate.count_work(-1)
+            self._lanes.usual.gate.count_work(-1)
         return Pieces(msgspec.msgpack.encode(None))
 
     async def _put_two_copies(self, request: Request) -> web.Response:
@@ -57,8 +56,8 @@ class Receiver:
         the link would count as busy.
         """
         request.check_size(MAX_BLOB_BYTES)
-        size_bytes = request.content_length or MAX_BLOB_BYTES
-        with self._allowance.holding(f"{request[ROLE]}s", size_bytes), self._tally.under_way(size_bytes):
+        lane = self._lanes.of(size_bytes := request.content_length or MAX_BLOB_BYTES)
+        with lane.nodes.holding(f"{request[ROLE]}s", size_bytes), self._tally.under_way(size_bytes):
             scan_id, batch = request.match_info["scan_id"], await self._read_batch(request)
             if not (text := request.headers.get(PRIORITY_HEADER)):
                 yield scan_id, batch
@@ -66,10 +65,10 @@ class Receiver:
             turn = Turn(parse(text, Priority, "The priority"), scan_id, batch.size_bytes, has_arrived=True)
             self._tally.slice_bytes += batch.size_bytes
             try:
-                await self._gate.enter(turn)
+                await lane.gate.enter(turn)
                 yield scan_id, batch
             finally:
-                self._gate.leave(turn)
+                lane.gate.leave(turn)
 
     async def _read_batch(self, request: Request) -> BlobBatch:
         label, body = request.match_info["label"], await request.read_body(MAX_BLOB_BYTES)

@@ -1,29 +1,30 @@
 """Serving slices and previews to readers who follow a signed link.
 
-Readers have two threads of their own, each holds one block at a time, and they give way to scans at the store's gate.
+Readers have threads and memory of their own, and they give way to scans at the store's gate.
 So neither many nor slow ones hold up a scan.
 A reader who asks for packed blobs gets the stored bytes, checked, and does the unpacking itself.
-Pictures are reduced one at a time, which leaves the other thread to those who read whole slices.
+Pictures are reduced one at a time, and huge ones are unpacked one at a time, which leaves threads for all others.
 """
 
 import asyncio
 import contextlib
 import functools
 import io
-import itertools
+import re
 import time
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Iterator
-from typing import NamedTuple, Protocol, TypeVar
+from collections.abc import Awaitable, Callable
+from typing import Protocol, TypeVar
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.batches import LABEL_HEADER, READ_BYTES
-from slicefarm.blobs.format import Bytes, Index, ReadAt
-from slicefarm.blobs.parts import BASE_HEADER, KIND, above, is_part, renamed
+from slicefarm.blobs.batches import LABEL_HEADER, MOST_BLOBS, READ_BYTES
+from slicefarm.blobs.format import HUGE_BYTES, Bytes, Index, ReadAt
+from slicefarm.blobs.forms import FORMS
+from slicefarm.blobs.parts import BASE_HEADER, KIND, is_part
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link, Priority
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS, npy_image
@@ -31,6 +32,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
+from slicefarm.net.connections import size_of
 from slicefarm.net.front import Streamed
 from slicefarm.net.server import GROUP, LINK_PATH, require_still_in_force
 from slicefarm.net.threads import Threads
@@ -39,14 +41,17 @@ from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.lanes import huge_limit_bytes
+from slicefarm.store.serving.contents import PIECE_BYTES, Content, Copy, early_parts, next_pieces
 
 T = TypeVar("T")
 
-READER_THREADS = 2
+READER_THREADS = 4
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
 _UNUSED_S = 30.0
-_PIECE_BYTES, _STRIP_BYTES = 1 << 20, 4 * STRIP_PIXELS
+_STRIP_BYTES = 4 * STRIP_PIXELS
+_PART = re.compile(rf"{KIND}\.[0-9]{{1,12}}\.[0-9a-f]+")
 
 
 class Previews:
@@ -83,15 +88,7 @@ class Previews:
 
 
 class _Run(Protocol):
-    async def __call__(self, work: Callable[[], T], /, priority: Priority = Priority.NEW_READ) -> T: ...
-
-
-class _Reading(NamedTuple):
-    link: Link
-    source: BlobSource
-    read_at: ReadAt
-    run: _Run
-    """Gives a thread in which `read_at` may be called."""
+    async def __call__(self, work: Callable[[], T], /, priority: Priority = ..., is_huge: bool = ...) -> T: ...
 
 
 class ReaderService:
@@ -112,8 +109,9 @@ class ReaderService:
         self._archive, self._parts, self._require_kept = archive, parts, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
-        self._allowance = Allowance()
-        self._reductions, self._reducing = Previews(_REDUCED_BYTES), asyncio.Lock()
+        self._allowance, self._huge_allowance = Allowance(), Allowance(huge_limit_bytes())
+        self._reductions, self._reducing = Previews(_REDUCED_BYTES), (asyncio.Lock(), asyncio.Lock())
+        self._unpacking = asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(LINK_PATH, self._get)]
@@ -132,7 +130,7 @@ class ReaderService:
                 raise
             return self._send_elsewhere(link, f" {problem}")
         owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
-        size_bytes = _STRIP_BYTES if link.packed_with is None else 2 * _PIECE_BYTES + READ_BYTES
+        size_bytes = _STRIP_BYTES if link.packed_with is None else 2 * PIECE_BYTES + READ_BYTES
         size_bytes = max(size_bytes, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
@@ -142,7 +140,7 @@ class ReaderService:
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
                     async with self._allowance.giving_way(hold):
-                        await self._stream(request, response, _Reading(link, source, read_at, run))
+                        await self._answer(request, response, Copy(link, source, read_at), run, owner)
             except NoCopyError as error:
                 if not response.prepared:
                     return self._send_elsewhere(link, self._archive_fault(link, error))
@@ -154,17 +152,16 @@ class ReaderService:
             return response
 
     async def _source(self, link: Link) -> tuple[BlobSource, contextlib.AbstractContextManager[ReadAt], _Run]:
-        if self._parts and is_part(link.blob):
-            return self._disk, self._parts.reading(link.scan_id, link.blob), self._in_thread
-        if blob := self._previews.get(link.scan_id, link.blob):
-            return self._disk, contextlib.nullcontext(blob_format.in_memory(blob)), self._in_thread
+        """With what gives a thread in which the copy may be read."""
+        if (blob := self._previews.get(link.scan_id, link.blob)) or is_part(link.blob):
+            return self._disk, contextlib.nullcontext(blob_format.in_memory(blob or b"")), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
         archive = self._archive if looks_in_archive and self._archive and not await self._is_here(link) else None
         source = archive or self._disk
 
-        async def run(work: Callable[[], T], priority: Priority = Priority.NEW_READ) -> T:
+        async def run(work: Callable[[], T], priority: Priority = Priority.NEW_READ, is_huge: bool = False) -> T:
             """Only what fails in the thread counts against the copy, and not what fails on the reader's connection."""
-            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), priority, archive)
+            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), priority, is_huge, archive)
 
         return source, source.opened(link.scan_id, link.blob), run
 
@@ -173,67 +170,62 @@ class ReaderService:
         may_be = self._disk.has(link.scan_id, link.blob)
         return may_be and bool(await self._in_thread(lambda: self._disk.held(link.scan_id, [link.blob])))
 
-    async def _stream(self, request: web.Request, response: web.StreamResponse, reading: _Reading) -> None:
-        if reading.link.packed_with is None:
-            left_bytes, block, others = await self._content(reading)
-        else:
-            batch = functools.partial(_batch, reading, request.headers.get(BASE_HEADER))
-            response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(batch)
-        response.content_length = left_bytes
-        await require_still_in_force(request)
-        await response.prepare(request)
-        while request.method == "GET" and block:
-            try:
-                await response.write(block)
-            except TimeoutError:
-                return _drop(request, response)
-            left_bytes -= len(block)
-            block = await reading.run(lambda: _next_piece(others), Priority.READING) if left_bytes else b""
-            if left_bytes and not block:
-                response.force_close()
-        return None
+    async def _answer(self, request: web.Request, response: Streamed, copy: Copy, run: _Run, owner: str) -> None:
+        link, stream = copy.link, functools.partial(_stream, request, response, run)
 
-    async def _content(self, reading: _Reading) -> tuple[int, Bytes, Iterator[Bytes]]:
-        """The size in bytes, the first piece and the others. Damage shows here, while the reader can go elsewhere."""
-        link, _, read_at, run = reading
+        def begin() -> Content | Index:
+            """It gives only the index if the whole picture must be in memory."""
+            form = FORMS.get((index := copy.read_index()).magic)
+            is_light = not form or form.streams or index.payload_bytes <= _STRIP_BYTES
+            return copy.unpacked(index) if is_light and not _is_reduced(link, index) else index
 
-        def begin() -> tuple[int, Bytes, Iterator[Bytes]]:
-            index = blob_format.verify(link.blob, read_at)
-            blocks = blob_format.unpack(link.blob, read_at, index)
-            return index.payload_bytes, next(blocks), blocks
+        if self._parts and is_part(link.blob):
+            names = [link.blob, *_PART.findall(request.headers.get(LABEL_HEADER, ""))[:MOST_BLOBS]]
+            read = functools.partial(self._parts.read, link.scan_id)
+            return await stream(await run(lambda: early_parts(names, read)))
+        if link.packed_with is not None:
+            return await stream(await run(functools.partial(copy.packed, request.headers.get(BASE_HEADER))))
+        if isinstance(found := await run(begin), Content):
+            return await stream(found)
+        is_huge = found.payload_bytes > HUGE_BYTES
+        if _is_reduced(link, found):
+            file = await self._reduction(copy, run, found, is_huge)
+            return await stream(Content(len(file), [file]))
+        allowance = self._huge_allowance if is_huge else self._allowance
+        with allowance.holding(owner, found.payload_bytes) as hold:
+            content = await run(functools.partial(copy.unpacked, found), is_huge=is_huge)
+            async with allowance.giving_way(hold):
+                return await stream(content)
 
-        if link.size:
-            index = await run(lambda: blob_format.read_index(link.blob, read_at))
-            if index.payload_bytes > NPY_HEADER_BYTES + 4 * link.size**2:
-                file = await self._reduction(reading, link.size, index)
-                blocks = _in_pieces(blob_format.in_memory(file), len(file))
-                return len(file), next(blocks), blocks
-        return await run(begin)
-
-    async def _reduction(self, reading: _Reading, size: int, index: Index) -> Bytes:
-        link, _, read_at, run = reading
+    async def _reduction(self, copy: Copy, run: _Run, index: Index, is_huge: bool) -> Bytes:
+        link, _, read_at = copy
 
         def reduce() -> bytes:
             whole, small = b"".join(blob_format.unpack(link.blob, read_at, index)), io.BytesIO()
-            np.save(small, reduced(npy_image(whole), size))
+            np.save(small, reduced(npy_image(whole), link.size or 0))
             return small.getvalue()
 
-        key = link.scan_id, f"{link.blob} {size}"
+        key = link.scan_id, f"{link.blob} {link.size}"
         if file := self._reductions.get(*key):
             return file
-        async with self._reducing:
-            file = self._reductions.get(*key) or await run(reduce)  # Another reader may have made it.
+        async with self._reducing[is_huge]:
+            file = self._reductions.get(*key) or await run(reduce, is_huge=is_huge)  # Another reader may have made it.
             self._reductions.keep(*key, file)
             return file
 
     async def _in_thread(
-        self, work: Callable[[], T], priority: Priority = Priority.NEW_READ, archive: ArchiveSource | None = None
+        self,
+        work: Callable[[], T],
+        priority: Priority = Priority.NEW_READ,
+        is_huge: bool = False,
+        archive: ArchiveSource | None = None,
     ) -> T:
-        """The archive may hang, so its work waits for a turn but does not keep it."""
-        async with self._step(priority):
-            if not archive:
-                return await self._pool.run(work, to_its_end=True)
-        return await archive.run(work)
+        """The archive may hang, and a huge picture takes seconds. Such work waits for a turn but does not keep it."""
+        async with self._unpacking if is_huge else contextlib.nullcontext():
+            async with self._step(priority):
+                if not (archive or is_huge):
+                    return await self._pool.run(work, to_its_end=True)
+            return await (archive.run(work) if archive else self._pool.run(work, to_its_end=True))
 
     def _archive_fault(self, link: Link, error: NoCopyError) -> str:
         """The scan may have been archived since the link was made."""
@@ -253,40 +245,28 @@ class ReaderService:
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
 
 
+def _is_reduced(link: Link, index: Index) -> bool:
+    return link.size is not None and index.payload_bytes > NPY_HEADER_BYTES + 4 * link.size**2
+
+
+async def _stream(request: web.Request, response: Streamed, run: _Run, content: Content) -> None:
+    response.content_length = left_bytes = content.size_bytes
+    if content.label:
+        response.headers[LABEL_HEADER] = content.label
+    await require_still_in_force(request)
+    try:
+        await response.prepare(request, pieces := content.first if request.method == "GET" else [])
+        while pieces and (left_bytes := left_bytes - size_of(pieces)):
+            pieces.clear()
+            if not (pieces := await run(lambda: next_pieces(content.others), Priority.READING)):
+                response.force_close()
+            await response.write(pieces)
+    except TimeoutError:
+        _drop(request, response)
+
+
 def _drop(request: web.Request, response: web.StreamResponse) -> None:
     """Closing would keep the bytes that the reader has not taken."""
     response.force_close()
     if request.transport:
         request.transport.abort()
-
-
-def _batch(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterator[Bytes]]:
-    """The label, the size in bytes, the first piece and the others. Only the link's own blob has to be there."""
-    link, source, read_at, _ = reading
-    index, beside = blob_format.read_index(link.blob, read_at), {}
-    head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
-    name, size_bytes = renamed(link.blob, KIND) if head else link.blob, len(head) + index.offsets[-1] - start
-    if is_held := bool(head) or size_bytes <= READ_BYTES:
-        blob = read_at(size_bytes - len(head), start)
-        read_at = blob_format.in_memory(head + blob if head else blob)
-    blob_format.verify(name, read_at)
-    for other in link.packed_with or ():
-        with contextlib.suppress(NoCopyError):  # The reader asks for it again.
-            if source.has(link.scan_id, other):
-                beside[other] = source.read_whole(link.scan_id, other)
-    own = [read_at(size_bytes, 0)] if is_held else _in_pieces(read_at, size_bytes)
-    blocks = itertools.chain(own, beside.values())
-    return ",".join([name, *beside]), size_bytes + sum(map(len, beside.values())), _next_piece(blocks), blocks
-
-
-def _in_pieces(read_at: ReadAt, size_bytes: int) -> Iterator[Bytes]:
-    return (read_at(min(_PIECE_BYTES, size_bytes - start), start) for start in range(0, size_bytes, _PIECE_BYTES))
-
-
-def _next_piece(blocks: Iterator[Bytes]) -> Bytes:
-    """Small blocks, as frames have, go several at a time. Empty at the end."""
-    taken, size = [], 0
-    while size < _PIECE_BYTES and (block := next(blocks, None)):
-        taken.append(block)
-        size += len(block)
-    return taken[0] if len(taken) == 1 else b"".join(taken)

@@ -126,7 +126,8 @@ def _measure(flags: argparse.Namespace) -> Figures:
     sender_means = max(1, cores // senders), memory_for_frames(flags.memory_gb) / senders
     with setup.running(watching.gups) as cluster:
         start = CommonStart(senders + 1 + bool(fault.fault))
-        check = functools.partial(verify, cluster, workload, Share(), cores, watching.delete, math.inf)
+        checked = Share(flags.check_one_in // 2, flags.check_one_in)
+        check = functools.partial(verify, cluster, workload, checked, cores, watching.delete, math.inf)
         jobs: list[Callable[[], Any]] = [
             functools.partial(observe, cluster, workload, watching, start),
             *(
@@ -145,6 +146,7 @@ def _measure(flags: argparse.Namespace) -> Figures:
 if __name__ == "__main__":
     parser = parser_for(__doc__, Workload, Cluster, Watching, Fault)
     parser.add_argument("--senders", type=int, help="sender processes (default: one for each 300 MB/s)")
+    parser.add_argument("--check-one-in", type=int, default=1, help="check only that share of the slices, to save time")
     parser.add_argument(
         "--memory-gb", type=float, help="for all senders' prepared frames (default: half of what is free)"
     )

@@ -18,6 +18,7 @@ from pathlib import Path
 
 
 def _trace(node: str) -> None:
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The command line would set it too late, after these imports.
     file = (Path(os.environ["TRACES"]) / f"{node}.{os.getpid()}").open("a", buffering=1)
 
     def watch(owner, name, about=lambda *_: "") -> None:

@@ -47,6 +47,7 @@ class ScanObserved(msgspec.Struct, frozen=True):
     resident_mb: dict[str, int]
     """The largest local node of each role, once the scan was complete."""
     rerun_s: float | None = None
+    last_due_at: float = 0
 
     def __str__(self) -> str:
         volume = "" if self.whole_volume_s is None else f", whole volume read {self.whole_volume_s:.2f} s"
@@ -157,7 +158,8 @@ class _Observer:
         except TimeoutError:
             status = await client.status(scan.name)
             raise Problem(504, "timeout", f"Gave up on {scan.name} after {watching.timeout_s:g} s: {status}") from None
-        observed = ScanObserved(scan.name, tail_s, first_look_s, max(volume_s, default=None), resident_mb, rerun_s)
+        in_hand_s = max(volume_s, default=None)
+        observed = ScanObserved(scan.name, tail_s, first_look_s, in_hand_s, resident_mb, rerun_s, last_due_at)
         if len(self._workload.series) > 1:
             print(observed, file=sys.stderr)
         if watching.delete:

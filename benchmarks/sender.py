@@ -28,6 +28,8 @@ from slicefarm.detector.start import CommonStart
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import ScanSettings
 
+_BEFORE_THE_END_S = 4, 2, 1, 0
+
 
 class Sent(msgspec.Struct, frozen=True):
     """One sender's part in one scan."""
@@ -41,13 +43,19 @@ class ScanSent(msgspec.Struct, frozen=True):
     scan: str
     frames_late_s: float
     acknowledgements: SendReport
+    saved_lags_s: tuple[float, ...] = ()
+    """For each of `_BEFORE_THE_END_S`: how long after that all frames up to it were saved."""
 
     def __str__(self) -> str:
         warning = (
             f"\n  THE SENDERS WERE {self.frames_late_s:.1f} s LATE, which is in every figure. "
             "Give them more time, cores or memory, or use --same-noise."
         )
-        return f"{self.scan}: {self.acknowledgements}" + (warning if self.frames_late_s else "")
+        lags = ", ".join(
+            f"{lag:.2f} ({s} s before the end)" for s, lag in zip(_BEFORE_THE_END_S, self.saved_lags_s, strict=False)
+        )
+        lags = lags and f"\n  Saved without a gap after: {lags}"
+        return f"{self.scan}: {self.acknowledgements}{lags}" + (warning if self.frames_late_s else "")
 
 
 class Sending(msgspec.Struct, frozen=True):
@@ -63,11 +71,16 @@ def merged(workload: Workload, senders: Sequence[list[Sent]]) -> Sending:
             ScanSent(
                 scan.name,
                 max(part.late_s for part in parts),
-                summarise(delivery for part in parts for delivery in part.deliveries),
+                summarise(deliveries := [delivery for part in parts for delivery in part.deliveries]),
+                tuple(_lag_s(deliveries, max(deliveries).due_s - seconds) for seconds in _BEFORE_THE_END_S),
             )
             for scan, *parts in zip(workload.series, *senders, strict=True)
         ]
     )
+
+
+def _lag_s(deliveries: list[Delivery], due_s: float) -> float:
+    return max((each.acknowledged_s - due_s for each in deliveries if each.due_s <= due_s), default=0)
 
 
 def _exposures(settings: ScanSettings, flats_last: bool) -> list[Exposure]:

@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 import psutil
 
+from benchmarks import hops
 from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.machines.faults import Fault
 from benchmarks.observer import Observation, Watching, observe
@@ -110,13 +111,18 @@ class Figures(msgspec.Struct, frozen=True):
     sent: Sending
     observed: Observation
     verdict: Verdict
+    timings: dict[str, list[hops.Timing]] = {}
+    """By worker."""
 
     @property
     def wrong_slices(self) -> list[str]:
         return self.verdict.wrong_slices
 
     def __str__(self) -> str:
-        return f"Scans: {self.workload}\nCluster: {self.cluster}\n{self.sent}\n{self.observed}\n{self.verdict}"
+        worst = max(self.observed.scans, key=lambda scan: scan.tail_s)
+        steps = hops.summary(self.timings, worst.last_due_at, worst.tail_s)
+        parts = f"Scans: {self.workload}", f"Cluster: {self.cluster}", self.sent, steps, self.observed, self.verdict
+        return "\n".join(filter(None, map(str, parts)))
 
 
 def _measure(flags: argparse.Namespace) -> Figures:
@@ -139,8 +145,9 @@ def _measure(flags: argparse.Namespace) -> Figures:
         observation, *rest = run_in_children(jobs + [check] * watching.delete)  # It must see each scan before it goes.
         os.sched_setaffinity(0, every_core)
         sent, verdict = rest[:senders], rest[-1] if watching.delete else check()
+        timings = hops.timings_by_worker(cluster.parent / "logs")
     cap = f", each worker capped at {watching.gups:g} GUPS" if watching.gups else ""
-    return Figures(str(workload), f"{setup}{cap}{fault}", merged(workload, sent), observation, verdict)
+    return Figures(str(workload), f"{setup}{cap}{fault}", merged(workload, sent), observation, verdict, timings)
 
 
 if __name__ == "__main__":

@@ -39,7 +39,7 @@ and the search takes another 1.5 s of the link. So much less than that needs nar
 ## What failed
 
 - **Fetching ahead for the centre search.** Its worker was told 10 s early, and fetched the search's bands as their frames came. The search took 1.64 s in place of 1.85, and the tail 3.44 in place of 3.51.
-  Of its 80 frames, 36 come in the scan's last second. The code is in `experiments/fetch_ahead.patch`. It may pay behind a quick link, where it turns six round trips into one.
+  Of its 80 frames, 36 come in the scan's last second. [A simpler form](last-frame.md) pays behind a quick link.
 - **A smaller early window in the last 1.5 s.** Requests for frames wait up to 0.25 s behind parts. But the way back is the limit, and the one run was disturbed by other work, so it showed nothing and was left out.
 
 ## A wrong guess

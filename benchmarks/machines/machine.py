@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 import uvloop
 
+from benchmarks import hops
 from benchmarks.flags import chosen, parser_for, run
 from benchmarks.machines import meters
 from benchmarks.machines.faults import Fault
@@ -39,6 +40,7 @@ class Part(msgspec.Struct):
     sent: list[Sent] | None = None
     observed: Observation | None = None
     verdict: Verdict | None = None
+    timings: dict[str, list[hops.Timing]] = {}
 
 
 class _Machine:
@@ -59,6 +61,7 @@ class _Machine:
                 early_check = asyncio.create_task(self._check()) if self._watching.delete else None
                 await self._stream(programs)
                 await (early_check or self._check())
+                self._part.timings = hops.timings_by_worker(layout.log_dir)
                 await self._meeting.meet("checked", self._part)
             await self._meeting.meet("stopped")  # Or the next run's nodes could join this one's, on the same ports.
         return self._figures() if layout.me == layout.observer else ""
@@ -130,6 +133,7 @@ class _Machine:
             sent,
             self._part.observed,
             Verdict(sum(verdict.checked_slices for verdict in verdicts), wrong, compared),
+            {host + name.removeprefix("worker"): own for host in parts for name, own in parts[host].timings.items()},
         )
         if self._record_to:
             record = {"figures": figures, "timeline": self._timeline, "machines": samples}

@@ -51,6 +51,20 @@ async def test_a_task_that_begins_after_the_search_answers_as_one_that_began_bef
     assert list(filter(None, answers)) == check_scan(made.settings, made.read_band)
 
 
+async def test_closing_flats_hold_up_no_early_answer_and_the_last_is_that_of_a_file(checker):
+    made = Made(rows=2, columns=512, angles=np.arange(90) * 2.0)
+    settings = replace(made.settings, closing_flats=2, flats_last=True)
+    frames = np.concatenate([made.read_band(kind, range(settings.count(kind)), range(2)) for kind in FRAME_KINDS])
+    bands = {p: cut_band(pack_frame("a", f.tobytes(), row_shape(settings)), range(2)) for p, f in enumerate(frames)}
+    closing = {p: bands.pop(p) for p in range(settings.position("projections", 0))[-2:]}
+    job = Job(Task("id", 0, 2), KnownScan("id", settings), 64, [])
+    checker.staged(job, bands, now_s=0)
+    assert [check.projections for _, check in await checker.early_answers([job], now_s=0)] == [89, 89]
+    checker.staged(job, closing, now_s=1)
+    answers = [await checker.last_answer(job, row) for row in range(2)]
+    assert answers == check_scan(settings, made.read_band)
+
+
 @pytest.mark.parametrize("seen", [59, 60, 89])
 def test_an_answer_from_before_frames_of_zeros_were_skipped_gives_way(seen):
     skipping = replace(MADE.settings, skip_projections=tuple(range(60, 90)))

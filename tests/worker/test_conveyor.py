@@ -8,7 +8,7 @@ from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, Windows, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.model.speed import Speed
-from slicefarm.worker.conveyor import Conveyor
+from slicefarm.worker.conveyor import Conveyor, Return
 from tests.coordinator.stage import Stage, settings, worker_report
 
 SETTINGS = settings(rows=16, angles=40)  # Position 0 is the flat.
@@ -60,6 +60,25 @@ def test_it_stages_past_a_missing_frame_but_computes_only_up_to_it():
     assert [position for _, position in fetch_all(conveyor)] == saved
     assert compute_all(conveyor) == [("a", "flats", [0]), ("a", "projections", [1, 2])]
     assert not conveyor.waits_for_data()
+
+
+def test_frames_that_have_crossed_leave_the_window_before_the_rest_of_their_chunk():
+    conveyor = conveyor_with({"a": range(41)})
+    (job,) = conveyor.jobs.values()
+    first = conveyor.next_fetch(now_s=0)
+    job.scan.windows = Windows(fetching=job.crossing_bytes)
+    assert conveyor.next_fetch(now_s=0) is None
+    job.crossed.update(first.positions[:3])
+    assert first.share_to_come == 0.25
+    assert conveyor.next_fetch(now_s=0)
+
+
+def test_a_batch_that_has_had_the_time_to_cross_counts_half():
+    conveyor = summed("a")
+    batch = pack(conveyor)
+    conveyor.returns = [Return(batch.job, [row], batch.slices[:1]) for row in range(4)]
+    batch.job.scan.windows = Windows(returning=1e6)
+    assert [bool(conveyor.next_send(now_s)) for now_s in (0, 0.1, 1, 1, 100)] == [True, False, True, False, False]
 
 
 def test_the_next_chunk_is_handed_out_while_one_is_being_added_and_counts_only_once_it_is():

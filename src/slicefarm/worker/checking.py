@@ -9,7 +9,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from concurrent.futures import Executor
 from weakref import WeakKeyDictionary
 
@@ -20,6 +20,7 @@ from slicefarm.engine.check import Sinogram, examine
 from slicefarm.engine.check.sinogram import milestones
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.sectors import late_flats
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
 
@@ -48,7 +49,9 @@ class _Watch:
         self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
-        self._to_come = sorted(self._kinds, reverse=True)
+        in_order = job.scan.frame_order(closes_late=bool(late_flats(settings))) if rows else []
+        self._to_come = [position for _, position in reversed(in_order) if position in self._kinds]
+        self._to_come.sort(key=max(self._kinds, default=0).__ne__)  # Only the last answer may count all projections.
         self._early: dict[int, Pixels] = {}
 
     @property
@@ -62,7 +65,7 @@ class _Watch:
         return any(self.told < count <= self.projections for count in (self.told + enough, *self._milestones))
 
     def feed(self, frames: Mapping[int, Pixels]) -> None:
-        """Frames come in any order, and are passed on by position."""
+        """Frames come in any order, and are passed on in that of a sum."""
         self._early |= {position: frames[position] for position in frames if position in self._kinds}
         ready: dict[str, list[Pixels]] = {kind: [] for kind in FRAME_KINDS}
         while self._to_come and self._to_come[-1] in self._early:
@@ -74,8 +77,9 @@ class _Watch:
 
 
 class Checker:
-    def __init__(self, thread: Executor) -> None:
-        self._thread = thread
+    def __init__(self, thread: Executor, turn: Callable[[Job[Pixels], int], Awaitable[object]] | None = None) -> None:
+        """A row's last answer waits for its `turn`, since it takes the interpreter from all other work."""
+        self._thread, self._turn = thread, turn
         self._watches: WeakKeyDictionary[Job[Pixels], _Watch] = WeakKeyDictionary()
         self.rest_s = _LEAST_REST_S
 
@@ -89,7 +93,16 @@ class Checker:
         watch.feed(frames)
         watch.fed_at_s = now_s
         if watch.whole:  # The fits run beside the last sums and the inversions.
-            watch.last = {row: self._examine(watch.sinograms.pop(row), row) for row in list(watch.sinograms)}
+            watch.last = {row: asyncio.create_task(self._last(job, row, one)) for row, one in watch.sinograms.items()}
+            watch.sinograms = {}
+
+    def close(self) -> None:
+        for answer in [answer for watch in self._watches.values() for answer in watch.last.values()]:
+            answer.cancel()
+
+    def checks(self, job: Job[Pixels], row: int) -> bool:
+        """Once the job is summed."""
+        return row in self._watches[job].last
 
     async def last_answer(self, job: Job[Pixels], row: int) -> RowCheck | None:
         """Once the job is summed. None for a row that is not checked."""
@@ -112,6 +125,11 @@ class Checker:
         answers += [(scan_id, await self._examine(sinogram, row)) for scan_id, sinogram, row in due]
         self.rest_s = min(_MOST_REST_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began)))
         return [(scan_id, check) for scan_id, check in answers if check]
+
+    async def _last(self, job: Job[Pixels], row: int, sinogram: Sinogram) -> RowCheck | None:
+        if self._turn:
+            await self._turn(job, row)
+        return await self._examine(sinogram, row)
 
     def _examine(self, sinogram: Sinogram, row: int) -> asyncio.Future[RowCheck | None]:
         return asyncio.get_running_loop().run_in_executor(self._thread, _examined, sinogram, row)

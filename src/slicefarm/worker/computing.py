@@ -93,7 +93,7 @@ class Computer:
         if chunk.is_first or chunk.job not in self._pieces:
             own = [_Piece(rows, self._one_core(), _Turns(self._pool)) for rows in chunk.job.bundles]
             self._pieces[chunk.job] = own or [_Piece(chunk.job.task.rows, self._threads, self._team_turns)]
-        pieces = self._pieces[chunk.job]
+        pieces = sorted(self._pieces[chunk.job], key=lambda piece: chunk.job.scan.awaited.isdisjoint(piece.rows))
         steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
         job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) * pieces[0].threads.count / self._cores
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")

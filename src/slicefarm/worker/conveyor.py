@@ -48,6 +48,10 @@ class FetchChunk(Generic[Pixels]):
     positions: list[int]
     began_s: float
 
+    @property
+    def share_to_come(self) -> float:
+        return 1 - len(self.job.crossed.intersection(self.positions)) / len(self.positions)
+
 
 @dataclass(frozen=True)
 class ComputeChunk(Generic[Pixels]):
@@ -72,7 +76,11 @@ class Return(Generic[Pixels]):
     slices: list[Packed] = field(default_factory=list)
     holders: tuple[str, ...] = ()
     """If its slices are last parts, the stores that have the earlier ones."""
-    is_sending: bool = False
+    sent_at_s: float = math.inf
+
+    @property
+    def is_sending(self) -> bool:
+        return self.sent_at_s < math.inf
 
     @property
     def is_awaited(self) -> bool:
@@ -150,6 +158,7 @@ class Conveyor(Generic[Pixels]):
         job = fetch.job
         job.staged.update(frames)
         job.fetching.difference_update(fetch.positions)
+        job.crossed.difference_update(fetch.positions)
         for position in set(fetch.positions) - frames.keys():
             heapq.heappush(job.unfetched, position)
             job.rests_until_s = now_s + RETRY_S
@@ -173,6 +182,8 @@ class Conveyor(Generic[Pixels]):
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
                 if not job.bundles:
                     affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
+                elif not self._settings.gups:  # Each bundle pays the interpreter for each step.
+                    affordable = max(affordable, _USUAL_CHUNK_ANGLES)
                 kind, alike = next(itertools.groupby(coming[: max(1, affordable)], key=lambda frame: frame[0]))
                 ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
                 frames = [job.staged[position] for position in ready]
@@ -243,16 +254,19 @@ class Conveyor(Generic[Pixels]):
         self.returns.append(started := Return(job, job.fill_batch(row)))
         return started
 
-    def next_send(self) -> Return[Pixels] | None:
-        """An awaited batch has this worker's share of the link to itself, and one may always go."""
-        sending = [each for each in self.returns if each.is_sending]
+    def next_send(self, now_s: float = 0) -> Return[Pixels] | None:
+        """An awaited batch has this worker's share of the link to itself, and one may always go.
+
+        A batch that has had the time to cross counts half, since it may only be waiting for the stores' disks.
+        """
+        sending = {r: r.size_bytes / (1 + (now_s - r.sent_at_s >= WINDOW_S)) for r in self.returns if r.is_sending}
         awaited = [each for each in self.returns if each.is_awaited]
         for each in sorted(awaited or self.returns, key=lambda each: self._place(each.job)):
-            under_way_bytes = sum(other.size_bytes for other in sending if other.job.scan is each.job.scan)
+            under_way_bytes = sum(size for other, size in sending.items() if other.job.scan is each.job.scan)
             goes_alone = awaited and not any(other.is_awaited for other in sending)
             has_room = under_way_bytes < each.job.scan.windows.returning
             if each.slices and not each.is_sending and (goes_alone or has_room):
-                each.is_sending = True
+                each.sent_at_s = now_s
                 return each
         return None
 
@@ -303,7 +317,7 @@ class Conveyor(Generic[Pixels]):
             fetching, returning = waiting[job.scan.id]
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
                 unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
-                fetching += (unfetched_bytes + len(job.fetching) * job.band_bytes) * FRAME_PACKING
+                fetching += unfetched_bytes * FRAME_PACKING + job.crossing_bytes
             slices = sum(LAST_PART if row in job.cut_rows else 1 for row in job.rows_to_return())
             returning += slices * job.scan.settings.packed_slice_bytes
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
@@ -311,14 +325,25 @@ class Conveyor(Generic[Pixels]):
 
     def next_search(self) -> KnownScan | None:
         """Scans take turns, in case one's frames cannot be had."""
-        scan = min(filter(self.searches, self.scans.values()), key=lambda scan: scan.search_tries, default=None)
+        asked = (scan for scan in self.scans.values() if scan.to_search and self.searches(scan))
+        scan = min(asked, key=lambda scan: scan.search_tries, default=None)
         if scan:
             scan.search_tries += 1
         return scan
 
     def searches(self, scan: KnownScan) -> bool:
-        is_due = scan.to_search and not scan.has_new_blanks
-        return self.scans.get(scan.id) is scan and is_due and scan.all_rows not in self.given_up
+        """One that still lacks frames gives way to any that does not."""
+        asked = [each for each in self.scans.values() if each.to_search and not each.has_new_blanks]
+        asked = [each for each in asked if each.all_rows not in self.given_up]
+        return scan in ([each for each in asked if each.can_be_searched] or asked)
+
+    def is_pressed(self, job: Job[Pixels]) -> bool:
+        """Other workers wait for this one's centre, or a reader for a row that is still to be packed."""
+        if not (self.holds(job) and job.in_sectors):
+            return False
+        awaited = job.scan.awaited.intersection(job.task.rows) - job.started_rows - job.scan.published
+        packing = (each for each in self.returns if each.job is job and not each.slices)
+        return job.scan.to_search or bool(awaited) or any(each.is_awaited for each in packing)
 
     def _has_a_bundle_for_each_core(self) -> bool:
         """A cap on updates holds for the cores together, so it keeps them in a team."""
@@ -334,8 +359,7 @@ class Conveyor(Generic[Pixels]):
         return [job for job in self.jobs.values() if job.computable and scan in (job.scan, None)]
 
     def _may_fetch(self, scan: KnownScan) -> bool:
-        under_way_bytes = sum(len(job.fetching) * job.band_bytes for job in self.jobs.values() if job.scan is scan)
-        return under_way_bytes * FRAME_PACKING < scan.windows.fetching
+        return sum(job.crossing_bytes for job in self.jobs.values() if job.scan is scan) < scan.windows.fetching
 
     def _place(self, job: Job[Pixels]) -> int:
         """Of its scan, among those of this worker."""

@@ -6,7 +6,6 @@ makes its slice go whole.
 
 import asyncio
 import itertools
-import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
@@ -17,15 +16,20 @@ from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.slices import Packed, pack_sectors
 from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages.workers import Part
+from slicefarm.model.messages.workers import WINDOW_S, Part
 from slicefarm.model.sectors import SECTORS_FACTOR
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.pairs import Pair, Pairs
 
 _MOST_BYTES = 1 << 22
 """A parcel takes no further row once it has so many."""
-_ENDING_S = 4.0
+_PARCELS_A_WINDOW, _ENDING_S = 3, 1.5
+"""Requests for frames queue behind a parcel of each worker, so near a scan's end those are half as large."""
+_MOST_WINDOWS = 2
+"""Parcels set out at the window's rate. They then spend more time at the stores than on the link."""
+MOST_PARCELS = 2 * _PARCELS_A_WINDOW * _MOST_WINDOWS
 _REST_S, _MOST_TRIES = 1.0, 3
 """After so many, a row whose stores are down begins again with others."""
 
@@ -78,18 +82,25 @@ class Courier:
     def __init__(self, pairs: Pairs, sectors_of: Callable[[Job[Pixels], int], list[bytes]]) -> None:
         self._pairs, self._sectors_of = pairs, sectors_of
         self._jobs: WeakKeyDictionary[Job[Pixels], _Sending] = WeakKeyDictionary()
+        self.due_s: WeakKeyDictionary[KnownScan, float] = WeakKeyDictionary()
+        """When each scan's next parcel may set out."""
 
     def saved_parts(self) -> list[Part]:
         return [part for sending in self._jobs.values() for row in [*sending.rows.values()] for part in row.saved]
 
-    def next_parcel(self, jobs: Iterable[Job[Pixels]]) -> Parcel | None:
+    def next_parcel(self, jobs: Iterable[Job[Pixels]], now_s: float) -> Parcel | None:
         """Within the scan's early window. It must be passed to `deliver`."""
         sendings = {job: self._sending(job) for job in jobs if job.in_sectors and not job.scan.sweep}
         for job, sending in sendings.items():
-            sending.had_a_window |= job.scan.windows.early > 0
+            sending.had_a_window |= (window_bytes := job.scan.windows.early) > 0
+            if sending.idle_at == job.position:
+                continue
             under_way_bytes = sum(each.under_way_bytes for other, each in sendings.items() if other.scan is job.scan)
-            if under_way_bytes < _window_bytes(job) and sending.idle_at != job.position:
+            if under_way_bytes < _MOST_WINDOWS * window_bytes and not (
+                under_way_bytes and now_s < self.due_s[job.scan]
+            ):
                 if parcel := self._fill(job, sending):
+                    self.due_s[job.scan] = now_s + WINDOW_S * min(1, parcel.size_bytes / window_bytes)
                     sending.under_way_bytes += parcel.size_bytes
                     job.cutting.update(parcel.sectors)
                     return parcel
@@ -148,13 +159,14 @@ class Courier:
         return self._jobs[job]
 
     def _fill(self, job: Job[Pixels], sending: _Sending) -> Parcel | None:
-        """Of the rows that have begun, those furthest behind go first.
+        """Of the rows that have begun, those that readers wait for go first, and then those furthest behind.
 
         Pixels are fewer bytes. So a row begins only while the link keeps up with those, and not after the last frame.
         """
-        parcel, most_bytes = None, min(_MOST_BYTES, _window_bytes(job) / 3)
-        free = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published
-        for number in sorted(free, key=lambda number: (sending.rows[number].count or math.inf, number)):
+        is_ending = job.scan.left_s < _ENDING_S and job.progress.fetched < job.settings.frames
+        parcel, most_bytes = None, min(_MOST_BYTES, job.scan.windows.early / _PARCELS_A_WINDOW / (1 + is_ending))
+        free, awaited = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published, job.scan.awaited
+        for number in sorted(free, key=lambda n: (not (count := sending.rows[n].count), n not in awaited, count, n)):
             if parcel and not sending.rows[number].saved and sending.rows[next(iter(parcel.sectors))].saved:
                 break
             row, sectors = sending.rows[number], self._sectors_of(job, number)
@@ -195,12 +207,6 @@ class Courier:
         job.cut_rows.discard(number)
         self._jobs[job].rows[number] = row = _Row()
         return row
-
-
-def _window_bytes(job: Job[Pixels]) -> float:
-    """Requests for the last frames queue behind what is under way."""
-    is_ending = job.scan.left_s < _ENDING_S and job.progress.fetched < job.settings.frames
-    return job.scan.windows.early / (2 if is_ending else 1)
 
 
 def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:

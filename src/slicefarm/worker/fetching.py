@@ -5,8 +5,10 @@ import itertools
 import logging
 import math
 import random
+import statistics
+import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from slicefarm.blobs.bands import Band, is_sound, row_shape
 from slicefarm.blobs.client import Stores
@@ -27,20 +29,33 @@ Pixels = Band
 _LEAST_FROM_THE_ARCHIVE = 8
 _OTHER_HOLDERS = ""
 """Stands in a hedge for the second holders of a request's frames, which may be several stores."""
+_ENDING_S = 1.0
+"""A scan's last frames have a budget of hedges to themselves."""
+_QUICK_S, _FORGIVEN_S = 0.05, 5.0
+"""Answers within the first time are all alike. A store that was slow is asked again after the second."""
 
 
 class Fetcher:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage = stores, usage
-        self._hedger = Hedger(is_down=stores.is_down)
+        self._hedgers = [Hedger(is_down=stores.is_down) for _ in range(2)]
+        self._latest: dict[str, tuple[float, float]] = {}
+        """By store, when its last request ended, and how long that took."""
         self._complaints = Complaints(log)
 
-    async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
-        """These detector rows of the frames that could be had, by position."""
+    async def fetch(
+        self, scan: KnownScan, rows: range, positions: Sequence[int], ended: Callable[[list[int]], object] = len
+    ) -> dict[int, Pixels]:
+        """These detector rows of the frames that could be had, by position. `ended` hears of each store's share."""
         bands: dict[int, Band] = {}
+
+        async def fetch_group(store: str, some: list[int]) -> None:
+            await self._fetch_group(scan, rows, store, some, bands)
+            ended(some)
+
         by_owner = (some for _, some in itertools.groupby(positions, scan.owner_id))  # A request names one scan.
         groups = [group for some in by_owner for group in self._by_store(scan, some, avoiding=None).items()]
-        await asyncio.gather(*(self._fetch_group(scan, rows, *group, bands) for group in groups))
+        await asyncio.gather(*(fetch_group(*group) for group in groups))
         return bands
 
     async def _fetch_group(
@@ -54,7 +69,7 @@ class Fetcher:
                 raise unavailable(f"No store gave {lacking[0]} of scan {scan.owner_id(positions[0])}.")
 
         with self._complaints.noting("Some frames did not come, and will be asked for again"):
-            await self._hedger.ask(
+            await self._hedgers[scan.left_s < _ENDING_S].ask(
                 [store, _OTHER_HOLDERS], attempt, _size_bytes(scan, rows, positions), patience_s=SILENCE_S
             )
 
@@ -65,11 +80,14 @@ class Fetcher:
         request = BandRequest(
             scan.owner_id(positions[0]), names, shape := row_shape(scan.settings), rows.start, len(rows)
         )
+        began_s = time.monotonic()
         try:
             answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
         except Problem as problem:
             self._complaints.add(f"Cannot fetch from {store}", problem)
             return
+        finally:
+            self._latest[store] = time.monotonic(), time.monotonic() - began_s
         self._usage.fetched_bytes += sum(map(len, answer))
         for position, name, band in zip(positions, names, answer, strict=True):
             if is_sound(name, shape, rows, band):
@@ -78,7 +96,7 @@ class Fetcher:
                 self._complaints.add(f"Frames from {store} are damaged on the way", name)
 
     def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
-        """Picks a holder for each frame, preferring the uncrowded and, to keep requests few, those that hold many.
+        """Picks a holder for each frame, preferring the quick and, to keep requests few, those that hold many.
 
         Chance settles near ties, or every worker would ask the same store.
         """
@@ -88,20 +106,32 @@ class Fetcher:
         groups = self._share_archived(by_holders.pop((), []), avoiding)
         usable = self._stores.members.keys() - {avoiding}  # A record may name one that has left the configuration.
         left = [(stores, some) for holders, some in by_holders.items() if (stores := usable.intersection(holders))]
+        slowness = self._slowness()
         while left:
             held = Counter[str]()
             for stores, some in left:
                 held.update(dict.fromkeys(stores, len(some)))
-            worth = {store: n * random.uniform(1, 1.5) / self._stores.crowding(store) for store, n in held.items()}
-            best = min(held, key=lambda store: (self._hedger.suspects(store), -worth[store]))
+            costs = {store: max(self._stores.crowding(store), slowness.get(store, 1)) for store in held}
+            worth = {store: count * random.uniform(1, 1.5) / costs[store] for store, count in held.items()}
+            best = min(held, key=lambda store: (self._suspects(store), -worth[store]))
             groups.setdefault(best, []).extend(position for stores, some in left if best in stores for position in some)
             left = [(stores, some) for stores, some in left if best not in stores]
         return groups
 
+    def _slowness(self) -> dict[str, float]:
+        """How many times as long as usual each store has lately taken. Up to twice counts as 1 or less."""
+        since_s = time.monotonic() - _FORGIVEN_S
+        took_s = {store: own_s for store, (at_s, own_s) in self._latest.items() if at_s > since_s}
+        usual_s = max(_QUICK_S, statistics.median_low(took_s.values() or [0]))
+        return {store: own_s / usual_s / 2 for store, own_s in took_s.items()}
+
+    def _suspects(self, store: str) -> bool:
+        return any(hedger.suspects(store) for hedger in self._hedgers)
+
     def _share_archived(self, positions: list[int], avoiding: str | None) -> dict[str, list[int]]:
         """Any store of the tier can read these frames. The archive may be slow, so several read it at once."""
         stores = [store for store in self._stores.members.in_zone("tier") if store != avoiding] if positions else []
-        stores = [store for store in stores if not self._hedger.suspects(store)] or stores
+        stores = [store for store in stores if not self._suspects(store)] or stores
         chosen = random.sample(stores, min(len(stores), math.ceil(len(positions) / _LEAST_FROM_THE_ARCHIVE)))
         return {store: positions[turn :: len(chosen)] for turn, store in enumerate(chosen)}
 

@@ -42,6 +42,8 @@ class Job(Generic[Pixels]):
     inherited: Sequence[Part] = ()
     """The last parts that other workers had saved of its rows."""
     fetching: set[int] = field(default_factory=set)
+    crossed: set[int] = field(default_factory=set)
+    """Those of them that are here, and wait for the rest of their chunks."""
     staged: dict[int, Pixels] = field(default_factory=dict)
     position: int = 0
     """So many frames of its `order` are in the running sum."""
@@ -139,6 +141,10 @@ class Job(Generic[Pixels]):
     @property
     def band_bytes(self) -> int:
         return len(self.band) * self.scan.settings.row_bytes
+
+    @property
+    def crossing_bytes(self) -> float:
+        return (len(self.fetching) - len(self.crossed)) * self.band_bytes * FRAME_PACKING
 
     @property
     def fetch_angles(self) -> int:

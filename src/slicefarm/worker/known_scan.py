@@ -60,6 +60,13 @@ class KnownScan:
         """Until its last frame, at the declared rate."""
         return (self.settings.frames - len(self.frames)) / self.settings.fps
 
+    @property
+    def can_be_searched(self) -> bool:
+        """It has all its frames, but for any late flats."""
+        end = self.settings.position("projections", 0)
+        lacking = sum(position not in self.frames for position in range(end - late_flats(self.settings), end))
+        return len(self.frames) + lacking == self.settings.frames
+
     @functools.cached_property
     def inputs(self) -> str:
         """Once every frame is known."""

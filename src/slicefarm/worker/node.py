@@ -13,10 +13,11 @@ import os
 import secrets
 import time
 import traceback
-from collections.abc import Awaitable, Callable
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -29,8 +30,9 @@ from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Result, Searched, Task
-from slicefarm.model.messages.workers import Part, Usage, WorkerOrders, WorkerReport, results_gap_s
+from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.records import Record
+from slicefarm.model.report import RowCheck
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
@@ -39,8 +41,10 @@ from slicefarm.net.rpc import take_call
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, Cut, FetchChunk, Return
-from slicefarm.worker.courier import Courier, Parcel
+from slicefarm.worker.courier import MOST_PARCELS, Courier, Parcel
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.hops import Hops
+from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
@@ -56,14 +60,20 @@ from slicefarm.worker.testimony import LastWords
 log = logging.getLogger(__name__)
 
 _FETCH_LANES = 3
-"""For frames on the stores, and as many again for those in the archive."""
-_SECTOR_LANES = 3
+"""So many chunks may be on their way from the stores, and as many from the archive. From the stores, a chunk counts
+by the share that is still to come, so that a slow one holds up no others."""
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _CALIBRATION_BYTES = 100e6
 """Beside a scan's sums, it takes this from what is set aside for returning."""
 _MOST_ERROR_LENGTH = 300
+
+
+class _Stored(NamedTuple):
+    job: Job[Pixels]
+    row: int
+    record: Record
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool = True) -> None:
@@ -107,7 +117,7 @@ class _Worker:
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, cores=self._cores, staging_mb=self._memory.staging_bytes / 1e6)
         self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
-        self._usage, self._news = Usage(), Bell()
+        self._usage, self._news, self._orders = Usage(), Bell(), Bell()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
@@ -117,7 +127,9 @@ class _Worker:
         self._pairs = Pairs(stores, self._usage)
         self._layering = Layering(self._pairs, self._computer, self._packers, self._memory.returning_bytes / 2)
         self._courier = Courier(self._pairs, self._computer.sectors)
-        self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
+        self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)), self._turn_to_check)
+        stack.callback(self._checker.close)
+        self._hops, self._unchecked = Hops(), deque[_Stored]()
         parts = self._conveyor, self._fetcher, self._computer, self._returner
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
         self._results: list[msgspec.Raw] = []
@@ -150,15 +162,21 @@ class _Worker:
             cores = sum(min(self._cores, len(chunk.job.bundles) or self._cores) for chunk in adding.running.values())
             return conveyor.next_compute(self._computer.speed) if cores < 2 * self._cores else None
 
+        def next_fetch() -> FetchChunk[Pixels] | None:
+            has_a_lane = sum(chunk.share_to_come for chunk in fetching.running.values()) <= _FETCH_LANES - 1
+            return conveyor.next_fetch(time.monotonic()) if has_a_lane else None
+
+        fetching: Stage[Any] = of_jobs(3 * _FETCH_LANES, next_fetch, self._fetch)
         adding: Stage[Any] = of_jobs(2 * self._cores, next_chunk, self._add, on_threads=True)
         stages: list[Stage[Any]] = [
-            of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic()), self._fetch),
+            fetching,
             of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic(), from_archive=True), self._fetch),
             adding,
-            of_jobs(MOST_SENDS, conveyor.next_send, self._send),
+            of_jobs(MOST_SENDS, lambda: conveyor.next_send(time.monotonic()), self._send),
+            of_jobs(MOST_SENDS, lambda: self._unchecked.popleft() if self._unchecked else None, self._tell_checked),
             of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
             of_jobs(MOST_SENDS, lambda: conveyor.next_cut(self._cores), self._cut),
-            of_jobs(_SECTOR_LANES, lambda: self._courier.next_parcel(conveyor.jobs.values()), self._deliver),
+            of_jobs(MOST_PARCELS, self._next_parcel, self._deliver),
             Stage(1, lambda: take_call(self._results) or None, self._report_results),
             Stage(1, conveyor.next_search, self._search),
             Stage(1, self._next_failures, self._blame),
@@ -193,15 +211,29 @@ class _Worker:
             self._stores.crowded, self._stores.homes = orders.crowding, orders.homes
             self._stores.members.change(orders.members)
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
+            uncentred = [scan for scan in self._conveyor.scans.values() if scan.settings.center is None]
+            ended = {scan.id for scan in self._conveyor.scans.values() if not scan.left_s}
             for task, error in self._conveyor.orders_received(orders).items():
                 self._drop(task, error)
+            for scan in (scan for scan in self._conveyor.scans.values() if scan.id not in ended):
+                self._hops.passed(scan, "heard")
+            for scan in uncentred:
+                self._hops.passed(scan, "centre")
+            self._hops.log_all_but(self._conveyor.scans)
             self._conveyor.return_lost_rows(answered)
             self._conveyor.begin_other_passes()
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
+            self._orders.ring()
             self._news.ring()
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
-        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions)
+        def crossed(positions: list[int]) -> None:
+            chunk.job.crossed.update(positions)
+            if chunk.job.unfetched and chunk.share_to_come:
+                self._news.ring()
+
+        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions, crossed)
+        self._hops.passed(chunk.job.scan, "fetched")
         self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, time.monotonic())
         if len(frames) < len(chunk.positions):
@@ -210,6 +242,7 @@ class _Worker:
     async def _add(self, chunk: ComputeChunk[Pixels]) -> None:
         await self._computer.add(chunk)
         self._conveyor.chunk_computed(chunk)
+        self._hops.passed(chunk.job.scan, "added")
 
     def _time_starvation(self) -> None:
         self._usage.starved_s += max(0, time.monotonic() - self._starved_since_s)
@@ -227,13 +260,27 @@ class _Worker:
 
         link_keeps_up = self._conveyor.link_keeps_up(batch.job)
         packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
+        self._hops.passed(batch.job.scan, "awaited packed" if batch.is_awaited else "packed")
         self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
         self._conveyor.packed(batch, {row: each for row, each in packed.items() if each})
         self._conveyor.begin_other_passes()
 
+    def _next_parcel(self) -> Parcel | None:
+        return self._courier.next_parcel(self._conveyor.jobs.values(), time.monotonic())
+
     async def _deliver(self, parcel: Parcel) -> None:
-        saved = await self._courier.deliver(parcel)
+        with self._ringing_after(self._courier.due_s[parcel.job.scan] - time.monotonic()):
+            saved = await self._courier.deliver(parcel)
         self._parts += saved
+        self._hops.passed(parcel.job.scan, "early")
+
+    @contextlib.contextmanager
+    def _ringing_after(self, delay_s: float) -> Iterator[None]:
+        timer = asyncio.get_running_loop().call_later(delay_s + 0.002, self._news.ring)  # The loop counts whole ms.
+        try:
+            yield
+        finally:
+            timer.cancel()
 
     async def _cut(self, cut: Cut[Pixels]) -> None:
         layer = await self._layering.cut(*cut)
@@ -245,25 +292,36 @@ class _Worker:
         return self._conveyor.next_return(self._cores + 1) if self._memory.can_return_more(held_bytes) else None
 
     async def _send(self, batch: Return[Pixels]) -> None:
-        job, scan, records = batch.job, batch.job.scan, list[Record]()
+        job, records = batch.job, list[Record]()
         while not records:
             began_s = time.monotonic()
             try:
-                records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
+                with self._ringing_after(WINDOW_S):
+                    records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(RETRY_S)
             job.transfer_ended(began_s, time.monotonic(), in_vain=not records)
         self._conveyor.returned(batch)
-        self._news.ring()
-        for row, record in zip(batch.rows, records, strict=True):
-            noted = replace(record, flaws=self._computer.flaws(job, row))
-            check = await self._checker.last_answer(job, row)
-            result = Result(self._boot, scan.id, row, scan.inputs, self.own_test.engine, noted, check)
-            self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
-            self._unanswered += 1
-            job.told_rows.add(row)
+        self._hops.passed(job.scan, "awaited stored" if batch.is_awaited else "stored")
+        for stored in map(partial(_Stored, job), batch.rows, records):
+            self._unchecked.append(stored) if self._checker.checks(job, stored.row) else self._tell(stored, None)
         self._conveyor.begin_other_passes()
+
+    async def _turn_to_check(self, job: Job[Pixels], row: int) -> None:
+        await self._news.until(lambda: row in job.scan.awaited or not self._conveyor.is_pressed(job) or None)
+
+    async def _tell_checked(self, stored: _Stored) -> None:
+        self._tell(stored, await self._checker.last_answer(stored.job, stored.row))
+        self._conveyor.begin_other_passes()
+
+    def _tell(self, stored: _Stored, check: RowCheck | None) -> None:
+        job, row, record = stored
+        noted = replace(record, flaws=self._computer.flaws(job, row))
+        result = Result(self._boot, job.scan.id, row, job.scan.inputs, self.own_test.engine, noted, check)
+        self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
+        self._unanswered += 1
+        job.told_rows.add(row)
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
         if batch.holders:
@@ -286,11 +344,12 @@ class _Worker:
     async def _search(self, scan: KnownScan) -> None:
         try:
             with self._computer.witness.busy_with(scan.work):
-                outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan))
+                outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan), self._orders)
         except Exception as error:
             self._drop(scan.all_rows, error)
             return
         if outcome:
+            self._hops.passed(scan, "searched")
             await self._leader.call("/searches", Searched(scan.id, outcome), type(None))
             scan.to_search = False
 

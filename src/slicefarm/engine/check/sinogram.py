@@ -10,6 +10,7 @@ from slicefarm.engine.center.search import WIDEST_GAP_DEG, view_choices
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.sectors import late_flats
 
 MOST_BINS = 256
 _MOST_FLATS = 10
@@ -18,13 +19,17 @@ _SEEKING_MARKS_DEG = 180, 205, 250
 
 
 class Sinogram:
-    """Feed it all darks, then all flats, then the projections in order, but only those that the settings use."""
+    """Feed it all darks, then all flats, then the projections in order, but only those that the settings use.
+
+    The settings' `late_flats` may come after the projections. Either way they count only once all frames are in.
+    """
 
     def __init__(self, settings: ScanSettings) -> None:
         self.numbers = settings.used("projections")
         """What the scan calls each projection here."""
         self.flat_numbers = settings.used("flats")
         self.skipped = len(settings.skip_flats) + len(settings.skip_projections)
+        self._late_flats = (settings.chosen.closing_flats or 0) if late_flats(settings) else 0
         self.settings = settings = settings.chosen
         self.lit, self.beam = range(settings.columns), 0.0
         """The columns that the flats show to be lit, which are the only ones that are binned, and their counts."""
@@ -45,14 +50,30 @@ class Sinogram:
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         """Takes the row of the next frames of this kind, as (frame, 1, column)."""
-        if kind != "projections":
+        if kind == "projections":
+            self._add_projections(frames)
+        else:
             self._exposures[kind].append(frames.copy())
-            return
+        has_all = self.projections == self.settings.angles
+        if self._late_flats and has_all and sum(map(len, self._exposures["flats"])) == self.settings.flats:
+            self._take_late_flats()
+
+    def _add_projections(self, frames: np.ndarray) -> None:
         logarithms, first = self._field.logarithms(frames)[:, 0], self.projections
         for index in self._wanted.intersection(range(first, first + len(frames))):
             self.full_lines[index] = logarithms[index - first].copy()
         self._lines[first : first + len(frames)] = self._binned(logarithms)
         self.projections += len(frames)
+
+    def _take_late_flats(self) -> None:
+        """They change every line by the same amount. Copies from `so_far` keep their arrays."""
+        darks, flats = map(np.concatenate, self._exposures.values())
+        field, verdicts, _ = flat_field(self.settings, darks, flats)
+        logarithms, self.flat_verdicts = field.logarithms(flats)[:, 0], verdicts["flats"][:, 0]
+        change = np.median(logarithms - self._field.logarithms(flats)[:, 0], axis=0)
+        self.full_lines = {index: line + change for index, line in self.full_lines.items()}
+        self._lines, self.all_flat_lines = self._lines + self._binned(change[None]), self._binned(logarithms)
+        self.beam, self._late_flats = float(field.beams()[0]), 0
 
     def so_far(self) -> "Sinogram":
         """A copy that another thread may read while this one grows."""
@@ -84,7 +105,7 @@ class Sinogram:
     @functools.cached_property
     def _field(self) -> FlatField:
         darks, flats = map(np.concatenate, self._exposures.values())
-        field, verdicts, _ = flat_field(self.settings, darks, flats)
+        field, verdicts, _ = flat_field(self.settings, darks, flats := flats[: self.settings.flats - self._late_flats])
         self.lit, self.beam = field.lit()[0], float(field.beams()[0])
         self.bin = math.ceil(len(self.lit) / MOST_BINS)
         self._lines = np.empty((self.settings.angles, len(self.lit) // self.bin), np.float32)

@@ -12,7 +12,7 @@ from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.judge import Judge
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
-from slicefarm.coordinator.core.leases.searches import next_searcher
+from slicefarm.coordinator.core.leases.searches import ask_searchers
 from slicefarm.coordinator.core.leases.standing import deal
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
@@ -199,13 +199,8 @@ class Leasing:
         return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.leasable)
 
     def grant_search(self, scan: Scan) -> None:
-        if (
-            scan.header.phase == "active"
-            and not scan.declared.is_series
-            and (worker := next_searcher(scan, self._fleet))
-        ):
-            scan.searchers[worker.report.boot] = self._fleet.now_s
-            self.wake([worker])
+        if scan.header.phase == "active" and not scan.declared.is_series:
+            self.wake(ask_searchers(scan, self._fleet))
 
     def revoke(self, scan: Scan, sparing: Callable[[Lease], object] = lambda _: False) -> None:
         for worker, lease in self._leases(scan):

@@ -1,10 +1,18 @@
-"""Which worker looks for a scan's centre. Every worker would find the same one, so asking a second is harmless."""
+"""Which workers look for a scan's centre. Every worker would find the same one, so asking a second is harmless."""
+
+import heapq
+import math
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
 
 _TIMEOUT_S = 3.0
 """Doubles with each searcher, since what holds up one may hold up all."""
+_NOTICE_S, _FOLLOWING_S = 3.0, 0.5
+"""All workers wait for the centre of a scan in sectors. So its searchers begin early, and get its last frames' news
+at once."""
+_ENOUGH_FOR_TWO = 8
+"""Among so many workers, two search such a scan, in case one is slow or lost."""
 
 
 def can_be_searched(scan: Scan) -> bool:
@@ -15,17 +23,29 @@ def can_be_searched(scan: Scan) -> bool:
     return has_references and scan.saved_projections == scan.settings.angles
 
 
-def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:
-    if scan.settings.center is not None or not can_be_searched(scan):
-        return None
+def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
+    """Returns those that have news. A searcher's time begins only once the scan can be searched."""
+    if scan.settings.center is not None:
+        return []
+    is_near = scan.in_sectors and scan.saved_projections and scan.arrival.flowing and scan.arrival.left_s < _NOTICE_S
+    if not ((is_due := can_be_searched(scan)) or is_near):
+        scan.searchers.clear()
+        return []
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
-    asked_at_s = [at_s for boot, at_s in scan.searchers.items() if boot in able]
-    if asked_at_s and fleet.now_s - max(asked_at_s) < _TIMEOUT_S * 2 ** (len(asked_at_s) - 1):
-        return None
+    asked = {boot: at_s for boot, at_s in scan.searchers.items() if boot in able}
+    if asked and fleet.now_s - max(asked.values()) < _TIMEOUT_S * 2 ** (len(asked) - 1):
+        is_ending = is_due or scan.arrival.left_s < _FOLLOWING_S
+        told = [able[boot] for boot, at_s in asked.items() if at_s == math.inf and is_ending]
+    else:
 
-    def busy(worker: Worker) -> tuple[bool, int, float]:
-        other_leases = sum(task.scan_id != scan.id for task in worker.leases)
-        return worker.late, other_leases, worker.report.speed.whole_scan_s(scan.settings)
+        def busy(worker: Worker) -> tuple[bool, int, bool, float]:
+            own = [task for task in worker.leases if task.scan_id == scan.id]
+            is_awaited = any(not scan.awaited.keys().isdisjoint(task.rows) for task in own)
+            took_s = worker.report.speed.whole_scan_s(scan.settings)
+            return worker.late, len(worker.leases) - len(own), is_awaited, took_s
 
-    unasked = (worker for boot, worker in able.items() if boot not in scan.searchers)
-    return min(scan.failures.least_failed(unasked, lambda w: w.report.name, fleet.now_s), key=busy, default=None)
+        unasked = (worker for boot, worker in able.items() if boot not in scan.searchers)
+        trusted = scan.failures.least_failed(unasked, lambda worker: worker.report.name, fleet.now_s)
+        told = heapq.nsmallest(1 + (not is_due and len(able) >= _ENOUGH_FOR_TWO), trusted, key=busy)
+    scan.searchers |= {worker.report.boot: fleet.now_s if is_due else math.inf for worker in told}
+    return told

@@ -50,20 +50,27 @@ def test_spare_cores_are_not_bought_with_margins_that_the_link_cannot_carry():
     assert fewest_shares(scan, 160, 160, worker_report("w", gups=0.512), [0] * 6, 7.3e6) == 4
 
 
-def test_searchers_are_told_early_but_timed_only_from_the_last_projection_and_let_go_if_frames_stop():
+def nearly_ended():
     stage, scan = begun()
-    *most, before_last, last = (slot for slot in scan.unsaved if slot not in CLOSING)
+    *most, last = (slot for slot in scan.unsaved if slot not in CLOSING)
     stage.save(scan, most)
     stage.wait(0.2)
     assert list(scan.searchers.values()) == [math.inf] * 2
-    stage.wait(3)
-    assert not scan.searchers
-    stage.save(scan, [before_last])
-    stage.wait(0.2)
+    return stage, scan, last
+
+
+def test_searchers_are_told_early_but_timed_only_from_the_last_projection():
+    stage, scan, last = nearly_ended()
     boots = list(scan.searchers)
     stage.save(scan, [last])
     assert scan.searchers == dict.fromkeys(boots, stage.farm.fleet.now_s)
     assert all(stage.farm.fleet.workers[boot].has_news for boot in boots)
+
+
+def test_early_searchers_are_let_go_if_the_frames_stop():
+    stage, scan, _ = nearly_ended()
+    stage.wait(3)
+    assert not scan.searchers
 
 
 def test_it_is_searched_before_its_closing_flats_and_takes_those_even_if_it_has_no_centre():

@@ -10,6 +10,14 @@ from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report
 
 
+def test_a_live_scan_in_sectors_is_shared_in_equal_whole_bundles_among_workers_that_differ_a_little():
+    stage = Stage(workers=64, link_mb_s=1000)
+    stage.workers = {name: {"speed": Speed(1.3e8 + 2e6 * number)} for number, name in enumerate(stage.workers)}
+    stage.wait(0.2)
+    stage.accept("g/a", kestrel())
+    assert {len(stage.rows(name)) for name in stage.workers} == {32}
+
+
 def test_a_live_scan_is_shared_out_evenly_at_once():
     stage = Stage(workers=64)
     stage.accept("g/a", kestrel())

@@ -10,6 +10,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import first_cut
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
+from slicefarm.model.sectors import BUNDLE
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 LOOKAHEAD_S = 1.5
@@ -21,6 +22,8 @@ _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 _WORTH_PARTS_S, _WORTH_PARTS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
 _PARTED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
+SAMPLED_SPEEDS = 8
+"""So many workers stand for a larger crowd."""
 USABLE = 0.85
 """Of a deadline. The rest is for what no estimate shows: last chunks, uneven shares, noticing a fault."""
 AT_RISK = 0.5
@@ -123,6 +126,10 @@ def fewest_shares(
     fewest = max(math.ceil(rows / most_rows), min(safe, rows, len(ahead_s)))
     most = max(fewest, min(rows, len(ahead_s)))
     counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}
+    if scan.in_sectors and not settings.margin_rows:  # Whole bundles, if there are the workers for that.
+        counts = {
+            min(most, math.ceil(rows / (rows // n // BUNDLE * BUNDLE))) if rows // n >= BUNDLE else n for n in counts
+        }
     counts.add(most)
     if settings.margin_rows and scan.unsaved and not is_cold:  # Spare cores must not cost a link that is surely full.
         likely_s = {shares: tail_s(shares, 1, 1) for shares in counts}

@@ -35,7 +35,7 @@ STORE_LOST_S = 3.0
 _FORGET_WORKER_S = 120.0
 _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S = 1.0
-"""In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
+"""In a crowd, reports are held for longer, but inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _MOST_WINDOWS = 3
 _GATHERING_S = 1.5
@@ -88,7 +88,7 @@ class Lease:
         return self.projections < scan.ready_angles - scan.waits * scan.settings.fps * _GATHERING_S
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Worker:
     report: WorkerReport
     heard_s: float
@@ -253,7 +253,7 @@ class Fleet:
         self._judge_crowding(elapsed_s)
         busy = sum(bool(worker.leases) for worker in self.workers.values())
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
-        self._idle_hold_s = min(_LONGEST_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
+        self._idle_hold_s = min(LEASE_S - LATENCY_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
         on_time = [worker.report for worker in self.healthy_workers() if not worker.late and worker.report.behind_link]
         troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
         self.meters.time_passed(elapsed_s, on_time, self.store_cores(), troubled)
@@ -304,10 +304,13 @@ class Fleet:
         return self.is_running(worker) and not worker.set_aside
 
     def healthy_workers(self) -> list[Worker]:
-        return [worker for worker in self.workers.values() if self.is_healthy(worker)]
+        """As `is_healthy` has it, without two calls for each of a crowd."""
+        now_s = self.now_s
+        return [w for w in self.workers.values() if now_s - w.heard_s <= LEASE_S and not (w.gone or w.set_aside)]
 
     def workers_in_use(self) -> list[Worker]:
-        return [worker for worker in self.healthy_workers() if worker.report.name not in self.draining]
+        healthy = self.healthy_workers()
+        return [worker for worker in healthy if worker.report.name not in self.draining] if self.draining else healthy
 
     def link_users(self) -> list[Worker]:
         return [worker for worker in self.workers_in_use() if worker.report.behind_link]

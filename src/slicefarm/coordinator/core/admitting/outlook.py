@@ -19,7 +19,7 @@ from msgspec import UNSET
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
-from slicefarm.coordinator.core.costs import USABLE, fewest_shares, fitting_rows, task_bytes
+from slicefarm.coordinator.core.costs import SAMPLED_SPEEDS, USABLE, fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
@@ -37,8 +37,6 @@ LUCKS: tuple[Luck, ...] = get_args(Luck)
 Shortage = tuple[float, float, str]
 """What is needed, what is available, and their unit."""
 
-_SAMPLED_SPEEDS = 8
-"""Evenly spaced from the slowest up, they stand for a larger crowd."""
 _SEARCH_S = 2.0
 _REFILL_S = 0.1
 """A worker whose memory is full idles from its last sum until the slices are published and the next frames are here."""
@@ -300,7 +298,7 @@ class Outlook:
         if row_bytes > self._least_memory_bytes:
             able = [worker for worker in able if worker.memory_bytes >= row_bytes] or able
         count = max(1, len(able) - (not self.bad_data))
-        sample = [worker.speed for worker in able[: count : math.ceil(count / _SAMPLED_SPEEDS)]]
+        sample = [worker.speed for worker in able[: count : math.ceil(count / SAMPLED_SPEEDS)]]
         one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
         usual = sample[len(sample) // 2]
         adding = usual.adding_s(settings, settings.slices, settings.angles) / usual.whole_scan_s(settings)

@@ -14,8 +14,10 @@ import itertools
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
+
+from msgspec.structs import astuple
 
 from slicefarm.coordinator.core.costs import USABLE, Costs, able_to_take
 from slicefarm.coordinator.core.fleet import LATENCY_S, LEASE_S, Fleet, Lease, Worker
@@ -25,6 +27,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
+from slicefarm.model.speed import Speed
 
 _SLOWER, _SLOWER_AT_RISK = 3.0, 1.25
 _SOONER, _SOONER_S = 0.8, 1.0
@@ -53,17 +56,17 @@ class Judge:
         for worker in fleet.workers.values():
             worker.late_for_s -= min(elapsed_s, worker.late_for_s)
         elapsed_s = min(elapsed_s, 2 * fleet.hold_s) / (_CROWDED if held_up else 1)
-        loads, used_s = (
-            {w: Load(w, by_id) for w in fleet.healthy_workers()},
-            defaultdict[tuple[Worker, int], float](float),
-        )
-        races = [_Race(scan, fleet, held[scan.id], loads) for scan in queue if held[scan.id] or scan.blocked]
+        load_of = functools.cache(lambda worker: Load(worker, by_id))
+        races = [_Race(scan, fleet, held[scan.id], load_of) for scan in queue if held[scan.id] or scan.blocked]
+        used_s = defaultdict[tuple[Worker, int], float](float)
         for race in races:
             race.observe(elapsed_s, used_s)
         overall = [[pace.slowness() for race in races for pace in race.tried(stage)] for stage in (0, 1)]
         usual = [statistics.median_low(each) if len(each) > 2 else 1 for each in overall]
+        speeds = [worker.report.speed for worker in fleet.healthy_workers()] if races else []
+        fastest = Speed(*map(max, zip((0, 0), *map(astuple, speeds), strict=True)))
         for race in races:
-            race.judge(usual, held_up)
+            race.judge(usual, fastest, held_up)
             yield from race.overtaken()
 
 
@@ -93,11 +96,13 @@ class _Runner(NamedTuple):
 class _Race:
     """One scan at one look. Its stages are 0 for summing and 1 for returning."""
 
-    def __init__(self, scan: Scan, fleet: Fleet, held: list[tuple[Worker, Lease]], loads: dict[Worker, Load]) -> None:
-        self._scan, self._fleet, self._held, self._loads, self._pacing = scan, fleet, held, loads, scan.pacing
+    def __init__(
+        self, scan: Scan, fleet: Fleet, held: list[tuple[Worker, Lease]], load_of: Callable[[Worker], Load]
+    ) -> None:
+        self._scan, self._fleet, self._held, self._load_of, self._pacing = scan, fleet, held, load_of, scan.pacing
         self._own: dict[Worker, list[Lease]] = {}
         for worker, lease in held:
-            if worker in loads:
+            if fleet.is_healthy(worker):
                 self._own.setdefault(worker, []).append(lease)
         self._left_s, self._usual, self._rates = scan.arrival.left_s, [1.0, 1.0], fleet.transfer_rates()
 
@@ -133,7 +138,7 @@ class _Race:
     def tried(self, stage: int) -> list[Pace]:
         return [pace for boot in self._pacing.paces if (pace := self._pace(boot, stage))]
 
-    def judge(self, overall: list[float], held_up: bool) -> None:
+    def judge(self, overall: list[float], fastest: Speed, held_up: bool) -> None:
         """A team of one has no peers on its scan, so the `overall` slowness stands in for theirs."""
         scan, now_s, pacing = self._scan, self._fleet.now_s, self._pacing
         for stage in 0, 1:
@@ -147,7 +152,7 @@ class _Race:
             lease.late = is_stuck or worker.late or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
         before, pacing.doubted_s = pacing.doubted_s, {}
         pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
-        for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(held_up):
+        for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(fastest, held_up):
             boot = worker.report.boot
             if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= _CONFIRM_S:
                 lease.late, pacing.shunned_s[boot] = True, now_s + FORGET_S
@@ -162,7 +167,7 @@ class _Race:
                 )
                 for angles in (scan.ready_angles, settings.angles)
             )
-            self._loads[worker].add(scan, ready_s, all_s - ready_s)
+            self._load_of(worker).add(scan, ready_s, all_s - ready_s)
 
     def overtaken(self) -> Iterator[tuple[Worker, Lease]]:
         """One that is silent, or whose transfers fail, takes no link, and counts towards its rows' tries."""
@@ -176,19 +181,17 @@ class _Race:
         """The rows of the sound leases that have got so far."""
         return set[int]().union(*(e.rows for _, e in self._held if not e.late and e.projections >= projections))
 
-    def _late_leases(self, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
+    def _late_leases(self, fastest: Speed, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
         scan, fleet, left_s = self._scan, self._fleet, self._left_s
         sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
         graces_s = [self._grace_s(0), self._grace_s(1)]
-        fastest = max((worker.report.speed.gups(scan.settings.columns) for worker in self._loads), default=0)
 
         def least_slowness(worker: Worker) -> list[float]:
             return list(map(Pace.slowness, self._pacing.paces[worker.report.boot], graces_s))
 
         def may_be_slow(worker: Worker) -> bool:
-            return max(least_slowness(worker)) * fastest > _SLOWER_AT_RISK * worker.report.speed.gups(
-                scan.settings.columns
-            )
+            gups = worker.report.speed.gups(columns := scan.settings.columns)
+            return max(least_slowness(worker)) * fastest.gups(columns) > _SLOWER_AT_RISK * gups
 
         runners = {w: self._runner(w, leases) for w, leases in sound.items() if leases and may_be_slow(w)}
         waiting_rows = len(scan.unpublished - self._covered()) if runners else 0
@@ -257,7 +260,7 @@ class _Race:
             self._runner(worker, sound.get(worker, []), [slowness(worker, 0), slowness(worker, 1)])
             for worker in able
             if worker.report.boot not in self._pacing.shunned_s and worker.is_prompt
-            if worker in sound or self._loads[worker].has_room_for(scan)
+            if worker in sound or self._load_of(worker).has_room_for(scan)
         ]
         row_s, slice_s = (min((rival[field] for rival in rivals), default=math.inf) for field in (2, 3))
         return rivals, _Runner(0, 0, row_s, slice_s)
@@ -271,7 +274,7 @@ class _Race:
         scan, angles, costs = self._scan, self._scan.settings.angles, self._costs(worker, 0)
         slowness = slowness or [pace.slowness() for pace in self._pacing.paces[worker.report.boot]]
         work_s = sum(costs.summing_s(len(e.rows), angles - e.projections) for e in leases if e.projections < angles)
-        load, height = self._loads[worker], len(self._held[0][1].rows)
+        load, height = self._load_of(worker), len(self._held[0][1].rows)
         ahead_s = load.ahead_of(scan, self._left_s + work_s + _SOONER_S) if work_s or not leases else 0
         return _Runner(
             busy_s=max(max(ahead_s, self._left_s * scan.is_cold) + work_s, slowness[0] * work_s),

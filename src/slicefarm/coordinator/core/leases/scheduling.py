@@ -237,7 +237,8 @@ class _Deal:
         rows_s = {n: usual.speed.adding_s(settings, n, settings.angles) / n for n in (_GROUP_ROWS, BUNDLE)}
         is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.
         unit = group = min(rows_s, key=rows_s.__getitem__) if is_tall else _GROUP_ROWS
-        while unit > 1 and (_UNITS_A_SHARE * unit > height or unit * rows_s[group] > _TASK_S):
+        least = _GROUP_ROWS // 2 if self._scan.in_sectors else 1  # A lower bundle takes nearly as long.
+        while unit > 1 and ((unit > least and _UNITS_A_SHARE * unit > height) or unit * rows_s[group] > _TASK_S):
             unit //= 2
         at_once = settings.angles if self._scan.is_cold else self._ready_angles
         by_time = _TASK_S / usual.summing_s(group, at_once) if at_once else math.inf
@@ -288,10 +289,11 @@ class _Deal:
         return most
 
     def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
-        """For each one's slices. While the link is clearly the limit they are alike, so that noise moves no rows."""
+        """For each one's slices. They are alike, so that noise moves no rows, unless a worker is clearly slower."""
         share = self._share / (LAST_PART if goes_in_parts(self._scan, self._link) else 1)
-        costs = (Costs.of(self._settings, load.worker.report, share) for load in team)
-        return np.array([max(cost.returning_s, 2 * cost.finishing_s) for cost in costs])
+        costs = [Costs.of(self._settings, load.worker.report, share) for load in team]
+        usual_s = statistics.median_low(cost.finishing_s for cost in costs)
+        return np.array([max(cost.returning_s, _CLEARLY_SLOWER * usual_s) for cost in costs])
 
     def _must_yield(self, later: list[Scan], takers: list[Load], rows: int) -> set[Scan]:
         """The later scans whose memory it may take. While it acquires, those are the ones that it cannot wait for."""

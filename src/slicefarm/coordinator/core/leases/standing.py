@@ -8,7 +8,7 @@ import heapq
 import math
 from collections.abc import Mapping
 
-from slicefarm.coordinator.core.costs import LOOKAHEAD_S, task_bytes
+from slicefarm.coordinator.core.costs import LOOKAHEAD_S, SAMPLED_SPEEDS, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.volume import Volume
@@ -22,7 +22,9 @@ _SHARES_A_WORKER, _ROWS_A_MARGIN = 4, 8
 
 
 def volumes_per_s(scan: Scan, workers: list[Worker]) -> float:
-    return sum(1 / worker.report.speed.whole_scan_s(scan.settings) for worker in workers)
+    """It is asked with every report of frames, so some workers stand for a crowd."""
+    sample = workers[:: len(workers) // SAMPLED_SPEEDS + 1]
+    return sum(len(workers) / len(sample) / worker.report.speed.whole_scan_s(scan.settings) for worker in sample)
 
 
 def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[Worker, Task]]:
@@ -34,6 +36,7 @@ def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[
     shares = min(math.ceil(len(workers) / rate / HEARTBEAT_S), _SHARES_A_WORKER * len(workers))
     least = max(settings.slices / shares, _ROWS_A_MARGIN * settings.margin_rows)
     height = min(settings.slices, BUNDLE * math.ceil(least / BUNDLE) if least > BUNDLE / 2 else math.ceil(least))
+    workers = heapq.nsmallest(2 * (shares + SAMPLED_SPEEDS), workers, key=lambda worker: len(worker.leases))
     share_bytes, offers = task_bytes(volume, height), list[tuple[float, int, float, int]]()
     for place, worker in enumerate(workers):
         share_s = worker.report.speed.whole_scan_s(settings) * height / settings.slices

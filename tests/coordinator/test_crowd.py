@@ -1,5 +1,8 @@
+import pytest
+
 from slicefarm.coordinator.core.fleet import LEASE_S
 from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages.work import Task
 from tests.coordinator.stage import Stage, kestrel
 
 
@@ -17,6 +20,14 @@ def test_in_a_crowd_only_workers_with_leases_report_at_every_heartbeat():
     } == {(True, True), (False, False)}
 
 
-def test_a_crowd_reports_less_often_out_of_step_and_twice_within_a_lease():
-    holds = holds_s(Stage(workers=2000))
-    assert 2 * HEARTBEAT_S < min(holds) < max(holds) < LEASE_S / 2
+@pytest.mark.parametrize("have_leases", [False, True])
+def test_a_crowd_reports_less_often_out_of_step_and_twice_before_it_is_given_up_on(have_leases):
+    stage = Stage(workers=500)
+    fleet, scan = stage.farm.fleet, stage.accept("g/a", kestrel())
+    for row, name in enumerate(stage.workers if have_leases else ()):
+        stage.report(name, [(Task(scan.id, row, row + 1), 1)])
+    stage.wait(0.2)
+    workers = [worker for worker in fleet.workers.values() if bool(worker.leases) == have_leases]
+    assert 2 * HEARTBEAT_S < min(map(fleet.hold_of, workers)) < max(map(fleet.hold_of, workers))
+    for worker in workers:
+        assert 2 * fleet.hold_of(worker) < worker.lost_s - worker.heard_s < (1.001 if have_leases else 2) * LEASE_S

@@ -7,8 +7,17 @@ import pytest
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
-from tests.coordinator.stage import settings
+from tests.coordinator.stage import Stage, settings
+from tests.coordinator.test_admission import refusal
 from tests.coordinator.test_heights import PHASE
+
+
+@pytest.mark.parametrize("store_gb", [4, 8])
+def test_huge_slices_are_refused_if_a_store_lacks_the_memory_for_them(store_gb):
+    stage, huge = Stage(), settings(2, 10_000)
+    stage.stores = {"memory_bytes": store_gb * 1e9}
+    stage.wait(0.1)
+    assert stage.accept("g/a", huge) if store_gb > 6.4 else refusal(stage, "g/a", huge)["needed"] == 6400
 
 
 def test_25_s_of_work_is_accepted_beside_a_slow_scan_that_fills_the_memory_for_a_minute():

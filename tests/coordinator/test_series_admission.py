@@ -46,8 +46,21 @@ def test_no_stride_is_offered_if_the_ledger_cannot_record_the_frames():
 
 
 def test_series_are_accepted_until_they_fill_the_cluster_and_then_keep_later_work_out():
-    stage, each = Stage(workers=16), series(600, stride=900)  # It takes 3.3 workers.
+    stage, each = Stage(workers=16), series(600, stride=900)  # It takes 3.3 workers, or 5 with its margin.
     with pytest.raises(Problem, match="Behind the scans already accepted"):
         for number in range(10):
             stage.accept(f"g/{number}", each)
-    assert len(stage.farm.catalog.active()) == 4
+    assert len(stage.farm.catalog.active()) == 3
+
+
+def test_a_long_series_that_would_nearly_fill_the_workers_is_refused():
+    assert refusal(Stage(workers=12), "g/a", series(600))["resource"] == "compute"  # It takes ten.
+
+
+@pytest.mark.parametrize("stores_on", ["this", "another"])
+def test_a_series_has_only_the_cores_that_the_stores_on_the_workers_machine_leave(stores_on):
+    stage, fast = Stage(workers=6, store_speed=1), series(600, stride=900)
+    stage.workers = {name: {"cpus": ("this", 12)} for name in stage.workers}
+    stage.stores = {"cpus": (stores_on, 12), "cores": 4}
+    stage.wait(0.2)
+    assert refusal(stage, "g/a", fast)["resource"] == "compute" if stores_on == "this" else stage.accept("g/a", fast)

@@ -34,8 +34,8 @@ STORE_LOST_S = 3.0
 """After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
 _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
-_LONGEST_HOLD_S = 1.0
-"""In a crowd, reports are held for longer, but inside a lease. News ends a hold at once."""
+_LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 2.0
+"""In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _MOST_WINDOWS = 3
 _GATHERING_S = 1.5
@@ -104,6 +104,8 @@ class Worker:
     due_s: float = 0
     is_silent: bool = False
     """When its next report should come, and whether that is overdue. It then gets rows only if no other can."""
+    lost_s: float = 0
+    """When it is given up on, unless it reports."""
     is_starved: bool = False
     """Its cores mostly waited for frames between its last two reports."""
     revoked: set[Task] = field(default_factory=set)
@@ -226,7 +228,8 @@ class Fleet:
         self.meters.worker_reported(worker.report, report)
         worker.is_starved = 2 * (report.usage.starved_s - worker.report.usage.starved_s) > self.now_s - worker.heard_s
         worker.report, worker.heard_s = report, self.now_s
-        worker.due_s, worker.is_silent = self.now_s + self.hold_of(worker), False
+        worker.due_s, worker.is_silent = self.now_s + (hold_s := self.hold_of(worker)), False
+        worker.lost_s = self.now_s + LEASE_S * max(1, hold_s / _LONGEST_HOLD_S)
         return worker
 
     def store_reported(self, report: StoreReport) -> bool:
@@ -253,7 +256,7 @@ class Fleet:
         self._judge_crowding(elapsed_s)
         busy = sum(bool(worker.leases) for worker in self.workers.values())
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
-        self._idle_hold_s = min(LEASE_S - LATENCY_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
+        self._idle_hold_s = min(_LONGEST_IDLE_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
         on_time = [worker.report for worker in self.healthy_workers() if not worker.late and worker.report.behind_link]
         troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
         self.meters.time_passed(elapsed_s, on_time, self.store_cores(), troubled)
@@ -298,7 +301,7 @@ class Fleet:
         return leases
 
     def is_running(self, worker: Worker) -> bool:
-        return self.now_s - worker.heard_s <= LEASE_S and not worker.gone
+        return self.now_s <= worker.lost_s and not worker.gone
 
     def is_healthy(self, worker: Worker) -> bool:
         return self.is_running(worker) and not worker.set_aside
@@ -306,7 +309,7 @@ class Fleet:
     def healthy_workers(self) -> list[Worker]:
         """As `is_healthy` has it, without two calls for each of a crowd."""
         now_s = self.now_s
-        return [w for w in self.workers.values() if now_s - w.heard_s <= LEASE_S and not (w.gone or w.set_aside)]
+        return [w for w in self.workers.values() if now_s <= w.lost_s and not (w.gone or w.set_aside)]
 
     def workers_in_use(self) -> list[Worker]:
         healthy = self.healthy_workers()

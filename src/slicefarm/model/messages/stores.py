@@ -29,6 +29,9 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     total_bytes: int = 0
     cores: int = 1
     """How many it can use."""
+    cpus: tuple[str, int] | None = None
+    """A name for the cores that it may run on, and their number. Other nodes may have the same."""
+    memory_bytes: float = math.inf
     cpu_s: float = 0
     """Of all its processes. This and the figures down to `held_back_s` are totals since it started."""
     runnable_s: float = 0

@@ -79,7 +79,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     reaches: frozenset[str] | None = None
     answering: frozenset[str] | None = None
     members: str = ""
-    """These three are as in `StoreReport`."""
+    cpus: tuple[str, int] | None = None
+    """These four are as in `StoreReport`."""
     rack: str | None = None
 
 

@@ -9,7 +9,6 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -21,8 +20,10 @@ from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
 from slicefarm.model.records import Record, digest_of
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.cpus import machine_boot, own_cpus
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
+from slicefarm.net.memory_limit import total_bytes
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.saving.copies import CopyWriter
@@ -39,7 +40,7 @@ class Outbox:
     def __init__(self, store: str = "") -> None:
         self.saved: deque[SavedFrames] = deque()
         self._unreported = 0
-        boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()  # The monotonic clock outlasts this process.
+        boot_id = machine_boot()  # The monotonic clock outlasts this process.
         self.clocks = Clocks(digest_of(store.encode(), boot_id)[:12], _TERMS_READ)
         self.to_repair: set[str] = set()
         self.link_rates = deque[float](maxlen=3)
@@ -88,7 +89,7 @@ async def keep_reporting(
     tally: Tally,
     obey: Callable[[StoreOrders], None],
 ) -> None:
-    boot, rates, runnable_s = secrets.token_hex(8), None, 0.0
+    boot, rates, runnable_s, memory_bytes = secrets.token_hex(8), None, 0.0, total_bytes()
     while True:
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
@@ -99,6 +100,8 @@ async def keep_reporting(
             free_bytes=int(disk.last_free_bytes * node.disk_share),
             total_bytes=int(disk.total_bytes * node.disk_share),
             cores=cores,
+            cpus=own_cpus(),
+            memory_bytes=memory_bytes,
             cpu_s=time.process_time(),
             runnable_s=(runnable_s := thread_runnable_s() or runnable_s),
             bands=tally.bands,

@@ -38,6 +38,7 @@ _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 _REORDER_S = 0.3
 _PROBE_WAIT_S = 5
 _FILLS_A_WORKER = 0.5
+_LARGE_BLOB_BYTES, _LARGE_BLOBS_AT_ONCE = 64 << 20, 16
 _STRIDE_WITHIN = 1.1
 
 
@@ -146,6 +147,7 @@ class Admission:
         if (row_mb := task_bytes(scan, 1) / 1e6) > (most_mb := max(w.memory_bytes for w in workers) / 1e6):
             detail = f"No worker has the {row_mb:.0f} MB that one row needs."
             raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
+        self._check_stores_memory(scan)
         spare_bytes = self._check_space(scan, reserved)
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
@@ -243,6 +245,14 @@ class Admission:
             detail = f"The archive is too slow for this re-run's {scan.settings.deadline_s:g} s deadline."
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
             raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
+
+    def _check_stores_memory(self, scan: Scan) -> None:
+        blob_bytes = max(scan.settings.frame_bytes, 4 * scan.settings.slice_columns**2)
+        least_bytes = min((it.report.memory_bytes for it in self._fleet.tier_in_use() if it.report), default=math.inf)
+        if blob_bytes > _LARGE_BLOB_BYTES and (needed_bytes := _LARGE_BLOBS_AT_ONCE * blob_bytes) > least_bytes:
+            detail = f"Frames or slices this large need {_size(needed_bytes)} of memory on each store"
+            short = needed_bytes / 1e6, least_bytes / 1e6, "MB"
+            raise _refusal("memory", f"{detail}, and one has {_size(least_bytes)}.", short, idle=False)
 
     def _check_space(self, scan: Scan, reserved: Reserved) -> float:
         """Returns the bytes that would be left."""

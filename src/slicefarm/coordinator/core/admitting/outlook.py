@@ -11,7 +11,7 @@ import statistics
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -48,8 +48,26 @@ _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 _BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
 """A store's CPU and the ledger serve all frames alike, in no order of scans. So beside a scan that is still sending,
 frames may wait for them only so long, unless all their work takes no more than the second time."""
+_SERIES_MARGIN = 1.5
+"""A series that costs a little more than was thought falls ever further behind. Costs were seen to be this far off."""
 _SURELY_RECORDED_S = 30.0
 """That second time for the ledger. The promise to accept work that fits sets it."""
+
+
+class _Sharing(NamedTuple):
+    """The seconds of all the workers' machines that go to a second of all workers, and to one of a store's CPU time."""
+
+    workers: float = 0
+    stores: float = 0
+
+    @classmethod
+    def of(cls, workers: list[WorkerReport], fleet: Fleet) -> "_Sharing":
+        """A machine with stores is taken to lose a core to the ledger and the leader."""
+        machines = {worker.cpus for worker in workers if worker.cpus}
+        beside = [store.report.cpus in machines for store in fleet.tier_in_use() if store.report]
+        cores = max(1, sum(count for _, count in machines) - any(beside))
+        used = sum(min(worker.cores, worker.cpus[1]) for worker in workers if worker.cpus)
+        return cls(used / cores, sum(beside) / max(1, len(beside)) / cores)
 
 
 class Outlook:
@@ -72,6 +90,7 @@ class Outlook:
         self._staging_bytes = sum(self._left_of(sorted(worker.staging_bytes for worker in workers)))
         self._stores = max(2, len(fleet.tier_in_use()) - fleet.stores_in_a_rack() * (not bad_data))
         self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
+        self._sharing = _Sharing() if config.capacities else _Sharing.of(workers, fleet)
         self._leases = fleet.leases_by_scan()
         self._sending = [scan for scan in queue if scan.unsaved and scan.arrival.flowing]
         self._demands = WeakKeyDictionary[Scan, Demand]()
@@ -179,6 +198,7 @@ class Outlook:
         needed = max(0, windowing.projections_of(windowing.count - 1).stop - saved) * (series.volumes_due < count)
         coming, unsaved = len(series.unsaved) or needed, len(series.unsaved) / settings.frames
         first, last = (min(1, frames / max(1, coming)) for frames in (max(0, windowing.first - saved), needed))
+        one = self._doubted(one, unsaved / count) if self.bad_data else one
         return replace(
             one,
             acquiring_s=one.acquiring_s or coming / settings.fps,
@@ -189,6 +209,17 @@ class Outlook:
             volumes=count,
             due=min(1, series.volumes_due / count),
         )
+
+    def _doubted(self, volume: Demand, of_frames: float) -> Demand:
+        """Its CPU time with a margin. Where nodes share cores, its share `of_frames` is saved on the workers' too."""
+        saving, fetching, returning = (
+            {**costs, "stores": _SERIES_MARGIN * costs["stores"]}
+            for costs in (volume.saving, volume.fetching, volume.returning)
+        )
+        computing_s, sharing = _SERIES_MARGIN * volume.computing_s, self._sharing
+        serving_s = (of_frames * saving["stores"] + fetching["stores"] + returning["stores"]) * self._store_cores
+        computing_s = max(computing_s, sharing.workers * computing_s + sharing.stores * serving_s)
+        return replace(volume, saving=saving, fetching=fetching, returning=returning, computing_s=computing_s)
 
     def _demand(self, scan: Scan) -> Demand:
         """A full turn without a centre may turn out to be a half acquisition, unless its centre was guessed."""

@@ -238,6 +238,12 @@ class _Deal:
         is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.
         unit = group = min(rows_s, key=rows_s.__getitem__) if is_tall else _GROUP_ROWS
         least = _GROUP_ROWS // 2 if self._scan.in_sectors else 1  # A lower bundle takes nearly as long.
+        if (
+            self._scan.in_sectors
+            and not (self._leases or self._ready_angles or self._scan.is_cold)
+            and -height % BUNDLE < least
+        ):
+            return BUNDLE, BUNDLE, BUNDLE * max(1, _MOST_BAND_BYTES // BUNDLE // settings.row_bytes)
         while unit > 1 and ((unit > least and _UNITS_A_SHARE * unit > height) or unit * rows_s[group] > _TASK_S):
             unit //= 2
         at_once = settings.angles if self._scan.is_cold else self._ready_angles

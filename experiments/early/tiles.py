@@ -17,7 +17,7 @@ from slicefarm.blobs.strips import npy_header
 from slicefarm.engine import RunningSum, _native, grid
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.plan import plan_for
-from slicefarm.engine.running_sum import _aligned
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.threads import instruction_sets
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import ScanSettings, slot
@@ -98,7 +98,7 @@ def rms(image: np.ndarray) -> float:
 
 def invert(columns: int, tiles: np.ndarray, scale: float) -> np.ndarray:
     plan, image = plan_for(columns, columns, (0.0,)).native, np.empty((columns, columns), np.float32)
-    _native.invert(_INSTRUCTION_SET, plan, tiles, scale, image, _aligned(_native.workspace_floats(plan)))
+    _native.invert(_INSTRUCTION_SET, plan, tiles, scale, image, aligned(_native.workspace_floats(plan)))
     return image
 
 

@@ -13,7 +13,7 @@ from experiments.engines.ramp import filter_tables
 from slicefarm import engine
 from slicefarm.engine.angles import angle_weights, cos_sin
 from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.running_sum import _aligned
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.model.scan import ScanSettings
 
 WEIGHT_ONE = 32
@@ -65,14 +65,14 @@ class ImageSum:
             dark, np.full_like(dark, 1 / (settings.flat_value or 1)), np.full((rows, 1), np.inf, np.float32)
         )
         self._filtered = np.empty(0, np.float32)
-        self._sums = _aligned(rows * self._native.floats_per_sum(self._plan)).reshape(rows, -1)
+        self._sums = aligned(rows * self._native.floats_per_sum(self._plan)).reshape(rows, -1)
         self._sums.fill(0)
         self.held_bytes = self._sums.nbytes
 
     def add(self, frames: np.ndarray) -> None:
         angles, rows, _ = frames.shape
         if len(self._filtered) < (floats := angles * rows * self._native.floats_per_line(self._plan)):
-            self._filtered = _aligned(floats)
+            self._filtered = aligned(floats)
         pixels = frames.ctypes.data, *frames.strides[:2], _PIXEL_TYPES.index(frames.dtype.name)
         dark, gain, *others = (array.ctypes.data for array in (*self.field, self._filtered, self._sums))
         chunk = _Chunk(self._plan, self._added, angles, rows, *pixels, dark, gain, self._settings.columns, *others)

@@ -9,7 +9,7 @@ from hypothesis.extra import numpy as arrays
 
 from slicefarm.engine import _native, grid, instruction_sets
 from slicefarm.engine.plan import Plan
-from slicefarm.engine.running_sum import _aligned
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.verdicts import HISTORY, READING
 from slicefarm.model.scan import PIXEL_BYTES
 from tests.engine.test_native import ONE, PLAN, RAY, SUM_FLOATS
@@ -84,7 +84,7 @@ def test_any_frames_and_tables_can_be_added_and_inverted(data, name, angles, row
     adding[3] = data.draw(st.integers(-(2**31), 2**31 - 1))
     survives(_native.add, adding)
 
-    image, workspace = np.ones((columns, columns), np.float32), _aligned(_native.workspace_floats(plan))
+    image, workspace = np.ones((columns, columns), np.float32), aligned(_native.workspace_floats(plan))
     inverting = [name, plan, sums[-1], data.draw(st.floats(width=32)), image, workspace]
     _native.invert(*inverting)
     assert image[-1, 0] == 0
@@ -117,7 +117,7 @@ def test_any_plan_that_is_accepted_is_safe_to_use(name, origin, rays, tiles, poi
     tables = 0 * ones, ones, 2 * ones[:1], response, ones, ones[:0], np.zeros(1, HISTORY)
     _native.add(TEAM, name, plan, 0, counts, *tables, np.zeros(len(rays), READING), sums)
     image = np.ones((16, 16), np.float32)
-    _native.invert(name, plan, sums, 1.0, image, _aligned(_native.workspace_floats(plan)))
+    _native.invert(name, plan, sums, 1.0, image, aligned(_native.workspace_floats(plan)))
     assert not image.any()
 
 

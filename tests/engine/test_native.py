@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from slicefarm.engine import _native
-from slicefarm.engine.running_sum import _aligned
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.verdicts import HISTORY, READING
 
 ONE = 1 << 32
@@ -33,7 +33,7 @@ def floats(*shape):
 
 def workspace(extra=0, misalignment=0):
     count = _native.workspace_floats(_native.new_plan(*PLAN.values())) + extra
-    (floats := _aligned(count + misalignment)).fill(0)
+    (floats := aligned(count + misalignment)).fill(0)
     return floats[misalignment:]
 
 

@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-8:37c673b5414719f0"
+FINGERPRINT = "fourier-8:570c2f28787c6f93"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

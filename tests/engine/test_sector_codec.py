@@ -64,7 +64,8 @@ def test_altered_fields_give_a_picture_or_an_error(instruction_set):
     def altered(record):
         value = getattr(record, name := str(rng.choice(record.__struct_fields__)))
         if isinstance(value, bytes | memoryview):
-            value = bytearray(value)[: rng.choice([len(value), len(value), len(value) - 4, 2])]
+            value = value or bytes(64)
+            value = bytearray(value)[: rng.choice([len(value), len(value), max(1, len(value) - 4), 2])]
             value[rng.integers(len(value))] = rng.integers(256)
         elif isinstance(value, codec.Rings):
             value = altered(value)

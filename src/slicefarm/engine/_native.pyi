@@ -4,8 +4,12 @@ import numpy as np
 
 Team = NewType("Team", object)
 Plan = NewType("Plan", object)
-Sheet: TypeAlias = tuple[Team, str, Plan, int, np.ndarray, np.ndarray]
-"""With the instruction set, the rows, the slots and the pool."""
+Sheet: TypeAlias = tuple[Team, str, Plan, int, int, np.ndarray, np.ndarray]
+"""With the instruction set, the rows, the side, the slots and the pool."""
+Bundle: TypeAlias = tuple[tuple[Sheet, ...], np.ndarray, np.ndarray, bool, np.ndarray, np.ndarray, int, int]
+"""With the samples' factors; room for the lowest, and whether to add to that; each projection's part,
+the parts' totals, the first row there and the number of theirs."""
+Sector: TypeAlias = tuple[float, float, bytes, memoryview, bytes, memoryview]
 
 def instruction_sets() -> list[str]: ...
 def new_team(threads: int, /) -> Team: ...
@@ -63,9 +67,13 @@ def add(
     sums: np.ndarray,
     measured: bool = False,
     bundled: bool = False,
+    bundle: Bundle = ...,
     /,
 ) -> None:
-    """If `bundled`, nothing is spread, and `sums` gets the lines' spectra for `spread_sheet`."""
+    """If `bundled`, nothing is spread, and `sums` gets the lines' spectra for `spread_sheet`.
+
+    With a `bundle` too, they are spread there, and `sums` is scratch for one projection or more.
+    """
 
 def judge_opening(readings: np.ndarray, histories: np.ndarray, /) -> None: ...
 def shift_readings(readings: np.ndarray, means: np.ndarray, /) -> None: ...
@@ -96,7 +104,6 @@ def spread_sheet(
     first_angle: int,
     angles: int,
     samples: int,
-    side: int,
     lengths: np.ndarray,
     spectra: np.ndarray,
     factors: np.ndarray,
@@ -112,13 +119,18 @@ def flatten_sheet(
     first_row: int,
     count: int,
     cells: np.ndarray,
-    squares: np.ndarray,
+    widths: np.ndarray,
+    steps: np.ndarray,
+    tables: np.ndarray,
+    arcs: bytes,
     /,
-) -> None: ...
+) -> list[tuple[int, int, float, float]]:
+    """With `steps`, the cells are coded. Each row gets what `encode_cells` gives, and the cells' squares."""
+
 def encode_cells(
-    instruction_set: str, cells: np.ndarray, step: float, widths: np.ndarray, nibbles: np.ndarray, lows: np.ndarray, /
+    instruction_set: str, cells: np.ndarray, step: float, widths: np.ndarray, room: np.ndarray, /
 ) -> tuple[int, int, float]:
-    """The words that it used of the nibbles and of the lows, and the sum of the squared changes in steps."""
+    """The words that it used for the nibbles and for the lows, and the sum of the squared changes in steps."""
 
 def decode_sectors(
     instruction_set: str,
@@ -127,7 +139,7 @@ def decode_sectors(
     unblur: bytes,
     scale: float,
     step: float,
-    sectors: tuple[tuple[float, float, bytes, bytes, bytes, memoryview], ...],
+    sectors: tuple[Sector, ...],
     table: np.ndarray,
     arcs: bytes,
     image: np.ndarray,
@@ -136,6 +148,17 @@ def decode_sectors(
 def tabulate_rings(
     instruction_set: str, twiddles: bytes, lines: np.ndarray, center: float, gains: bytes, table: np.ndarray, /
 ) -> None: ...
-def subtract_rings(
-    instruction_set: str, size: int, table: np.ndarray, arcs: bytes, runs: bytes, cells: np.ndarray, /
+def visit_squares(
+    rays: np.ndarray,
+    headings: np.ndarray,
+    length: float,
+    side: int,
+    margins: tuple[float, float],
+    shape: tuple[int, int],
+    origin: tuple[int, int],
+    first: np.ndarray,
+    last: np.ndarray,
+    wanted: np.ndarray,
+    lengths: np.ndarray,
+    /,
 ) -> None: ...

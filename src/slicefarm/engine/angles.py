@@ -70,6 +70,26 @@ def angle_weights(degrees: np.ndarray) -> np.ndarray:
     return weights
 
 
+def arc_edges(travels_deg: np.ndarray) -> np.ndarray:
+    """Of the arcs that projections stand for along a steady turn."""
+    ends = 2 * travels_deg[[0, -1]] - travels_deg[[1, -2]]
+    longer = np.concatenate([ends[:1], travels_deg, ends[1:]])
+    return np.asarray((longer[:-1] + longer[1:]) / 2)
+
+
+def shared_arcs(edges_deg: np.ndarray, length_deg: float) -> np.ndarray:
+    """The weights of arcs along a turn from 0 to `length_deg`. All passes over a direction share it equally."""
+    (passes, more_deg), (halves, within_deg) = divmod(length_deg, 180), np.divmod(edges_deg, 180)
+    lost = (halves * more_deg + np.minimum(within_deg, more_deg)) / (passes + 1)
+    return np.asarray(np.diff(edges_deg - lost) * (math.pi / 180 / passes))
+
+
+def turn_weights(degrees: np.ndarray) -> np.ndarray:
+    """For one steady, whole turn. Away from its ends, no weight depends on the projections half a turn later."""
+    edges = arc_edges(np.abs(degrees - degrees[0]))
+    return shared_arcs(edges - edges[0], edges[-1] - edges[0])
+
+
 class Between(NamedTuple):
     """For each of some directions, the indexes of the known ones on both sides, and the degrees to them."""
 

@@ -7,7 +7,7 @@ Lines beside a bad one are kept too. After the last projection they are added on
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -59,6 +59,10 @@ class Screen:
     @property
     def good(self) -> np.ndarray:
         return np.asarray(self.verdicts[: self._seen] == GOOD)
+
+    @property
+    def bad_angles(self) -> np.ndarray:
+        return np.flatnonzero(self.verdicts[: self._seen * self._any_bad].any(axis=1))
 
     def counted(self) -> np.ndarray:
         """How many times each projection is in each sum, once the stand-ins are."""
@@ -128,8 +132,12 @@ class Screen:
         beside &= ~bad
         return np.asarray(beside & (np.cumsum(beside) <= MOST_STAND_INS))
 
-    def stand_ins(self) -> Iterator[tuple[int, np.ndarray, np.ndarray]]:
-        """After the last projection: the angles to add again, with their frames and a factor for each sum."""
+    def stand_ins(self, plan: Plan | None = None) -> tuple[dict[int, np.ndarray], dict[int, np.ndarray]]:
+        """After the last projection: a factor for each sum at the angles to add again, and the frames that it kept.
+
+        With the `plan` of measured angles, some of those may be missing.
+        """
+        self._plans = [plan] * len(self._plans) if plan else self._plans
         factors = self._extra
         for rows in self._alike() if self._any_bad else ():
             plan, bad = self._plans[rows[0]], np.flatnonzero(self.verdicts[:, rows[0]])
@@ -138,7 +146,7 @@ class Screen:
             for angle in np.flatnonzero(extra).tolist():
                 factors.setdefault(angle, np.zeros(len(self._plans)))[rows] = extra[angle] / plan.weights[angle]
         kept, self._kept = self._kept, {}
-        return ((angle, kept[angle], factors[angle]) for angle in sorted(factors))
+        return dict(sorted(factors.items())), kept
 
 
 def verdicts_after(readings: np.ndarray, lines: np.ndarray) -> np.ndarray:

@@ -40,17 +40,20 @@ class Lines(NamedTuple):
         return Lines(cut(self.frames), self.first_angle + angles.start, self.field.part(sums), *others)
 
     def add_to(
-        self, grids: np.ndarray, threads: Threads, plan: Plan, tables: Sequence[np.ndarray], bundled: bool = False
+        self, grids: np.ndarray, threads: Threads, rays: "_native.Plan", tables: Sequence[np.ndarray], *bundled: Any
     ) -> np.ndarray:
-        """Returns their readings. The `tables` are the filter's response and the columns' shares."""
+        """Returns their readings. The `tables` are the filter's response and the columns' shares.
+
+        `bundled` are the last arguments of `_native.add`.
+        """
         readings = self.measured.copy() if self.measured.size else np.empty(self.shape, READING)
-        weights, how = np.ascontiguousarray(self.weights, np.float32), (self.measured.size > 0, bundled)
+        weights, how = np.ascontiguousarray(self.weights, np.float32), (self.measured.size > 0, *bundled)
         given: Any = readable(self.frames), *self.field, *tables, weights, self.histories, readings, grids, *how
-        _native.add(threads.team, threads.instruction_set, plan.native, self.first_angle, *given)
+        _native.add(threads.team, threads.instruction_set, rays, self.first_angle, *given)
         return readings
 
     def spectra(self, threads: Threads, plan: Plan, tables: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
         """Of a bundle, as (frame, sample, 2, sum), and their readings."""
         shape = len(self.frames), plan.samples, 2, len(self.field.gain)
         spectra = threads.memory.empty(math.prod(shape)).reshape(shape)
-        return spectra, self.add_to(spectra, threads, plan, tables, bundled=True)
+        return spectra, self.add_to(spectra, threads, plan.native, tables, True)

@@ -7,6 +7,8 @@ column as the optics warm up, but it goes no further.
 All of it is done column by column in a fixed order, so its bits are the same on every CPU.
 """
 
+import math
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
@@ -29,48 +31,49 @@ LEFT_BEHIND, ENOUGH_PARTS = 0.65, 0.15
 
 
 def moves(means: np.ndarray, stripes: np.ndarray) -> np.ndarray:
-    """Which of these would-be stripes move at all, and which move `FAR`. `means` are one row's, (part, column), and
-    `stripes` are those of each part, or of all.
+    """Which of these would-be stripes move at all, and which move `FAR`. `means` are (part, column), for one row or
+    for each, and `stripes` are those of each part, or of all.
 
     There, a part is so like a shifted other part that no such stripe can have stayed behind.
     """
-    parts = len(means)
-    shapes, suspects = _curvature(means), _curvature(np.atleast_2d(stripes))
-    own, suspect = _shifted(shapes, 0), _shifted(suspects, 0)
-    noise = scatter(np.diff(own, axis=0).reshape(-1)) if parts > 1 else 0
+    *rows, parts, columns = means.shape
+    by_part, count = stripes.ndim == means.ndim, math.prod(rows)
+    shapes, suspects = (_curvature(some.reshape(count, -1, columns)) for some in (means, stripes))
+    own, suspect = shapes[..., _SPARE:-_SPARE], suspects[:, None, :, _SPARE:-_SPARE]
+    noise = scatter(np.diff(own, axis=1).reshape(count, 1, -1)) if parts > 1 else 0
     least = np.maximum(LEAST_CHANGE * _power(own), OVER_NOISE * (2 * REACH + 1) * noise * noise)
-    lags = sorted({max(1, round(share * parts)) for share in LAGS})
-    shifts, matches = [side * shift for shift in SHIFTS for side in (-1, 1)], np.zeros((2, *means.shape), np.uint8)
-    left_behind = np.minimum(_power(suspect), _power(suspect - np.stack([_shifted(suspects, by) for by in shifts])))
-    lines = [np.ascontiguousarray(some, np.float32) for some in (shapes, least, left_behind * LEFT_BEHIND, shifts)]
-    _native.match_parts(
-        instruction_sets()[0], means.shape, lines[0], lines[1], lines[2], lines[3], bytes(lags), matches
-    )
-    always = np.count_nonzero(matches, axis=1) > ENOUGH_PARTS * parts
-    twice = matches > 1  # One match of a single part may be chance.
-    return np.asarray(always[:, None] | twice if stripes.ndim > 1 else always)
+    lags = bytes(sorted({max(1, round(share * parts)) for share in LAGS}))
+    shifts = [side * shift for shift in SHIFTS for side in (-1, 1)]
+    left_behind = np.minimum(_power(suspect), _power(suspect - np.stack([_shifted(suspects, by) for by in shifts], 1)))
+    lines = [np.ascontiguousarray(some, np.float32) for some in (shapes, least, left_behind * LEFT_BEHIND)]
+    matches, offsets = np.zeros((count, 2, parts, columns), np.uint8), np.array(shifts, np.float32)
+    for shape, lowest, most, found in zip(*lines, matches, strict=True):
+        _native.match_parts(instruction_sets()[0], (parts, columns), shape, lowest, most, offsets, lags, found)
+    matches = matches.swapaxes(0, 1).reshape(2, *means.shape)
+    always = np.count_nonzero(matches, axis=-2) > ENOUGH_PARTS * parts
+    return np.asarray(always[..., None, :] | (matches > 1) if by_part else always)  # One match may be chance.
 
 
-def is_mirrored(means: np.ndarray, center: float) -> np.ndarray:
+def is_mirrored(means: np.ndarray, centers: np.ndarray | float) -> np.ndarray:
     """Where a line's shape is also seen on the other side of the axis, or nearly, as a tube's wall or a wire is."""
-    own = _shifted(_curvature(means), 0)
-    opposite = round(2 * center) + 2 * REACH - np.arange(-OFF_AXIS, own.shape[1] + OFF_AXIS)
-    padded = np.pad(own, [(0, 0), (1, 1)])
-    mirrored = padded[:, np.clip(opposite, -1, own.shape[1]) + 1]
-    others = sliding_window_view(np.ascontiguousarray(mirrored), own.shape[1], axis=1)
+    own = _curvature(means)[:, _SPARE:-_SPARE]
+    places = 2 * REACH - np.arange(-OFF_AXIS, own.shape[1] + OFF_AXIS)
+    opposite = np.rint(2 * np.reshape(centers, (-1, 1))).astype(int) + places
+    mirrored = np.take_along_axis(np.pad(own, [(0, 0), (1, 1)]), np.clip(opposite, -1, own.shape[1]) + 1, 1)
+    others = sliding_window_view(mirrored, own.shape[1], axis=1)
     return np.asarray(_power(own[:, None] - others).min(axis=1) < MIRRORED * _power(own))
 
 
 def _curvature(lines: np.ndarray) -> np.ndarray:
     """Smoothed, so that it can be shifted by part of a column. Both ends have spare columns for that and `_power`."""
-    lines = np.pad(lines, [(0, 0), (_SPARE + REACH + 3,) * 2], "edge")
-    smooth = lines[:, :-2] + 2 * lines[:, 1:-1] + lines[:, 2:]
-    return np.asarray(2 * smooth[:, 2:-2] - smooth[:, :-4] - smooth[:, 4:])
+    lines = np.pad(lines, [(0, 0)] * (lines.ndim - 1) + [(_SPARE + REACH + 3,) * 2], "edge")
+    smooth = lines[..., :-2] + 2 * lines[..., 1:-1] + lines[..., 2:]
+    return np.asarray(2 * smooth[..., 2:-2] - smooth[..., :-4] - smooth[..., 4:])
 
 
 def _shifted(lines: np.ndarray, shift: float) -> np.ndarray:
     whole, share = divmod(_SPARE + shift, 1)
-    left, right = (lines[:, int(whole) + step :][:, : lines.shape[1] - 2 * _SPARE] for step in (0, 1))
+    left, right = (lines[..., int(whole) + step :][..., : lines.shape[-1] - 2 * _SPARE] for step in (0, 1))
     return np.asarray(left + np.float32(share) * (right - left))
 
 

@@ -10,6 +10,7 @@ That follows stripes which are wider, which come and go, or which belong to a co
 
 import functools
 import itertools
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -21,13 +22,14 @@ from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import median_of_three, middle, running_median, scatter
 from slicefarm.engine.moving import is_mirrored, moves
 from slicefarm.engine.threads import Threads
+from slicefarm.engine.verdicts import GOOD
 from slicefarm.model.scan import ScanSettings
 
 PARTS = 7
 LEAST_REACH, MOST_REACH = 3, 10
 """Stripes up to a hundredth of the detector wide are found, within these limits in columns."""
 REAL_SIGMAS = 3
-PASS_PIXELS = 1 << 18
+PASS_PIXELS, _MOVING_PIXELS = 1 << 18, 1 << 14
 SPLITS, LASTING = 4, 4
 """Parts to an eighth, and how many on either side of a part have a say in whether it has a stripe."""
 PLAIN_SIGMAS, TRUSTED, OVER_TEXTURE = 7, 0.7, 3
@@ -54,7 +56,7 @@ class Stripes:
         self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
         self._counts = np.zeros((*self._totals.shape[:2], 1), int)
         rank = np.argsort(np.argsort(settings.angles_deg[: self._needed], kind="stable"))
-        self._part_of = rank * len(self._totals) // self._needed
+        self._part_of = (rank * len(self._totals) // self._needed).astype(np.uint8)
         self._places = ((rank + 0.5) * len(self._totals) / self._needed - 0.5).clip(0, len(self._totals) - 1)
 
     @property
@@ -80,6 +82,17 @@ class Stripes:
                 line = field.logarithms(frame[None])[0] + share * change.logarithms
                 self._totals[part] += np.where(is_good[:, None], line, 0)
 
+    def room(self, first: int, count: int) -> tuple[np.ndarray, np.ndarray]:
+        """For one who adds the good lines itself: these projections' parts, and the totals."""
+        return self._part_of[first : first + count], self._totals
+
+    def count(self, projections: int, verdicts: np.ndarray) -> None:
+        """In place of `watch`, once the next so many are in the totals."""
+        self._seen += projections
+        if not self.wanted:
+            self._good, self._counts[:] = verdicts[: self._needed] == GOOD, 0
+            np.add.at(self._counts[..., 0], self._part_of, self._good.astype(int))
+
     def correct(self, steady: np.ndarray, change: BeamChange) -> None:
         """As if the watched transmissions had been multiplied by `steady`, and had followed this change."""
         shares = np.zeros(self._counts.shape[:2])
@@ -101,7 +114,9 @@ class Stripes:
             np.stack(threads.map(lambda part: _standing_out(part, reach), list(_means(totals, counts))), -1)
         )
         means = _means(*self._sums).swapaxes(0, 1)
-        moving = np.stack(threads.map(lambda row: moves(means[row], found[0][row]), range(len(means))), axis=1)
+        step = max(1, min(_MOVING_PIXELS // means.shape[2], math.ceil(len(means) / threads.count)))
+        pieces = [slice(row, row + step) for row in range(0, len(means), step)]
+        moving = np.concatenate(threads.map(lambda rows: moves(means[rows], found[0][rows]), pieces), axis=1)
         usual = middle(means.swapaxes(1, 2)).swapaxes(1, 2)
         return _Survey(reach, found, means, moving, usual)
 
@@ -110,7 +125,7 @@ class Stripes:
 
         One part stands for all."""
         reach, found, means, moving, usual = self.survey(threads)
-        mirrored = (np.concatenate(list(map(is_mirrored, usual, some))) for some in centers)
+        mirrored = (is_mirrored(usual[:, 0], some) for some in centers)
         real = (_is_real(found[0], some) | _turns(own, *moving) for some, own in zip(centers, mirrored, strict=True))
         steady = np.stack([np.where(some, 0, found[0] * found[1]) for some in real])
         if self._splits == 1 or self._strength == 1:

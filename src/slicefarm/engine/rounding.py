@@ -1,5 +1,6 @@
 """Rounding a slice to one uniform step, so that it packs well. See docs/engine.md."""
 
+import functools
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -82,12 +83,17 @@ def allowed_change(tolerance: float, rms: float, roughness: float) -> float:
     return tolerance * min(rms, max(_FINEST_SHARE * rms, roughness / _ROUGH))
 
 
+@functools.lru_cache(16)
+def _scattered(count: int, pixels: int) -> np.ndarray:
+    """Threes of neighbours. A large prime scatters them."""
+    return np.arange(count) * 2_654_435_761 % (pixels - 2) + np.arange(3)[:, None]
+
+
 def noise_of(image: NDArray[np.float32]) -> float:
     """The deviation of white noise that is as rough, by the median second difference at some pixels in the circle."""
     pixels = image.reshape(-1)
     if not (count := min(_MOST_SAMPLES, pixels.size // _PIXELS_A_SAMPLE)):
         return 0
-    places = np.arange(count) * 2_654_435_761 % (pixels.size - 2)  # A large prime scatters them.
-    left, middle, right = (pixels[places + shift].astype(float) for shift in range(3))
+    left, middle, right = pixels.take(_scattered(count, pixels.size)).astype(float)
     bends = np.sort(np.abs(left - middle - middle + right)[middle != 0])
     return 0.605 * float(bends[len(bends) // 2]) if len(bends) else 0

@@ -18,6 +18,7 @@ from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import PARTS, SPLITS, Stripes, exp
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.summing import LateLines, Summing, View, equal_runs
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import READING
@@ -27,7 +28,6 @@ from slicefarm.model.scan import ScanSettings
 
 PASS_PIXELS = 1 << 22
 """Projections are filtered and summed in passes of about this many pixels, which bounds the scratch memory."""
-CACHE_LINE_FLOATS = 16
 
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
@@ -105,7 +105,7 @@ class RunningSum(Summing):
         if not self._summed:
             return np.zeros(shape, np.float32)
         plan = self._plans[row]
-        image, workspace = np.empty(shape, np.float32), _aligned(_native.workspace_floats(plan.native))
+        image, workspace = aligned(*shape), aligned(_native.workspace_floats(plan.native))
         scale = (scale or plan.scale(self._summed, self._screen.lost_weight(row))) * self._resampler.scale
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
@@ -115,8 +115,9 @@ class RunningSum(Summing):
 
     def _stretch_added(self, field: FlatField) -> None:
         if self._summed == self._settings.angles:
-            for angle, frame, weights in self._screen.stand_ins():
-                self._spread(Lines(frame[None], angle, field, weights[None]))
+            factors, frames = self._screen.stand_ins()
+            for angle, weights in factors.items():
+                self._spread(Lines(frames[angle][None], angle, field, weights[None]))
 
     def _all_added(self, field: FlatField) -> None:
         if (change := self._band_change) and sectors.has_linear_flats(self._raw):
@@ -176,7 +177,7 @@ class RunningSum(Summing):
                 ones = np.ones_like(field.gain[sums])
                 for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
                     lines = Lines(frames, first, FlatField.of_gain(ones), factors)
-                    lines.add_to(self._sums[sums], self._threads, unseen.opposite, (filtering, ones[0]))
+                    lines.add_to(self._sums[sums], self._threads, unseen.opposite.native, (filtering, ones[0]))
                 self._continued[sums] = unseen.continued
 
     def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
@@ -218,12 +219,5 @@ class RunningSum(Summing):
         step, readings = max(16, PASS_PIXELS // lines.field.gain.size), np.empty(lines.shape, READING)
         for start, (sums, plan, tables) in itertools.product(range(0, len(readings), step), self._alike):
             some = slice(start, start + step), sums
-            readings[some] = lines.part(*some).add_to(self._sums[sums], self._threads, plan, tables)
+            readings[some] = lines.part(*some).add_to(self._sums[sums], self._threads, plan.native, tables)
         return readings
-
-
-def _aligned(count: int) -> np.ndarray:
-    """Vectors that straddle two cache lines are slower to load and store."""
-    floats = np.empty(count + CACHE_LINE_FLOATS, np.float32)
-    start = -floats.ctypes.data // floats.itemsize % CACHE_LINE_FLOATS
-    return floats[start : start + count]

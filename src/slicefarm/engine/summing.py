@@ -116,6 +116,10 @@ class Summing(abc.ABC):
     def _spread(self, lines: Lines) -> np.ndarray:
         """Returns their readings."""
 
+    def _spread_and_total(self, lines: Lines, stripes: Stripes) -> np.ndarray | None:
+        """Like `_spread`, if it can add the good lines to the stripes' `room` on the way. Else it does nothing."""
+        return None
+
     @abc.abstractmethod
     def _clear(self) -> None:
         """The opening is about to be spread again."""
@@ -285,10 +289,13 @@ class Summing(abc.ABC):
 
     def _add_projections(self, frames: np.ndarray) -> None:
         self._field = self._field or self._begin()
-        frames = self._zingers.removed(frames) if self._zingers else frames
+        self._add_stretches(self._zingers.removed(frames) if self._zingers else frames, self._field)
+
+    def _add_stretches(self, frames: np.ndarray, field: FlatField) -> None:
         while len(frames):
             count = self._until_next_stop()
-            self._field, frames = self._add_stretch(frames[:count], self._field), frames[count:]
+            self._field = field = self._add_stretch(frames[:count], field)
+            frames = frames[count:]
 
     def _add_stretch(self, frames: np.ndarray, field: FlatField) -> FlatField:
         """Returns the field for the projections to come."""
@@ -302,9 +309,10 @@ class Summing(abc.ABC):
         raw = frames
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, NONE)
         readings = self._judging.readings(frames) if self._judging else readings
-        screen.note(
-            frames, readings := self._spread(Lines(frames, self._summed, field, NONE, screen.histories, readings))
-        )
+        lines, totalled = Lines(frames, self._summed, field, NONE, screen.histories, readings), None
+        if self._stripes and field is self._deciding and not (opening or change):
+            totalled = self._spread_and_total(lines, self._stripes)
+        screen.note(frames, readings := self._spread(lines) if totalled is None else totalled)
         if self._hindsight:
             self._hindsight.watch(self._summed, raw, readings)
         counted = self._clipped["projections"][self._summed :][: len(frames)]
@@ -318,7 +326,9 @@ class Summing(abc.ABC):
             if not (good := screen.good).all():
                 self._clear()
                 self._spread(Lines(frames, 0, field, good))
-        if self._stripes and not self._retrieval:
+        if self._stripes and totalled is not None:
+            self._stripes.count(len(frames), screen.verdicts)
+        elif self._stripes and not self._retrieval:
             self._stripes.watch(frames, self._deciding, screen.good[:, : self._rows], change)
         if (stripes := self._stripes) and not stripes.wanted:
             self._stripes = None

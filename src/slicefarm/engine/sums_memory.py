@@ -4,6 +4,7 @@ A fresh page costs a fault, and in a virtual machine often the host's fault too.
 """
 
 import contextlib
+import math
 import mmap
 import threading
 import weakref
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+_CACHE_LINE_FLOATS = 16
 _MADV_FREE, _MADV_HUGEPAGE = 8, 14
 """Linux's numbers. A Python that was built against old headers, as conda-forge's is, lacks names for them."""
 
@@ -48,6 +50,14 @@ class SumsMemory:
         sums, used_floats = self._taken(floats)
         sums[:used_floats] = 0
         return sums
+
+    def lasting(self, floats: int) -> np.ndarray:
+        """Like `zeros`, but not cleared."""
+        return self._taken(floats)[0]
+
+    def keep(self, sector: bytes) -> bytes:
+        """Until its slice is closed."""
+        return sector
 
     def empty(self, floats: int) -> np.ndarray:
         """For a short while. Such arrays differ much in size, and a thread gets what is in its core's cache again."""
@@ -102,6 +112,12 @@ class SumsMemory:
 
     def _free(self) -> list[mmap.mmap]:
         return [mapping for mapping, user in self._users.items() if user() is None]
+
+
+def aligned(*shape: int) -> np.ndarray:
+    """Empty floats. Vectors that straddle two cache lines are slower to load and store."""
+    floats = np.empty(math.prod(shape) + _CACHE_LINE_FLOATS, np.float32)
+    return floats[-floats.ctypes.data // floats.itemsize % _CACHE_LINE_FLOATS :][: math.prod(shape)].reshape(shape)
 
 
 def _advise(mapping: mmap.mmap, advice: int) -> None:

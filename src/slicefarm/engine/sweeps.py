@@ -89,7 +89,7 @@ class Sums:
         self._references: list[tuple[FrameKind, np.ndarray]] | None = None
         """Kept until the first projection shows which rows plainly need the exact pass."""
         can_begin = settings.center is not None and (has_linear_flats(settings) or not late_flats(settings))
-        if not (sweep or exact) and in_sectors(settings) and can_begin:
+        if not (sweep or exact or settings.measured_angles) and in_sectors(settings) and can_begin:
             self._references = []
             self._exact_sum = functools.partial(RunningSum, settings, len(slices), threads, slices.start)
 
@@ -119,6 +119,17 @@ class Sums:
             for kind, frames in references:
                 self._feed(exact, kind, frames)
             self._places = {row: (exact, row) for row in rows}
+
+    def take_angles(self, angles_deg: Sequence[float]) -> None:
+        """With `measured_angles`: those that are known so far, from the first on. They come before their frames."""
+        for part in self._parts:
+            assert isinstance(part, SectorSum), "The exact pass needs all its angles first."
+            part.take_angles(np.array(angles_deg))
+
+    @property
+    def has_strayed(self) -> bool:
+        """The measured angles could not be followed. All slices need new sums, with those angles declared."""
+        return any(isinstance(part, SectorSum) and part.has_strayed for part in self._parts)
 
     def take_center(self, center: float) -> None:
         """For sums in sectors that were begun without one."""

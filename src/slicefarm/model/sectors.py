@@ -21,6 +21,10 @@ MOST_SHIFT = 0.025
 CENTRED_WITHIN = 0.02
 """Of the width, from the middle. What a full turn sees only once is then the slice's outermost rim."""
 OVERLAP_FROM_ARC_DEG = 190
+MOST_OVERRUN = 0.02
+"""A steady turn may end this share short of a half or a whole turn, or beyond it."""
+_STEADY_STEPS = 1 / 3, 2.5
+"""Its steps are between these shares of their mean."""
 BUNDLE = 16
 """So many rows are summed side by side, as in native/sectors.h. Fewer cost more for each."""
 SECTORS_FACTOR = 1.5
@@ -29,7 +33,7 @@ SECTORS_FACTOR = 1.5
 
 def in_sectors(settings: ScanSettings) -> bool:
     """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
-    if settings.measured_angles:
+    if settings.measured_angles and (settings.turn is not None or not _about(settings)[2]):
         return False  # Not until they have all come.
     if settings.columns // settings.bin < LEAST_COLUMNS or settings.tolerance < LEAST_TOLERANCE:
         return False
@@ -45,6 +49,19 @@ def in_sectors(settings: ScanSettings) -> bool:
 def in_order(angles_deg: tuple[float, ...]) -> bool:
     """Other angles, such as golden ones, finish no cell early. Sectors then only spare them the wait for a centre."""
     return _about_angles(angles_deg)[0] <= MOST_PASSES
+
+
+@functools.lru_cache(64)
+def half_turns(angles_deg: tuple[float, ...]) -> int:
+    """1 or 2 if the angles turn steadily, and negative if that is backwards. Otherwise 0."""
+    if len(angles_deg) < LEAST_ANGLES:
+        return 0
+    step = (angles_deg[-1] - angles_deg[0]) / (len(angles_deg) - 1)
+    count = round((travel_deg := step * (len(angles_deg) - 0.5)) / 180)
+    if abs(count) not in (1, 2) or abs(travel_deg - 180 * count) > MOST_OVERRUN * 180 * abs(count) + abs(step) / 2:
+        return 0
+    shares = [(b - a) / step for a, b in itertools.pairwise(angles_deg)]
+    return count if _STEADY_STEPS[0] <= min(shares) and max(shares) <= _STEADY_STEPS[1] else 0
 
 
 def has_linear_flats(settings: ScanSettings) -> bool:
@@ -99,14 +116,16 @@ def late_flats(settings: ScanSettings) -> int:
     return (settings.closing_flats or 0) if has_both and (has_linear_flats(settings) or in_sectors(settings)) else 0
 
 
-def _about(settings: ScanSettings) -> tuple[float, bool]:
+def _about(settings: ScanSettings) -> tuple[float, bool, bool]:
     """It is kept as a cached property would be, since even hashing the angles is too slow for the scheduler."""
-    kept: dict[str, tuple[float, bool]] = vars(settings)
+    kept: dict[str, tuple[float, bool, bool]] = vars(settings)
     return kept.get("_about") or kept.setdefault("_about", _about_angles(settings.chosen.angles_deg))
 
 
 @functools.lru_cache(64)
-def _about_angles(angles_deg: tuple[float, ...]) -> tuple[float, bool]:
-    """How often they pass over each direction, and whether they have opposite views."""
+def _about_angles(angles_deg: tuple[float, ...]) -> tuple[float, bool, bool]:
+    """How often they pass over each direction, whether they have opposite views, and whether they turn steadily."""
+    if count := abs(half_turns(angles_deg)):
+        return count, count > 1, True
     travel_deg = math.fsum(abs((b - a + 90) % 180 - 90) for a, b in itertools.pairwise(angles_deg))
-    return travel_deg / 180, arc_deg(angles_deg) >= OVERLAP_FROM_ARC_DEG
+    return travel_deg / 180, arc_deg(angles_deg) >= OVERLAP_FROM_ARC_DEG, False

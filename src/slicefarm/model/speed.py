@@ -9,7 +9,7 @@ from slicefarm.model.sectors import BUNDLE, in_sectors, is_corrected_late, late_
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
-_LEAST_SLICE_S = 0.002
+_LEAST_SLICE_S = 0.001
 """However small, a slice takes a worker's time to pack, check and send."""
 _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row in the exact pass. See benchmarks/sectors.py."""

@@ -1,6 +1,6 @@
 /* From finished cells to bits, and from a slice's sectors to its pixels. Stored slices depend on every bit of the second. */
 typedef uint32_t Words __attribute__((vector_size(sizeof(Floats))));
-enum { GROUPS = PATCH / LANES, DEPTH = BLOCK / PATCH };
+enum { GROUPS = PATCH / LANES, EACH_WORD = 32 / NIBBLE };
 
 INLINE uint32_t any_bits(Words words) {
     uint32_t lanes[LANES], all = 0;
@@ -18,73 +18,60 @@ INLINE Words quantised(Floats steps, Floats *squares) {
     return (Words)whole << 1 ^ (Words)(whole >> 31);
 }
 
-INLINE void put_block(Words values[GROUPS][DEPTH], int width, Streams *to) {
-    const unsigned bits = larger(width - NIBBLE, 0);
-    for (int group = 0; group < GROUPS; group++) {
-        uint32_t *word = to->lows + to->low_bits / 32 * PATCH + group * LANES;
-        Words nibbles = {0}, held = (Words)load(word);
-        unsigned used = to->low_bits % 32;
-        UNROLLED for (int at = 0; at < DEPTH; at++) {
-            const Words low = values[group][at] & ((1u << bits) - 1);
-            const uint32_t full = (used + bits) / 32;
-            nibbles |= values[group][at] >> bits << at * NIBBLE;
-            store(word, (Floats)(held |= low << used));
-            held = (held & (full - 1)) | low >> 1 >> (31 - used);
-            word += full * PATCH, used = (used + bits) % 32;
-        }
-        store(word, (Floats)held), store(to->nibbles + group * LANES, (Floats)nibbles);
+/* Of LANES columns. They fill a whole number of words. */
+INLINE void put_columns(const Words values[DEPTH], unsigned bits, uint32_t *nibbles, uint32_t *lows) {
+    Words held = {0}, tops = {0};
+    UNROLLED for (unsigned at = 0, used = 0; at < DEPTH; at++, used = (used + bits) % 32) {
+        const Words low = values[at] & ((1u << bits) - 1);
+        const uint32_t full = (used + bits) / 32;
+        store(lows, (Floats)(held |= low << used));
+        held = (held & (full - 1)) | low >> 1 >> (31 - used), lows += full * PATCH;
+        tops = tops >> NIBBLE | values[at] >> bits << (32 - NIBBLE);
+        if (at % EACH_WORD == EACH_WORD - 1) store(nibbles + at / EACH_WORD * PATCH, (Floats)tops);
     }
-    to->nibbles += PATCH, to->low_bits += DEPTH * bits;
 }
 
 /* Returns the sum of the squared changes, in steps. */
-TARGET static double encode(const float *cells, size_t patches, float step, Streams *streams) {
+TARGET static float encode_patch(const float *cells, float step, Streams room, size_t place) {
     const float per_step = 1 / step;
-    Streams to = *streams;
-    double totals[PATCH] = {0}, total = 0;
-    memset(to.lows, 0, PATCH * sizeof *to.lows);
-    for (size_t patch = 0; patch < patches; patch++) {
-        Floats squares[GROUPS] = {0};
-        for (int block = 0; block < PATCH_FLOATS / BLOCK; block++, cells += BLOCK) {
-            Words values[GROUPS][DEPTH], all = {0};
-            UNROLLED for (int group = 0; group < GROUPS; group++) UNROLLED for (int at = 0; at < DEPTH; at++)
-                all |= values[group][at] = quantised(load(cells + at * PATCH + group * LANES) * per_step, squares + group);
-            const uint32_t bits = any_bits(all);
-            const int width = *to.widths++ = bits ? 32 - __builtin_clz(bits) : 0;
-            if (width) put_block(values, width, &to);
-        }
-        for (int lane = 0; lane < PATCH; lane++) totals[lane] += ((const float *)squares)[lane];
-    }
-    memset(to.lows + low_words(to.low_bits) - PATCH, 0, PATCH * sizeof *to.lows);
-    *streams = to;
-    for (int lane = 0; lane < PATCH; lane++) total += totals[lane];
+    Words values[GROUPS][DEPTH], all = {0};
+    Floats squares[GROUPS] = {0};
+    for (int group = 0; group < GROUPS; group++) UNROLLED for (int at = 0; at < DEPTH; at++)
+        all |= values[group][at] = quantised(load(cells + at * PATCH + group * LANES) * per_step, squares + group);
+    const uint32_t bits = any_bits(all);
+    const int width = room.widths[place] = bits ? 32 - __builtin_clz(bits) : 0;
+    for (int column = 0; width && column < PATCH; column += LANES)
+        put_columns(values[column / LANES], larger(width - NIBBLE, 0), room.nibbles + place * NIBBLE_WORDS + column,
+                    room.lows + place * MOST_LOW_WORDS + column);
+    float total = 0;
+    for (int column = 0; column < PATCH; column++) total += ((const float *)squares)[column];
     return total;
 }
 
-/* Adds the sector's next block to a strip, which has `size` points for each LANES of its columns. */
-INLINE void add_block(Sector *sector, int across, int down, int size, Point *strip) {
+/* Adds the sector's next patch to a strip, which has `size` points for each LANES of its columns. */
+INLINE void add_patch(Sector *sector, int across, int down, int size, Point *strip) {
     Streams *from = &sector->streams;
     const int width = *from->widths++;
     if (!width) return;
     const unsigned bits = larger(width - NIBBLE, 0);
     for (int group = 0; group < GROUPS; group++) {
-        const Words nibbles = (Words)load(from->nibbles + group * LANES);
+        const uint32_t *nibbles = from->nibbles + group * LANES, *lows = bits ? from->lows + group * LANES : nibbles;
         Floats values[DEPTH];
-        UNROLLED for (int at = 0; at < DEPTH; at++) {
-            const size_t bit = from->low_bits + at * bits;
-            const uint32_t *word = from->lows + bit / 32 * PATCH + group * LANES, used = bit % 32;
-            const Words low = ((Words)load(word) >> used | (Words)load(word + PATCH) << 1 << (31 - used));
-            const Words folded = (nibbles >> at * NIBBLE & 15) << bits | (low & ((1u << bits) - 1));
+        UNROLLED for (unsigned at = 0, bit = 0; at < DEPTH; at++, bit += bits) {
+            /* If the last bit is in the same word as the first, the mask takes off what that word adds again. */
+            const Words first = (Words)load(lows + bit / 32 * PATCH), last = (Words)load(lows + (bit + bits - !!bits) / 32 * PATCH);
+            const Words low = (first >> bit % 32 | last << 1 << (31 - bit % 32)) & ((1u << bits) - 1);
+            const Words top = (Words)load(nibbles + at / EACH_WORD * PATCH) >> at % EACH_WORD * NIBBLE & 15, folded = top << bits | low;
             values[at] = __builtin_convertvector((Ints)(folded >> 1 ^ -(folded & 1)), Floats) * sector->step;
         }
-        UNROLLED for (int at = 0; at < DEPTH / 2; at++) {
+        _Pragma("GCC unroll 4") for (int at = 0; at < PATCH; at++) {
             Point cell = {values[2 * at], values[2 * at + 1]};
             if (sector->turns) cell = product(cell, turned(radii(across + group * LANES, down + at) * sector->turns));
             Point *to = strip + group * size + (down + at < 0 ? down + at + size : down + at);
             to->re += cell.re, to->im += cell.im;
         }
     }
-    from->nibbles += PATCH, from->low_bits += DEPTH * bits;
+    from->nibbles += NIBBLE_WORDS, from->lows += low_words(width);
 }
 
 TARGET static void decode_strip(const Decoding *task, int index, Point *strip) {
@@ -93,8 +80,8 @@ TARGET static void decode_strip(const Decoding *task, int index, Point *strip) {
     for (Sector *each = task->sectors; each < task->end; each++) {
         Sector sector = *each;
         for (; sector.runs < sector.end && sector.runs->strip == index; sector.runs++)
-            for (int down = sector.runs->first * PATCH, end = down + sector.runs->count * PATCH; down < end; down += DEPTH / 2)
-                add_block(&sector, across, down, size, strip);
+            for (int down = sector.runs->first * PATCH, end = down + sector.runs->count * PATCH; down < end; down += PATCH)
+                add_patch(&sector, across, down, size, strip);
         *each = sector;
     }
     if (!task->rings.table || across < 0) return;

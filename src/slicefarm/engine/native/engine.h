@@ -121,6 +121,7 @@ typedef struct {
     Complex *spectra;        /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
     float *sums;             /* (row, tile, down, across, 2). If NULL, the spectra are laid out for a sheet. */
     bool measured;           /* The readings are given, and are those of the lines before phase retrieval. */
+    float *logarithms;       /* Room for `line_floats` for each line, if their ln T is still needed. Or NULL. */
 } Chunk;
 
 /* Frames on their way through Paganin's filter. Only `rows` of their rows come out, from `first_row` on. */
@@ -158,7 +159,16 @@ typedef struct {
 
 static inline size_t padded_width(int columns) { return columns + 2 * (POWER_REACH + SPARE); }
 
+/* A chunk that has kept its logarithms, on their way into the totals of the scan's parts. */
 typedef struct {
+    const Chunk *chunk;
+    const uint8_t *parts; /* One for each projection. */
+    double *totals;       /* (part, row, column), from the chunk's first row on. */
+    size_t part_stride;
+} Totalling;
+
+typedef struct {
+    void (*total_kept)(const void *totalling, size_t row, void *workspace);
     void (*total)(const Frames *frames, int row, const bool *good, double *totals);
     void (*match)(const Matching *task, int now, int then);
     void (*median)(const float *padded, int columns, int reach, int32_t *keys, float *medians);

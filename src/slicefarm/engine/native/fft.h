@@ -37,10 +37,32 @@ INLINE void split(const Fft *fft, Point *points, int count, int size, const int 
         }
 }
 
+/* The last two passes, in registers. */
+INLINE void finish(const Fft *fft, Point *points, int count, const int radix) {
+    const int step = fft->size / (4 * radix);
+    Complex twiddles[10];
+    UNROLLED for (int k = 0; k <= 3 * (radix - 1); k++) twiddles[k] = fft->twiddles[k * step];
+    for (Point *block = points; block < points + count; block += 4 * radix) {
+        Point all[4][4];
+        UNROLLED for (int k = 0; k < 4; k++) {
+            Point x[5];
+            UNROLLED for (int n = 0; n < radix; n++) x[n] = (Point){block[4 * n + k].re, block[4 * n + k].im};
+            small_transform(x, radix);
+            UNROLLED for (int n = 0; n < radix; n++) put(&all[n][k], n && k ? times(x[n], twiddles[n * k]) : x[n]);
+        }
+        UNROLLED for (int n = 0; n < radix; n++) {
+            small_transform(all[n], 4);
+            UNROLLED for (int k = 0; k < 4; k++) put(block + 4 * n + k, all[n][k]);
+        }
+    }
+}
+
 /* Depth first until the points fit in the cache. */
 TARGET static void transform_part(const Fft *fft, Point *points, int count) {
     for (int size = count; size > 1;) {
         int radix = radix_of(size);
+        if (size == 8) return finish(fft, points, count, 2);
+        if (size == 16) return finish(fft, points, count, 4);
         switch (radix) {
             case 2: split(fft, points, count, size, 2); break;
             case 3: split(fft, points, count, size, 3); break;

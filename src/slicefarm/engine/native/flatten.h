@@ -4,7 +4,13 @@
  * A piece of work goes down a few strips side by side. Each line is fetched once for all of them and filtered across.
  * The latest lines wait in the cache, column by column, until a patch can be filtered down.
  */
-enum { OUTPUTS = 8 };
+enum { OUTPUTS = LANES == MAX_LANES ? 8 : 4, SPLIT_FLOATS = PATCH_FLOATS + MAX_LANES };
+
+#ifdef __x86_64__
+#define HIDDEN(vector) __asm__ volatile("" : "+v"(vector))
+#else
+#define HIDDEN(vector) (void)vector
+#endif
 
 /* Fetches `count` cells of one line of the grid, adding up those that tiles have in common. */
 TARGET static void gather_line(const Sheet *sheet, int across, int count, int down, float *restrict line) {
@@ -28,22 +34,31 @@ TARGET static void gather_line(const Sheet *sheet, int across, int count, int do
         }
 }
 
-/* A symmetric filter whose taps are `stride` floats apart, at `count` vectors that are `apart`. Where the two are
- * equal, the compiler keeps the vectors in registers from one tap to the next. */
-INLINE void convolve(const float *middle, int stride, int apart, const float *taps, const int reach, Floats *to,
-                     int to_stride, const int count) {
-    Floats sums[OUTPUTS] = {0};
-    const float *before = middle - reach * stride, *after = middle + reach * stride;
-#if LANES == 16
-#pragma GCC unroll 32
-#else
-#pragma GCC unroll 1
-#endif
-    for (int k = reach; k; k--, before += stride, after -= stride) {
-        if (LANES < MAX_LANES) __asm__("" : "+r"(before), "+r"(after)); /* There are too few registers for that. */
-        UNROLLED for (int v = 0; v < count; v++) sums[v] += (load(before + v * apart) + load(after + v * apart)) * taps[k];
+/* A symmetric filter whose taps are `stride` floats apart, at two neighbouring vectors. */
+INLINE void convolve_pair(const float *middle, int stride, const float *taps, const int reach, Floats *to, int to_stride) {
+    Floats sums[2] = {0};
+    for (int k = reach; k; k--)
+        UNROLLED for (int v = 0; v < 2; v++) sums[v] += (load(middle - k * stride + v * LANES) + load(middle + k * stride + v * LANES)) * taps[k];
+    UNROLLED for (int v = 0; v < 2; v++) to[v * to_stride] = sums[v] + load(middle + v * LANES) * taps[0];
+}
+
+/* The same, at `OUTPUTS` vectors that are one tap apart. They hand their inputs on to each other in registers. */
+INLINE void convolve(const float *middle, int stride, const float *taps, const int reach, Floats *to, int to_stride) {
+    Floats sums[OUTPUTS] = {0}, before[OUTPUTS], after[OUTPUTS], one = (Floats){0} + 1;
+    HIDDEN(one);
+    __asm__ volatile("" : "+r"(taps)); /* Or the compiler fills the registers with taps. */
+    UNROLLED for (int v = 0; v < OUTPUTS; v++) before[v] = load(middle + (v - reach) * stride), after[v] = load(middle + (v + reach) * stride);
+    _Pragma("GCC unroll 32") for (int k = reach; k; k--) {
+        UNROLLED for (int v = 0; v < OUTPUTS; v++) {
+            /* The multipliers would idle half of the time, and can add too. That changes no bit. */
+            sums[v] += (v % 2 ? (Floats)FUSED(before[v], one, after[v]) : before[v] + after[v]) * taps[k];
+            HIDDEN(sums[v]);
+        }
+        __asm__ volatile("" : "+r"(middle));
+        UNROLLED for (int v = 1; v < OUTPUTS; v++) before[v - 1] = before[v], after[OUTPUTS - v] = after[OUTPUTS - v - 1];
+        before[OUTPUTS - 1] = load(middle + (OUTPUTS - k) * stride), after[0] = load(middle + (k - 1) * stride);
     }
-    UNROLLED for (int v = 0; v < count; v++) to[v * to_stride] = sums[v] + load(middle + v * apart) * taps[0];
+    UNROLLED for (int v = 0; v < OUTPUTS; v++) to[v * to_stride] = sums[v] + before[v] * taps[0];
 }
 
 #ifndef WIDENED
@@ -73,17 +88,15 @@ INLINE void filter_across(const Flattening *task, const float *line, bool finely
     else if (floats == WIDEST)
         _Pragma("GCC unroll 1") for (int at = 0; at < PATCH / OUTPUTS * EACH; at++) {
             const int v = at / EACH * EACH * OUTPUTS + at % EACH;
-            convolve(line + v * LANES, WIDEST, WIDEST, task->taps, reach, to + v * held, EACH * held, OUTPUTS);
+            convolve(line + v * LANES, WIDEST, task->taps, reach, to + v * held, EACH * held);
         }
     else
-        for (int v = 0; v < vectors; v += 2) convolve(line + v * LANES, floats, LANES, task->taps, reach, to + v * held, held, 2);
+        for (int v = 0; v < vectors; v += 2) convolve_pair(line + v * LANES, floats, task->taps, reach, to + v * held, held);
 }
 
 /* Moves the rows out of the lanes. `flat` is (down, across, 2, row). */
-TARGET static void write_patch(const Flattening *task, const float *flat, size_t place) {
+TARGET static void split_rows(const Flattening *task, const float *flat, float *to) {
     const int rows = task->sheet.rows;
-    const size_t row_floats = task->patches * PATCH_FLOATS;
-    float *to = task->cells + place * PATCH_FLOATS;
     for (int line = 0; line < 2 * PATCH; line++, to += PATCH) {
         const float *from = flat + (line / 2 * 2 * PATCH + line % 2) * rows + task->first_row;
         if (rows >= LANES && task->rows == rows)
@@ -92,21 +105,42 @@ TARGET static void write_patch(const Flattening *task, const float *flat, size_t
                     Floats square[LANES];
                     UNROLLED for (int k = 0; k < LANES; k++) square[k] = load(from + 2 * (across + k) * rows + row);
                     transpose(square);
-                    UNROLLED for (int k = 0; k < LANES; k++) store(to + (row + k) * row_floats + across, square[k]);
+                    UNROLLED for (int k = 0; k < LANES; k++) store(to + (row + k) * SPLIT_FLOATS + across, square[k]);
                 }
         else
             for (int row = 0; row < task->rows; row++)
-                for (int across = 0; across < PATCH; across++) to[row * row_floats + across] = from[2 * across * rows + row];
+                for (int across = 0; across < PATCH; across++) to[row * SPLIT_FLOATS + across] = from[2 * across * rows + row];
     }
 }
 
-INLINE void filter_down(const Flattening *task, const Floats *columns, size_t place, const int reach) {
+/* Codes each row's patch while it is in the cache. */
+TARGET static void write_patches(const Flattening *task, const float *flat, Tile corner, size_t place) {
+    const int size = task->sheet.plan->grid_fft.size;
+    Floats split[BUNDLE * SPLIT_FLOATS / LANES];
+    split_rows(task, flat, (float *)split);
+    for (size_t row = 0; row < (size_t)task->rows; row++) {
+        float *patch = (float *)split + row * SPLIT_FLOATS, *cells = task->cells + row * task->patches * PATCH_FLOATS;
+        if (!task->steps) memcpy(cells + place * PATCH_FLOATS, patch, PATCH_FLOATS * sizeof *patch);
+        if (!task->steps || !task->steps[row]) continue;
+        Rings less = task->less;
+        if (less.table) less.table += row * table_floats(size), subtract_rings(&less, size, corner.across, corner.down, patch);
+        task->squares[(task->patches + place) * task->rows + row] =
+            encode_patch(patch, task->steps[row], room_for(task->patches, task->widths + row * task->patches, cells), place);
+    }
+}
+
+INLINE void filter_down(const Flattening *task, Floats *columns, Tile corner, size_t place, const int reach) {
     const int rows = task->sheet.rows, vectors = PATCH * 2 * rows / LANES;
     Floats flat[PATCH_FLOATS * BUNDLE / LANES];
     float squares[2 * PATCH * BUNDLE];
     for (int v = 0; v < vectors; v++, columns += held_lines(reach)) {
         _Pragma("GCC unroll 1") for (int at = 0; at < PATCH; at += OUTPUTS)
-            convolve((const float *)(columns + reach + at), LANES, LANES, task->taps, reach, flat + at * vectors + v, vectors, OUTPUTS);
+            convolve((const float *)(columns + reach + at), LANES, task->taps, reach, flat + at * vectors + v, vectors);
+        _Pragma("GCC unroll 64") for (int at = 0; at < 2 * reach; at++) { /* While the column is in the first cache. */
+            Floats kept = columns[PATCH + at];
+            HIDDEN(kept);
+            columns[at] = kept, __builtin_prefetch(columns + held_lines(reach) + at + (at < reach ? 0 : PATCH));
+        }
         Floats sum = {0};
         UNROLLED for (int at = 0; at < PATCH; at++) sum += flat[at * vectors + v] * flat[at * vectors + v];
         store(squares + v * LANES, sum);
@@ -114,7 +148,7 @@ INLINE void filter_down(const Flattening *task, const Floats *columns, size_t pl
     for (ptrdiff_t half = PATCH * rows; half >= rows; half /= 2)
         for (ptrdiff_t at = 0; at < half; at++) squares[at] += squares[half + at];
     memcpy(task->squares + place * task->rows, squares + task->first_row, task->rows * sizeof *squares);
-    write_patch(task, (const float *)flat, place);
+    write_patches(task, (const float *)flat, corner, place);
 }
 
 INLINE void flatten_by(const Flattening *task, size_t piece, Floats *columns, const int reach) {
@@ -143,11 +177,11 @@ INLINE void flatten_by(const Flattening *task, size_t piece, Floats *columns, co
             const bool finely = across + s * PATCH < NEAR && abs(down) < NEAR;
             filter_across(task, line + ((s - first) * PATCH + reach) * floats, finely, own + filled[s], reach);
             if (filled[s] < PATCH + 2 * reach - 1) continue;
-            filter_down(task, own, places[s * tall + next[s]], reach);
-            int gone = PATCH;
+            filter_down(task, own, (Tile){across + s * PATCH, (next[s] - tall / 2) * PATCH}, places[s * tall + next[s]], reach);
+            int gone = 0; /* Besides the lines of that patch. */
             for (next[s]++; next[s] < bottom && places[s * tall + next[s]] < 0; next[s]++) gone += PATCH;
-            for (int v = 0; v < vectors && gone <= filled[s]; v++, own += held)
-                memmove(own, own + gone, (filled[s] + 1 - gone) * sizeof *own);
+            for (int v = 0; v < vectors && gone && gone < 2 * reach; v++, own += held)
+                memmove(own, own + gone, (2 * reach - gone) * sizeof *own);
         }
     }
 }

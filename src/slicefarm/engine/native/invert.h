@@ -45,11 +45,18 @@ TARGET static void turn_strip(const Plan *plan, const Point *points, int first_c
 /* Adds the mirrored half of the spectrum. Columns are then real, so one transform does two of them. */
 TARGET static void complete_columns(const Plan *plan, const Pair *pairs, int first_across, int cells, Point *points) {
     const int size = plan->grid_fft.size;
-    memset(points, 0, size * sizeof *points);
+    const int low = -first_across, high = size - (first_across + cells); /* Between these, no two cells meet. */
+    for (int at = 0; 2 * at <= size; at++)
+        if (at <= low || at > high) points[at] = points[at ? size - at : 0] = (Point){0};
     for (int across = first_across; across < first_across + cells; across++, pairs++) {
-        int own = across < 0 ? across + size : across, mirrored = own ? size - own : 0;
-        points[own] = plus(points[own], plus_i(pairs->even, pairs->odd));
-        points[mirrored] = plus(points[mirrored], conjugate(minus_i(pairs->even, pairs->odd)));
+        const int own = across < 0 ? across + size : across, mirrored = own ? size - own : 0;
+        const Point direct = plus_i(pairs->even, pairs->odd), image = conjugate(minus_i(pairs->even, pairs->odd));
+        if (across > low && across <= high) {
+            put(points + own, plus((Point){0}, direct)), put(points + mirrored, plus((Point){0}, image));
+        } else {
+            put(points + own, plus(points[own], direct));
+            put(points + mirrored, plus(points[mirrored], image));
+        }
     }
 }
 

@@ -19,5 +19,5 @@
 #include "sheet.h"
 
 const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve,
-                         {spread_tile, flatten, encode, decode, tabulate, subtract_rings},
-                         {total_lines, match_parts, running_median}};
+                         {spread_tile, flatten, encode_patch, decode, tabulate},
+                         {total_kept_lines, total_lines, match_parts, running_median}};

@@ -69,7 +69,7 @@ TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int li
     const int size = plan->line_fft.size, stride = (int)line_floats(plan);
     Point *points = workspace;
     Floats *samples = workspace, re_weights = {0}, im_weights = {0};
-    float *logarithms = (float *)(points + size) + MAX_LANES;
+    float *logarithms = (chunk->logarithms ? chunk->logarithms + first_line * stride : (float *)(points + size)) + MAX_LANES;
     const bool sweep = chunk->sweep;
     const Complex *responses[LANES];
     for (int lane = 0; lane < LANES; lane++)

@@ -211,17 +211,24 @@ static PyObject *retrieve(PyObject *module, PyObject *arguments) {
     return done ? Py_NewRef(Py_None) : NULL;
 }
 
+static bool add_at_once(Team *team, const Kernels *kernels, Chunk chunk) {
+    PyThreadState *state = PyEval_SaveThread();
+    const bool done = team_add(team, kernels, chunk);
+    PyEval_RestoreThread(state);
+    return done || PyErr_NoMemory();
+}
+
 static PyObject *add(PyObject *module, PyObject *arguments) {
     Team *team;
     const Kernels *kernels;
     const Plan *plan;
     int first_angle, measured = false, bundled = false;
     Frames frames;
-    PyObject *array;
+    PyObject *array, *bundle = NULL;
     Py_buffer pixels = {0}, dark, gain, ceiling, response, shares, weights, histories, readings, sums;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*|pp", to_team, &team, to_kernels, &kernels, to_plan, &plan,
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*|ppO!", to_team, &team, to_kernels, &kernels, to_plan, &plan,
                           &first_angle, &array, &dark, &gain, &ceiling, &response, &shares, &weights, &histories,
-                          &readings, &sums, &measured, &bundled))
+                          &readings, &sums, &measured, &bundled, &PyTuple_Type, &bundle))
         return NULL;
     const size_t centers = shares.len / sizeof(float) / plan->columns;
     bool done =
@@ -231,8 +238,9 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
         require((centers == 1 || centers == (size_t)frames.rows) && holds_floats(&shares, centers * plan->columns) &&
                     holds_floats(&response, centers * plan->line_fft.size * 4),
                 "There must be a response and shares for all rows, or for each") &&
-        require(!bundled || is_bundle(frames.rows), "These rows are no bundle") &&
-        require(holds_floats(&sums, frames.rows * (bundled ? (size_t)frames.angles * 2 * plan->samples : sum_floats(plan))) &&
+        require(bundled ? is_bundle(frames.rows) : !bundle, "These rows are no bundle") &&
+        require(holds_floats(&sums, bundle ? sums.len / sizeof(float)
+                                           : frames.rows * (bundled ? (size_t)frames.angles * 2 * plan->samples : sum_floats(plan))) &&
                     (!weights.len || holds_floats(&weights, (size_t)frames.angles * frames.rows)) &&
                     (!histories.len || holds(&histories, frames.rows, sizeof(History))) &&
                     holds(&readings, (size_t)frames.angles * frames.rows, sizeof(Reading)),
@@ -241,10 +249,7 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
         Chunk chunk = {plan, first_angle, frames, centers > 1, response.buf, shares.buf,
                        weights.len ? weights.buf : NULL, histories.len ? histories.buf : NULL, readings.buf,
                        bundled ? sums.buf : NULL, bundled ? NULL : sums.buf, measured};
-        PyThreadState *state = PyEval_SaveThread();
-        done = team_add(team, kernels, chunk);
-        PyEval_RestoreThread(state);
-        if (!done) PyErr_NoMemory();
+        done = bundle ? add_in_passes(team, kernels, chunk, sums.len, bundle) : add_at_once(team, kernels, chunk);
     }
     release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &response, &shares, &weights, &histories, &readings,
                             &sums, NULL});
@@ -269,11 +274,13 @@ static PyObject *shift_readings(PyObject *module, PyObject *arguments) {
     const size_t rows = means.len / sizeof(float) / PARTS, count = readings.len / sizeof(Reading);
     const bool fits = require(rows >= 1 && holds_floats(&means, rows * PARTS) && holds(&readings, count, sizeof(Reading)),
                               "These are not readings and means");
+    PyThreadState *state = PyEval_SaveThread();
     for (size_t at = 0; fits && at < count; at++) {
         Reading *line = (Reading *)readings.buf + at;
         for (int part = 0; part < PARTS; part++) line->means[part] += ((const float *)means.buf)[at % rows * PARTS + part];
         summarise(line);
     }
+    PyEval_RestoreThread(state);
     release((Py_buffer *[]){&readings, &means, NULL});
     return fits ? Py_NewRef(Py_None) : NULL;
 }
@@ -346,7 +353,7 @@ static PyMethodDef functions[] = {
     {"encode_cells", encode_cells, METH_VARARGS, NULL},
     {"decode_sectors", decode_sectors, METH_VARARGS, NULL},
     {"tabulate_rings", tabulate_rings, METH_VARARGS, NULL},
-    {"subtract_rings", subtract_rings, METH_VARARGS, NULL},
+    {"visit_squares", visit_squares, METH_VARARGS, NULL},
     {0},
 };
 

@@ -25,7 +25,7 @@ static const char PLAN[] = "slicefarm plan", TEAM[] = "slicefarm team";
 static inline const Kernels *kernels_named(const char *name) {
 #ifdef __x86_64__
     if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512f")) return &avx512_kernels;
-    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &avx2_kernels;
+    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return &avx2_kernels;
 #endif
     return strcmp(name, "portable") ? NULL : &portable_kernels;
 }
@@ -95,9 +95,12 @@ PyObject *match_parts(PyObject *module, PyObject *arguments);
 PyObject *running_medians(PyObject *module, PyObject *arguments);
 
 /* sectors_module.c */
+bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scratch_bytes, PyObject *bundle);
 PyObject *spread_sheet(PyObject *module, PyObject *arguments);
 PyObject *flatten_sheet(PyObject *module, PyObject *arguments);
 PyObject *encode_cells(PyObject *module, PyObject *arguments);
 PyObject *decode_sectors(PyObject *module, PyObject *arguments);
 PyObject *tabulate_rings(PyObject *module, PyObject *arguments);
-PyObject *subtract_rings(PyObject *module, PyObject *arguments);
+
+/* visits.c */
+PyObject *visit_squares(PyObject *module, PyObject *arguments);

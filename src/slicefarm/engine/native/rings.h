@@ -4,12 +4,6 @@
  */
 #define OWN(lane) lane
 
-INLINE Floats within(Floats value, float least, float most) {
-    const Ints low = value > least, high = value < most;
-    const Ints bound = (low & (Ints)((Floats){0} + most)) | (~low & (Ints)((Floats){0} + least));
-    return (Floats)((low & high & (Ints)value) | (~(low & high) & bound));
-}
-
 /* Of the cells from `across` on. */
 INLINE Floats radii(int across, int down) {
     const Floats places = (Floats){EACH_LANE(OWN)} + (float)across;
@@ -102,16 +96,14 @@ INLINE Point predicted(const Rings *rings, const Radial *line, float sign) {
     return sum;
 }
 
-TARGET static void subtract_rings(const Rings *rings, int size, const Run *run, const Run *end, float *cells) {
-    for (; run < end; run++)
-        for (int patch = run->first; patch < run->first + run->count; patch++, cells += PATCH_FLOATS)
-            for (int left = 0, across = FIRST_ACROSS + run->strip * PATCH; left < PATCH && across >= 0; left += LANES) {
-                Radial lines[PATCH + 1];
-                look_up(rings, size, across + left, patch * PATCH, lines);
-                for (int at = 0; at < PATCH; at++) {
-                    float *re = cells + at * 2 * PATCH + left, *im = re + PATCH;
-                    const Point cells = predicted(rings, lines + at, 1);
-                    store(re, load(re) - cells.re), store(im, load(im) - cells.im);
-                }
-            }
+TARGET static void subtract_rings(const Rings *rings, int size, int across, int down, float *patch) {
+    for (int left = 0; left < PATCH && across >= 0; left += LANES) {
+        Radial lines[PATCH + 1];
+        look_up(rings, size, across + left, down, lines);
+        for (int at = 0; at < PATCH; at++) {
+            float *re = patch + at * 2 * PATCH + left, *im = re + PATCH;
+            const Point cells = predicted(rings, lines + at, 1);
+            store(re, load(re) - cells.re), store(im, load(im) - cells.im);
+        }
+    }
 }

@@ -1,4 +1,4 @@
-/* What the native files share about sectors. engine/sectors/ has the Python side, and docs/engine.md the method. */
+/* What the native files share about sectors. engine/sectors/ has the Python side, and docs/sectors.md the method. */
 #pragma once
 
 enum {
@@ -9,8 +9,9 @@ enum {
     MAX_RUN = 16,
     ROUGH_REACH = 8, FINE_REACH = 28, /* Of the two filters in flattening.py. */
     PIECE_STRIPS = 4, PIECE_PATCHES = 40,
-    BLOCK = 128, /* So many numbers of a patch are coded with one width, in `PATCH` columns. */
+    DEPTH = 2 * PATCH, /* A patch is coded in `PATCH` columns of so many numbers, which is the bits of a word. */
     NIBBLE = 4,
+    NIBBLE_WORDS = NIBBLE * PATCH, MOST_LOW_WORDS = PATCH_FLOATS - NIBBLE_WORDS,
     FINE = 16,      /* Entries of a rings' table to a cell. */
     KNOT_CELLS = 8, /* Between the values of their gain. */
 };
@@ -24,6 +25,7 @@ typedef struct {
 typedef struct {
     const Plan *plan;
     int rows;
+    int side;             /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
     const int32_t *slots; /* (across, down): where each tile is in the pool, or -1. */
     float *pool;          /* (slot, down, across, 2, row) */
 } Sheet;
@@ -33,7 +35,6 @@ typedef struct {
     int first_angle, angles, samples;
     const int32_t *lengths; /* For each of the plan's rays, how many of its samples are wanted. Or NULL. */
     int first_bunch;        /* Those before it have factors of zero. */
-    int side;               /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
     const float *spectra;   /* (angle, sample, 2, row), or NULL. */
     const Complex *factors; /* One for each sample, or NULL. */
     const float *lines;     /* More spectra, or NULL: a steady one for each group, and then the changing one. */
@@ -41,22 +42,11 @@ typedef struct {
     int group;              /* The scan's rays share steady lines in groups of so many. */
 } Spreading;
 
+/* A patch's numbers are split into their top four bits, which are left to zstd, and the rest, which are noise. */
 typedef struct {
-    Sheet sheet;
-    int reach, first_row, rows;
-    const float *taps; /* By distance. */
-    const int32_t *places; /* (strip, patch): where each goes among the cells, or -1. */
-    size_t patches;
-    float *cells; /* (row, patch, down, 2, across) */
-    float *squares; /* (patch, row): the sum of its cells' squares. */
-} Flattening;
-
-/* A block's numbers are split into their top four bits, which are left to zstd, and the rest, which are noise. */
-typedef struct {
-    uint8_t *widths;   /* In bits, for each block. */
-    uint32_t *nibbles; /* `PATCH` words for each block that is not all zeros. */
-    uint32_t *lows;    /* `PATCH` streams of bits, whose words take turns. Each ends with spare words. */
-    size_t low_bits;   /* So far, in each stream. */
+    uint8_t *widths;   /* In bits, for each patch. */
+    uint32_t *nibbles; /* `NIBBLE_WORDS` for each patch that is not all zeros. */
+    uint32_t *lows;    /* `PATCH` words for each further bit. The columns' words take turns. */
 } Streams;
 
 typedef struct {
@@ -77,6 +67,19 @@ typedef struct {
 } Rings;
 
 typedef struct {
+    Sheet sheet;
+    int reach, first_row, rows;
+    const float *taps;     /* By distance. */
+    const int32_t *places; /* (strip, patch): where each goes among the cells, or -1. */
+    size_t patches;
+    const float *steps; /* One for each row, or 0 to leave it out. If NULL, the cells are not coded. */
+    Rings less;         /* With a table for each row. */
+    float *cells;       /* (row, patch, down, 2, across), or for each row the `room_for` its streams. */
+    uint8_t *widths;    /* (row, patch) */
+    float *squares;     /* (2, patch, row): the sum of its cells' squares, and that of their changes in steps. */
+} Flattening;
+
+typedef struct {
     Plan plan; /* Only the slice's width, the grid's FFT and `unblur`. */
     float scale, step;
     Sector *sectors, *end;
@@ -87,11 +90,10 @@ typedef struct {
 typedef struct {
     void (*spread)(const void *spreading, size_t tile, void *workspace);
     void (*flatten)(const void *flattening, size_t run, void *workspace);
-    double (*encode)(const float *cells, size_t patches, float step, Streams *to);
+    float (*encode)(const float *patch, float step, Streams room, size_t place);
     void (*decode)(const Decoding *task, float *slice, void *workspace);
     void (*tabulate)(const Fft *fft, const float *lines, int columns, float center, const float *gains, float *table,
                      void *workspace);
-    void (*subtract)(const Rings *rings, int size, const Run *runs, const Run *end, float *cells);
 } SectorKernels;
 
 static inline int groups_before(const Spreading *task, int angle) {
@@ -103,8 +105,13 @@ static inline int first_tile_down(const Plan *plan) { return -(plan->grid_fft.si
 static inline int tiles_across(const Plan *plan) { return (TILE - 1 - first_tile_down(plan)) / TILE; }
 static inline int tiles_down(const Plan *plan) { return (TILE - 1 - WINDOW - 2 * first_tile_down(plan)) / TILE; }
 static inline int strips_of(int size) { return (size / 2 - 2 * FIRST_ACROSS) / PATCH + 1; }
-static inline size_t low_words(size_t bits) { return (bits / 32 + 2) * PATCH; }
+static inline size_t low_words(int width) { return larger(width - NIBBLE, 0) * PATCH; }
 static inline size_t table_floats(int size) { return (size / 2 + 1) * FINE * 4; }
+
+/* Each patch has room for its longest code, which is as long as its floats. So they can be coded in any order. */
+static inline Streams room_for(size_t patches, uint8_t *widths, void *words) {
+    return (Streams){widths, words, (uint32_t *)words + patches * NIBBLE_WORDS};
+}
 
 static inline int patches_down(int size) { return 2 * strips_of(size); }
 static inline int pieces_across(int size) { return (strips_of(size) - 1) / PIECE_STRIPS + 1; }

@@ -19,12 +19,13 @@ static int to_desk(PyObject *fields, void *address) {
     Sheet *sheet = &desk->sheet;
     if (fields) {
         if (!require(PyTuple_Check(fields), "A sheet is a tuple") ||
-            !PyArg_ParseTuple(fields, "O&O&O&iy*w*", to_team, &desk->team, to_kernels, &desk->kernels, to_plan, &sheet->plan,
-                              &sheet->rows, &desk->slots, &desk->pool))
+            !PyArg_ParseTuple(fields, "O&O&O&iiy*w*", to_team, &desk->team, to_kernels, &desk->kernels, to_plan, &sheet->plan,
+                              &sheet->rows, &sheet->side, &desk->slots, &desk->pool))
             return 0;
         sheet->slots = desk->slots.buf, sheet->pool = desk->pool.buf;
         const size_t tiles = (size_t)tiles_across(sheet->plan) * tiles_down(sheet->plan);
-        bool fits = is_bundle(sheet->rows) && holds(&desk->slots, tiles, sizeof(int32_t)) && (uintptr_t)sheet->pool % sizeof(float) == 0;
+        bool fits = is_bundle(sheet->rows) && sheet->side >= -1 && sheet->side <= 1 &&
+                    holds(&desk->slots, tiles, sizeof(int32_t)) && (uintptr_t)sheet->pool % sizeof(float) == 0;
         const ptrdiff_t room = fits ? count_of(&desk->pool, TILE_FLOATS * sheet->rows * sizeof(float)) : 0;
         for (size_t tile = 0; fits && tile < tiles; tile++) fits = sheet->slots[tile] < room;
         if (require(fits, "The slots and the pool must fit the plan and a bundle")) return Py_CLEANUP_SUPPORTED;
@@ -47,10 +48,10 @@ static ptrdiff_t count_patches(const Py_buffer *runs, int size) {
     return patches;
 }
 
-static bool describe_rings(const Py_buffer *table, const Py_buffer *arcs, int size, Rings *rings) {
+static bool describe_rings(const Py_buffer *table, const Py_buffer *arcs, int size, int rows, Rings *rings) {
     const size_t count = count_of(arcs, sizeof(Arc));
     *rings = (Rings){count ? table->buf : NULL, arcs->buf, (const Arc *)arcs->buf + count};
-    return require(!count || (size >= LEAST_GRID && holds_floats(table, table_floats(size)) && holds(arcs, count, sizeof(Arc))),
+    return require(!count || (size >= LEAST_GRID && holds_floats(table, rows * table_floats(size)) && holds(arcs, count, sizeof(Arc))),
                    "The rings' table and arcs must fit the grid");
 }
 
@@ -61,12 +62,18 @@ static bool run_on_team(Team *team, Piece work, const void *task, size_t count, 
     return done || PyErr_NoMemory();
 }
 
+static int first_bunch(const Complex *factors, int samples) {
+    int zeros = 0;
+    while (factors && zeros < samples && !factors[zeros].re && !factors[zeros].im) zeros++;
+    return zeros / BUNCH;
+}
+
 PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     Desk desk;
     Spreading task = {0};
     Py_buffer lengths, spectra, factors, lines, mix;
-    if (!PyArg_ParseTuple(arguments, "O&iiiiy*y*y*y*y*i", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
-                          &task.side, &lengths, &spectra, &factors, &lines, &mix, &task.group))
+    if (!PyArg_ParseTuple(arguments, "O&iiiy*y*y*y*y*i", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
+                          &lengths, &spectra, &factors, &lines, &mix, &task.group))
         return NULL;
     const Plan *plan = (task.sheet = desk.sheet).plan;
     const int rows = desk.sheet.rows;
@@ -74,7 +81,7 @@ PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     task.lengths = or_null(&lengths);
     bool done =
         require(task.first_angle >= 0 && task.angles >= 1 && task.angles <= plan->angles - task.first_angle &&
-                    task.samples >= 1 && task.samples <= plan->samples && task.side >= -1 && task.side <= 1 && task.group >= 1 &&
+                    task.samples >= 1 && task.samples <= plan->samples && task.group >= 1 &&
                     (!lengths.len || holds(&lengths, plan->angles, sizeof(int32_t))),
                 "The angles and samples must be among the plan's") &&
         require((!spectra.len || holds(&spectra, (size_t)task.angles * task.samples * rows, sizeof(Complex))) &&
@@ -82,11 +89,88 @@ PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
                     (!lines.len || (holds(&lines, (groups_in(&task) + 1ul) * task.samples * rows, sizeof(Complex)) &&
                                     holds_floats(&mix, (size_t)task.angles * 2 * rows))),
                 "The spectra, the factors and the mix must fit the angles and samples");
-    for (int k = 0; done && task.factors && k < task.samples && !task.factors[k].re && !task.factors[k].im;)
-        task.first_bunch = ++k / BUNCH;
+    if (done) task.first_bunch = first_bunch(task.factors, task.samples);
     done = done && run_on_team(desk.team, desk.kernels->sectors.spread, &task, count_of(&desk.slots, sizeof(int32_t)), CACHE_LINE);
     release((Py_buffer *[]){&desk.slots, &desk.pool, &lengths, &spectra, &factors, &lines, &mix, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
+}
+
+/* Where a bundle's projections go, besides its sheets. */
+typedef struct {
+    Desk desks[2];
+    int sheets;
+    const Complex *factors;
+    float *kept; /* (angle, sample, 2, row): the lowest samples. */
+    size_t kept_floats;
+    int is_again; /* They are added to those that are there. */
+    Totalling stripes;
+} Bundle;
+
+static bool add_pass(Team *team, const Kernels *kernels, const Chunk *pass, Bundle *to) {
+    const int angles = pass->frames.angles, rows = pass->frames.rows, samples = pass->plan->samples;
+    const float *spectra = (const float *)pass->spectra;
+    bool done = team_add(team, kernels, *pass);
+    if (pass->logarithms) {
+        to->stripes.chunk = pass;
+        done = done && team_each(team, kernels->stripes.total_kept, &to->stripes, rows, CACHE_LINE);
+        to->stripes.parts += angles;
+    }
+    for (size_t angle = 0; done && angle < (size_t)angles; angle++, to->kept += to->kept_floats) {
+        const float *lowest = spectra + angle * samples * 2 * rows;
+        if (!to->is_again) memcpy(to->kept, lowest, to->kept_floats * sizeof *lowest);
+        for (size_t at = 0; to->is_again && at < to->kept_floats; at++) to->kept[at] += lowest[at];
+    }
+    for (const Desk *desk = to->desks; done && desk < to->desks + to->sheets; desk++) {
+        const Spreading task = {desk->sheet, pass->first_angle, angles, samples, .spectra = spectra, .factors = to->factors,
+                                .first_bunch = first_bunch(to->factors, samples)};
+        done = team_each(team, kernels->sectors.spread, &task, count_of(&desk->slots, sizeof(int32_t)), CACHE_LINE);
+    }
+    return done;
+}
+
+/* The chunk's `spectra` are scratch. It takes as many projections at a time as fit there, so that they stay cached. */
+bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scratch_bytes, PyObject *fields) {
+    Bundle to = {0};
+    PyObject *sheets;
+    Py_buffer factors, kept, parts, totals;
+    int first_row, all_rows;
+    if (!PyArg_ParseTuple(fields, "O!y*w*py*w*ii", &PyTuple_Type, &sheets, &factors, &kept, &to.is_again, &parts, &totals,
+                          &first_row, &all_rows))
+        return false;
+    const size_t angles = chunk.frames.angles, rows = chunk.frames.rows, columns = chunk.frames.columns;
+    const size_t floats = 2 * rows * chunk.plan->samples;
+    const size_t at_once = scratch_bytes / sizeof(float) / (floats + !!parts.len * rows * line_floats(chunk.plan));
+    to.factors = or_null(&factors), to.kept = kept.buf, to.kept_floats = count_of(&kept, angles * sizeof(float));
+    to.stripes = (Totalling){NULL, parts.buf, totals.buf, all_rows * columns};
+    bool done = at_once && (!factors.len || holds(&factors, chunk.plan->samples, sizeof(Complex))) && to.kept_floats <= floats &&
+                holds_floats(&kept, angles * to.kept_floats);
+    if (done && parts.len) {
+        done = (size_t)parts.len == angles && first_row >= 0 && (ptrdiff_t)rows <= (ptrdiff_t)all_rows - first_row &&
+               (uintptr_t)totals.buf % sizeof(double) == 0;
+        for (size_t at = 0; done && at < angles; at++)
+            done = to.stripes.parts[at] < count_of(&totals, to.stripes.part_stride * sizeof(double));
+        if (done) to.stripes.totals += first_row * columns, chunk.logarithms = (float *)chunk.spectra + at_once * floats;
+    }
+    const bool has_sheets = require(done, "The scratch, the factors, the kept samples and the totals must fit the frames") &&
+                            PyArg_ParseTuple(sheets, "|O&O&", to_desk, to.desks, to_desk, to.desks + 1);
+    to.sheets = (done = has_sheets) ? (int)PyTuple_Size(sheets) : 0;
+    for (int at = 0; done && at < to.sheets; at++)
+        done = require(to.desks[at].sheet.plan == chunk.plan && to.desks[at].sheet.rows == (int)rows, "The sheets must fit the frames");
+    if (done) {
+        PyThreadState *state = PyEval_SaveThread();
+        for (size_t left = angles, count; done && left; left -= count) {
+            chunk.frames.angles = (int)(count = left < at_once ? left : at_once);
+            done = add_pass(team, kernels, &chunk, &to);
+            chunk.first_angle += (int)count, chunk.readings += count * rows;
+            if (count < left) chunk.frames.pixels += (ptrdiff_t)count * chunk.frames.frame_stride;
+            if (chunk.weights) chunk.weights += count * rows;
+        }
+        PyEval_RestoreThread(state);
+        if (!done) PyErr_NoMemory();
+    }
+    for (int at = 0; at < to.sheets; at++) to_desk(NULL, to.desks + at);
+    release((Py_buffer *[]){&factors, &kept, &parts, &totals, NULL});
+    return done;
 }
 
 /* Returns false if a patch is off the sheet. */
@@ -100,47 +184,84 @@ static bool list_patches(const Py_buffer *runs, int tall, int32_t *places) {
     return true;
 }
 
+/* Closes the gaps between the patches, and counts the words of the nibbles and of the lows. */
+static void close_gaps(Streams room, size_t patches, int64_t words[2]) {
+    size_t nibbles = 0, lows = 0;
+    for (size_t place = 0; place < patches; place++) {
+        const int width = room.widths[place];
+        if (!width) continue;
+        if (nibbles < place * NIBBLE_WORDS)
+            memcpy(room.nibbles + nibbles, room.nibbles + place * NIBBLE_WORDS, NIBBLE_WORDS * sizeof(uint32_t));
+        memmove(room.lows + lows, room.lows + place * MOST_LOW_WORDS, low_words(width) * sizeof(uint32_t));
+        nibbles += NIBBLE_WORDS, lows += low_words(width);
+    }
+    words[0] = nibbles, words[1] = lows;
+}
+
 PyObject *flatten_sheet(PyObject *module, PyObject *arguments) {
     Desk desk;
     Flattening task;
-    Py_buffer taps, runs, cells, squares;
-    if (!PyArg_ParseTuple(arguments, "O&y*y*iiw*w*", to_desk, &desk, &taps, &runs, &task.first_row, &task.rows, &cells, &squares))
+    Py_buffer taps, runs, cells, widths, steps, tables, arcs;
+    if (!PyArg_ParseTuple(arguments, "O&y*y*iiw*w*y*y*y*", to_desk, &desk, &taps, &runs, &task.first_row, &task.rows, &cells,
+                          &widths, &steps, &tables, &arcs))
         return NULL;
     const int size = desk.sheet.plan->grid_fft.size, tall = patches_down(size), across = pieces_across(size);
     const ptrdiff_t patches = count_patches(&runs, size), places_bytes = sizeof(int32_t) * across * PIECE_STRIPS * tall;
     int32_t *places = malloc(places_bytes);
     task.reach = holds_floats(&taps, FINE_REACH + 1) ? FINE_REACH : ROUGH_REACH, task.taps = taps.buf, task.sheet = desk.sheet;
-    task.places = places, task.patches = patches, task.cells = cells.buf, task.squares = squares.buf;
-    const bool done =
-        (places || PyErr_NoMemory()) && require(holds_floats(&taps, task.reach + 1), "These are no taps") &&
+    task.places = places, task.patches = patches, task.cells = cells.buf, task.widths = widths.buf, task.steps = or_null(&steps);
+    task.squares = calloc(patches + 2, 2 * desk.sheet.rows * sizeof(float));
+    bool done =
+        ((places && task.squares) || PyErr_NoMemory()) && require(holds_floats(&taps, task.reach + 1), "These are no taps") &&
         require(patches >= 0 && list_patches(&runs, tall, memset(places, -1, places_bytes)) && task.first_row >= 0 &&
                     task.rows >= 1 && task.rows <= desk.sheet.rows - task.first_row &&
-                    holds_floats(&cells, patches * task.rows * PATCH_FLOATS) && holds_floats(&squares, patches * task.rows),
-                "The cells must be those of the runs, in some of the sheet's rows") &&
-        run_on_team(desk.team, desk.kernels->sectors.flatten, &task, across * ((tall - 1) / PIECE_PATCHES + 1),
-                    flatten_workspace_bytes(task.reach));
-    free(places);
-    release((Py_buffer *[]){&desk.slots, &desk.pool, &taps, &runs, &cells, &squares, NULL});
-    return done ? Py_NewRef(Py_None) : NULL;
+                    holds_floats(&cells, patches * task.rows * PATCH_FLOATS) && widths.len == patches * task.rows &&
+                    (!steps.len || holds_floats(&steps, task.rows)),
+                "The cells and their steps must be those of the runs, in some of the sheet's rows") &&
+        describe_rings(&tables, &arcs, size, task.rows, &task.less);
+    double squares[BUNDLE][2] = {0};
+    int64_t words[BUNDLE][2];
+    if (done) {
+        PyThreadState *state = PyEval_SaveThread();
+        memset(task.widths, 0, widths.len);
+        done = team_each(desk.team, desk.kernels->sectors.flatten, &task, across * ((tall - 1) / PIECE_PATCHES + 1),
+                         flatten_workspace_bytes(task.reach));
+        for (ptrdiff_t at = 0; at < 2 * patches; at++)
+            for (int row = 0; row < task.rows; row++) squares[row][at >= patches] += task.squares[at * task.rows + row];
+        for (int row = 0; row < task.rows; row++)
+            close_gaps(room_for(patches, task.widths + row * patches, task.cells + row * patches * PATCH_FLOATS), patches, words[row]);
+        PyEval_RestoreThread(state);
+        if (!done) PyErr_NoMemory();
+    }
+    PyObject *result = done ? PyList_New(task.rows) : NULL;
+    for (int row = 0; result && row < task.rows; row++) {
+        PyObject *own = Py_BuildValue("LLdd", words[row][0], words[row][1], squares[row][1], squares[row][0]);
+        if (!own || PyList_SetItem(result, row, own)) Py_CLEAR(result);
+    }
+    free(places), free(task.squares);
+    release((Py_buffer *[]){&desk.slots, &desk.pool, &taps, &runs, &cells, &widths, &steps, &tables, &arcs, NULL});
+    return result;
 }
 
 PyObject *encode_cells(PyObject *module, PyObject *arguments) {
     const Kernels *kernels;
     float step;
-    Py_buffer cells, widths, nibbles, lows;
-    if (!PyArg_ParseTuple(arguments, "O&y*fw*w*w*", to_kernels, &kernels, &cells, &step, &widths, &nibbles, &lows)) return NULL;
-    const size_t patches = count_of(&cells, PATCH_FLOATS * sizeof(float)), blocks = patches * PATCH_FLOATS / BLOCK;
+    Py_buffer cells, widths, room;
+    if (!PyArg_ParseTuple(arguments, "O&y*fw*w*", to_kernels, &kernels, &cells, &step, &widths, &room)) return NULL;
+    const size_t patches = widths.len;
     PyObject *result = NULL;
-    if (require(holds_floats(&cells, blocks * BLOCK) && (size_t)widths.len == blocks && holds_floats(&nibbles, blocks * PATCH) &&
-                    holds_floats(&lows, blocks * BLOCK + 2 * PATCH),
+    if (require(holds_floats(&cells, patches * PATCH_FLOATS) && holds_floats(&room, patches * PATCH_FLOATS),
                 "The streams must have room for whole patches")) {
-        Streams streams = {widths.buf, nibbles.buf, lows.buf, 0};
+        const Streams streams = room_for(patches, widths.buf, room.buf);
+        double squares = 0;
+        int64_t words[2];
         PyThreadState *state = PyEval_SaveThread();
-        const double squares = kernels->sectors.encode(cells.buf, patches, step, &streams);
+        for (size_t at = 0; at < patches; at++) squares += kernels->sectors.encode((float *)cells.buf + at * PATCH_FLOATS, step, streams, at);
+        close_gaps(streams, patches, words);
         PyEval_RestoreThread(state);
-        result = Py_BuildValue("nnd", streams.nibbles - (uint32_t *)nibbles.buf, low_words(streams.low_bits), squares);
+        result = Py_BuildValue("LLd", words[0], words[1], squares);
     }
-    release((Py_buffer *[]){&cells, &widths, &nibbles, &lows, NULL});
+    release((Py_buffer *[]){&cells, &widths, &room, NULL});
     return result;
 }
 
@@ -151,16 +272,15 @@ static bool describe_sector(PyObject *fields, int size, Py_buffer held[4], Secto
         !PyArg_ParseTuple(fields, "ffy*y*y*y*", &sector->step, &sector->turns, runs, widths, nibbles, lows))
         return false;
     sector->runs = runs->buf, sector->end = sector->runs + count_of(runs, sizeof(Run));
-    sector->streams = (Streams){widths->buf, nibbles->buf, lows->buf, 0};
-    size_t blocks = 0, bits = 0;
+    sector->streams = (Streams){widths->buf, nibbles->buf, lows->buf};
+    size_t patches = 0, words = 0;
     int widest = 0;
     for (Py_ssize_t at = 0; at < widths->len; at++) {
         const int width = sector->streams.widths[at];
-        blocks += width > 0, bits += larger(width - NIBBLE, 0), widest = larger(widest, width);
+        patches += width > 0, words += low_words(width), widest = larger(widest, width);
     }
-    return require(count_patches(runs, size) * (PATCH_FLOATS / BLOCK) == widths->len && widest <= 32 &&
-                       (size_t)nibbles->len == blocks * PATCH * sizeof(uint32_t) &&
-                       (size_t)lows->len == low_words(bits * (BLOCK / PATCH)) * sizeof(uint32_t),
+    return require(count_patches(runs, size) == widths->len && widest <= 32 &&
+                       (size_t)nibbles->len == patches * NIBBLE_WORDS * sizeof(uint32_t) && (size_t)lows->len == words * sizeof(uint32_t),
                    "A sector's streams must fit its patches, and those the grid");
 }
 
@@ -190,7 +310,7 @@ PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
                 require(columns >= 2 && columns <= MAX_COLUMNS && suits_fft(size, larger(columns, LEAST_GRID)) &&
                             holds_floats(&unblur, columns / 2 + 2) && holds_floats(&slice, columns * columns),
                         "The tables and the slice must fit the columns") &&
-                describe_rings(&table, &arcs, size, &task.rings);
+                describe_rings(&table, &arcs, size, 1, &task.rings);
     for (size_t at = 0; done && at < count; at++)
         done = describe_sector(PyTuple_GetItem(sectors, at), size, held + 4 * at, task.sectors + at);
     void *workspace = done ? with_places(&plan->grid_fft, decode_workspace_bytes(plan)) : NULL;
@@ -228,22 +348,4 @@ PyObject *tabulate_rings(PyObject *module, PyObject *arguments) {
     free_workspace(workspace);
     release((Py_buffer *[]){&lines, &gains, &table, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
-}
-
-PyObject *subtract_rings(PyObject *module, PyObject *arguments) {
-    const Kernels *kernels;
-    int size;
-    Rings rings;
-    Py_buffer table, arcs, runs, cells;
-    if (!PyArg_ParseTuple(arguments, "O&iy*y*y*w*", to_kernels, &kernels, &size, &table, &arcs, &runs, &cells)) return NULL;
-    const ptrdiff_t patches = suits_fft(size, LEAST_GRID) ? count_patches(&runs, size) : -1;
-    const bool fits = require(patches >= 0 && holds_floats(&cells, patches * PATCH_FLOATS), "The cells must fit the runs") &&
-                      describe_rings(&table, &arcs, size, &rings);
-    if (fits && rings.table) {
-        PyThreadState *state = PyEval_SaveThread();
-        kernels->sectors.subtract(&rings, size, runs.buf, (const Run *)runs.buf + count_of(&runs, sizeof(Run)), cells.buf);
-        PyEval_RestoreThread(state);
-    }
-    release((Py_buffer *[]){&table, &arcs, &runs, &cells, NULL});
-    return fits ? Py_NewRef(Py_None) : NULL;
 }

@@ -98,8 +98,8 @@ INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const in
     size_t listed = 0, added = 0;
     for (int angle = 0; angle < task->angles; angle++) {
         const Ray ray = plan->rays[task->first_angle + angle];
-        const int side = ray.im_weight < 0 ? -1 : 1;
-        int first = task->first_bunch, end = side == -task->side ? first : task->samples / BUNCH;
+        const int side = signbit(ray.im_weight) ? -1 : 1;
+        int first = task->first_bunch, end = side == -task->sheet.side ? first : task->samples / BUNCH;
         if (task->lengths) end = larger(first, smaller(end, task->lengths[task->first_angle + angle] / BUNCH));
         clip(ray.across, tile.across, &first, &end);
         clip(ray.down, tile.down, &first, &end);

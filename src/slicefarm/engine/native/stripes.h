@@ -10,6 +10,19 @@ TARGET static void total_lines(const Frames *frames, int row, const bool *good, 
     }
 }
 
+/* The same, for lines that are corrected and judged already. */
+TARGET static void total_kept_lines(const void *totalling, size_t row, void *workspace) {
+    const Totalling *task = totalling;
+    const Chunk *chunk = task->chunk;
+    const size_t columns = chunk->frames.columns;
+    for (size_t angle = 0, line = row; angle < (size_t)chunk->frames.angles; angle++, line += chunk->frames.rows) {
+        if (chunk->readings[line].verdict != GOOD) continue;
+        const float *restrict from = chunk->logarithms + line * line_floats(chunk->plan) + MAX_LANES;
+        double *restrict totals = task->totals + task->parts[angle] * task->part_stride + row * columns;
+        for (size_t column = 0; column < columns; column++) totals[column] += from[column];
+    }
+}
+
 /* The power of the difference between a line and a shifted other, within `POWER_REACH` of each column. */
 INLINE void misfit_of(const float *own, const float *other, float shift, int columns, float *restrict power) {
     const float whole = floorf(shift), share = shift - whole;

@@ -134,6 +134,7 @@ static void *serve(void *argument) {
 }
 
 static void run(Team *team, Job *job) {
+    if (!team->started) return work_on(job);
     pthread_mutex_lock(&team->lock);
     team->job = job;
     team->jobs_posted++;

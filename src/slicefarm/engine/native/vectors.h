@@ -2,7 +2,7 @@
  *
  *   TARGET, LANES     the functions' attribute, and the size of a register
  *   EACH_LANE(f)      f(0), f(1) and so on
- *   WIDENED           its conversion to doubles, if it has one
+ *   WIDENED, LESSER, GREATER, FUSED     its instructions for these, if it has them
  *
  * Lanes are only ever moved, never combined, so their number changes no result.
  */
@@ -69,6 +69,19 @@ INLINE Floats stretched(Floats vector, const int times) {
     return times == 1 ? vector : times == 2 ? SHUFFLE(vector, vector, TWICE) : SHUFFLE(vector, vector, FOUR_TIMES);
 }
 
+#ifndef LESSER
+#define CHOSEN(mask, a, b) (Floats)(((mask) & (Ints)(a)) | (~(mask) & (Ints)(b)))
+#define LESSER(a, b) CHOSEN((a) < (b), a, b)
+#define GREATER(a, b) CHOSEN((a) > (b), a, b)
+#define FUSED(a, one, b) ((a) + (b))
+#endif
+
+/* NaN gives the least. */
+INLINE Floats within(Floats value, float least, float most) {
+    const Floats low = (Floats){0} + least, high = (Floats){0} + most, raised = GREATER(value, low);
+    return LESSER(raised, high);
+}
+
 INLINE Ints least_of(Ints a, Ints b) { return ((a < b) & a) | (~(a < b) & b); }
 
 /* For values below 2^22, as in round.c. */
@@ -84,6 +97,9 @@ INLINE void transpose(Floats square[LANES]) {
         UNROLLED for (int row = 0; row < LANES; row++) square[row] = zipped[row];
     }
 }
+
+/* The compiler would copy a whole point through the stack. */
+INLINE void put(Point *to, Point point) { to->re = point.re, to->im = point.im; }
 
 INLINE Point plus(Point a, Point b) { return (Point){a.re + b.re, a.im + b.im}; }
 INLINE Point minus(Point a, Point b) { return (Point){a.re - b.re, a.im - b.im}; }

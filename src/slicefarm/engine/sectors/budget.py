@@ -10,7 +10,8 @@ import numpy as np
 
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.rounding import allowed_change
-from slicefarm.engine.sectors.codec import PATCH_FLOATS
+from slicefarm.engine.sectors.codec import PATCH_FLOATS, usable
+from slicefarm.engine.sectors.course import Course
 
 CELLS_SHARE = 0.62
 """Of the allowed change. The pixels' rounding takes what is left, so a forecast may be half as large again."""
@@ -24,15 +25,15 @@ _MOST_PAIRS = 64
 
 
 class Budget:
-    def __init__(self, plan: Plan, rows: int, patches: int, tolerance: float) -> None:
-        self._plan, self._patches, self._tolerance = plan, patches, tolerance
+    def __init__(self, course: Course, rows: int, patches: int, tolerance: float) -> None:
+        self._course, self._patches, self._tolerance = course, patches, tolerance
         self._outer, self._outer_patches = np.zeros(rows), 0
         self.inner, self.coded, self.spent = np.zeros((3, rows))
         """The energy near the origin, the most in all that a step was chosen for, and the squared change so far."""
 
     def forecast(self, spectra: np.ndarray) -> None:
         """From the lowest samples of the rays so far."""
-        by_sample = inner_energies(self._plan, spectra)
+        by_sample = inner_energies(self._course, spectra)
         self.inner, self.bulk = total(by_sample), total(by_sample[:_BULK_SAMPLES])
 
     @property
@@ -41,25 +42,28 @@ class Budget:
         return self._outer * (self._patches / max(self._outer_patches, 1))
 
     def count(self, squares: np.ndarray, patches: int) -> None:
-        oversampling = self._plan.cells / self._plan.slice_columns
+        oversampling = self._course.plan.cells / self._course.plan.slice_columns
         self._outer += 2 * _IN_THE_CIRCLE * oversampling * oversampling * squares
         self._outer_patches += patches
 
-    def steps(self, roughness: np.ndarray) -> np.ndarray:
-        self.coded = np.maximum(self.coded, self.inner + self.outer)
-        pairs = zip(np.sqrt(self.inner + self.outer).tolist(), np.sqrt(roughness).tolist(), strict=True)
+    def steps(self, roughness: np.ndarray, noise: np.ndarray) -> np.ndarray:
+        """The first cells are taken to hold nothing but noise."""
+        energy = self.inner + (self.outer if self._outer_patches else _IN_THE_CIRCLE * noise)
+        self.coded = np.maximum(self.coded, energy)
+        pairs = zip(np.sqrt(energy).tolist(), np.sqrt(roughness).tolist(), strict=True)
         return self.steps_for(CELLS_SHARE * np.array([allowed_change(self._tolerance, *pair) for pair in pairs]))
 
     def steps_for(self, change: np.ndarray, patches: int = 0) -> np.ndarray:
         """If all patches had them, or so many, they would change the slices by this RMS."""
-        return np.asarray(change * math.sqrt(12 / (CHANGE_OF_A_SQUARE * PATCH_FLOATS * (patches or self._patches))))
+        return usable(change * math.sqrt(12 / (CHANGE_OF_A_SQUARE * PATCH_FLOATS * (patches or self._patches))))
 
 
-def inner_energies(plan: Plan, spectra: np.ndarray) -> np.ndarray:
+def inner_energies(course: Course, spectra: np.ndarray) -> np.ndarray:
     """Those of these lowest samples, if all rays are like the first ones. The cells there are finished last."""
+    plan, weights = course.plan, course.weights
     every, order = math.ceil(len(spectra) / _MOST_PAIRS), plan.neighbours[plan.neighbours < len(spectra)]
     first, second = order[:-1:every], order[1::every]
-    return energies(plan, spectra[first], spectra[second], math.fsum(plan.weights[first] * plan.weights[second]))
+    return energies(plan, spectra[first], spectra[second], math.fsum(weights[first] * weights[second]))
 
 
 def energies(plan: Plan, first: np.ndarray, second: np.ndarray, weight: float) -> np.ndarray:
@@ -67,9 +71,11 @@ def energies(plan: Plan, first: np.ndarray, second: np.ndarray, weight: float) -
 
     Their noise cancels in the products, as it does in the slice. `weight` is the sum of their weights' products.
     """
-    total = np.zeros(first.shape[1:])
-    for products in first * second:  # One by one, because numpy chooses its own order for a sum.
-        total += products
+    products = first * second
+    while half := len(products) // 2:  # numpy chooses its own order for a sum.
+        products[:half] += products[-half:]
+        products = products[:-half]
+    total = products[0].astype(float)
     total[0] = total[1, 1] = 0  # A slope across the view, whose energy is mostly outside the circle.
     spacing = plan.step_cells * plan.slice_columns / plan.cells
     numbers = np.maximum(np.arange(len(total)), 1)[:, None]

@@ -11,17 +11,17 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from slicefarm.engine import _native
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.fourier import product
-from slicefarm.engine.lines import NONE
+from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import moving, response
 from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
-from slicefarm.engine.sectors.codec import PATCH_FLOATS, Rings, encoded
+from slicefarm.engine.sectors.codec import Rings
+from slicefarm.engine.sectors.course import Course
 from slicefarm.engine.sectors.flattening import flattening_for
-from slicefarm.engine.sectors.schedule import Schedule, schedule_for
-from slicefarm.engine.sectors.sheet import Cells, Mix, Sheet
+from slicefarm.engine.sectors.schedule import Schedule, schedule_within
+from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import BUNDLE as BUNDLE
@@ -31,6 +31,8 @@ Tables = tuple[np.ndarray, np.ndarray]
 INNER_SAMPLES = 32
 """No cell within these is finished early."""
 _CORE_SHARE, _LEAST_CORE_SAMPLES = 10, 128
+PASS_SAMPLES, _TEAM_PASS_SAMPLES = 1 << 17, 1 << 19
+"""Projections are transformed and spread in passes of about so many samples for each thread, which stay cached."""
 
 
 def bundles_of(count: int) -> Iterator[slice]:
@@ -61,7 +63,7 @@ class Bundle:
 
     def __init__(
         self,
-        plan: Plan,
+        course: Course,
         sums: slice,
         settings: ScanSettings,
         centers: list[float],
@@ -70,50 +72,61 @@ class Bundle:
         threads: Threads,
     ) -> None:
         self.sums, self._rows = sums, sums.stop - sums.start
-        self._plan, self._shifts, self._threads = plan, shifts, threads
+        self._course, self._shifts, self._threads, plan = course, shifts, threads, course.plan
         self.movable_from = centers[0] if shifts and is_upright else None
         self.tables = tables_about(settings, centers, self.movable_from is not None)
         self.flattening = flattening_for(
             plan.slice_columns, shifts or settings.remove_rings or bool(settings.closing_flats)
         )
-        self._sides = sorted(set(plan.sides.tolist())) if shifts else [0]
-        self._sheets = [self._sheet(schedule_for(plan, self.flattening.reach, side), side) for side in self._sides]
-        self.budget = Budget(
-            plan, self._rows, sum(sheet.schedule.patches for sheet in self._sheets), settings.tolerance
-        )
+        schedules = course.schedules(self.flattening.reach, shifts)
+        self._sheets = [self._sheet(schedule, side) for side, schedule in schedules.items()]
+        patches = sum(sheet.schedule.patches for sheet in self._sheets)
+        self.budget = Budget(course, self._rows, patches, settings.tolerance)
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
-        self._kept = threads.memory.empty(int(np.prod(shape))).reshape(shape)
-        self._added = 0
+        self._kept = threads.memory.lasting(int(np.prod(shape))).reshape(shape)
+        self._is_reopened = False
         self._steps = np.zeros(self._rows)
         self.sectors: list[list[bytes]] = [[] for _ in range(self._rows)]
         self.closing = threading.Lock()
 
     @property
+    def _plan(self) -> Plan:
+        return self._course.plan
+
+    @property
     def next_cut(self) -> int:
-        return self._sheets[0].stages[0].end
+        """0 after the last."""
+        stages = self._sheets[0].stages
+        return self._course.cut_at(stages[0].end) if stages else 0
 
-    def add(self, first_angle: int, spectra: np.ndarray) -> None:
-        kept, lowest = self._kept[first_angle:][: len(spectra)], spectra[:, : self._kept.shape[1]]
-        kept[:] = lowest if first_angle == self._added else kept + lowest
-        self._added = max(self._added, first_angle + len(spectra))
+    def add(self, lines: Lines, parts: np.ndarray = NONE, totals: np.ndarray = NONE) -> np.ndarray:
+        """Returns their readings. Good lines are also added to any stripes' `totals`, each projection to its part."""
+        threads, samples = self._threads, self._plan.samples * self._rows
+        most = PASS_SAMPLES if threads.count == 1 else _TEAM_PASS_SAMPLES * min(threads.count, 8)
+        scratch = threads.memory.empty(max(1, most // samples) * (2 * samples + bool(parts.size) * samples * 9 // 8))
+        rays = self._plan.native if self._is_reopened else self._course.native
+        sheets = (
+            tuple(sheet.fields(rays) for sheet in self._sheets),
+            _outside_core(self._plan) if self._shifts else NONE,
+        )
+        kept = self._kept[lines.first_angle :][: len(lines.frames)], self._is_reopened
+        bundle = *sheets, *kept, parts, totals, self.sums.start, totals.shape[1]
+        return lines.add_to(scratch, threads, rays, self.tables, True, bundle)
+
+    def cut(self, levels: np.ndarray) -> None:
+        """Codes what the projections up to `next_cut` have finished. `levels` are those of noise.py."""
+        if not self._is_reopened:
+            self.budget.forecast(self._kept[: self.next_cut, : self._kept.shape[1] * 3 // 4])
+            self._steps = self.budget.steps(levels[0], levels[1])
         for sheet in self._sheets:
-            sheet.spread(Mix(first_angle), spectra, _outside_core(self._plan) if self._shifts else NONE)
-
-    def cut(self, roughness: np.ndarray) -> None:
-        """Codes what the projections up to `next_cut` have finished."""
-        end = self.next_cut
-        self.budget.forecast(self._kept[:end, : self._kept.shape[1] * 3 // 4])
-        finished = [cells for sheet in self._sheets if (cells := sheet.cut()).runs]
-        for cells in finished if end < len(self._kept) or self._shifts else ():
-            self.budget.count(cells.squares, cells.floats.shape[1] // PATCH_FLOATS)
-        self._steps = self.budget.steps(roughness)
-        for cells in finished:
-            self.budget.spent += self._code(cells, self._steps)
+            cut = self._cut(sheet)
+            if not self._is_reopened and (sheet.stages or self._shifts):
+                self.budget.count(cut.squares, cut.patches)
 
     def reopen(self, angles: Sequence[int]) -> None:
         """After the last cut, makes room to add these projections again. One more cut must follow."""
-        plan, rays, self._sheets = self._plan, np.array(angles), []
-        for side in self._sides:
+        plan, rays, self._sheets, self._is_reopened = self._plan, np.array(angles), [], True
+        for side in (-1, 1) if self._shifts else (0,):
             if len(own := rays[plan.sides[rays] != -side]):
                 schedule = Schedule(plan, own, plan.samples, self.flattening.reach, [len(plan.sides)])
                 self._sheets.append(self._sheet(schedule, side))
@@ -127,7 +140,7 @@ class Bundle:
                 core.spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept, factors)
             if not mixes:
                 core.spread(Mix(), self._kept, factors)
-            self.budget.spent += self._code(core.cut(), self._steps)
+            self._cut(core)
         self._kept = NONE
 
     def code_residual(
@@ -139,22 +152,23 @@ class Bundle:
     ) -> None:
         """Spreads the late lines exactly, and codes what these rows' `rings` miss of them, to within this RMS."""
         sheet, name = self._sheet(schedule), self._threads.instruction_set
-        tables = {row: (each.table(self._plan.cells, name), each.arcs) for row, each in rings.items()}
+        tables = {row: each.table(self._plan.cells, name) for row, each in rings.items()}
+        less = np.stack([tables.get(row, tables[min(rings)]) for row in range(self._rows)]), rings[min(rings)].arcs
         factors = _outside_core(self._plan).copy()
         factors[: schedule.first_sample] = 0
         steps = self.budget.steps_for(change, 0 if schedule.lengths.size else schedule.patches)
+        steps[[row not in rings for row in range(self._rows)]] = 0
         for start, end in itertools.pairwise([0, *schedule.ends]):
             for mix in mixes(start, end):
                 sheet.spread(mix, NONE, factors)
-            if (cells := sheet.cut()).runs:
-                self._code(cells, steps, tables)
+            self._keep(sheet.cut(steps, less))
 
     def open_cells(self, row: int, shift: float, summed: int) -> list[Cells]:
         """What a preview needs besides the sectors."""
         sheets = [sheet for sheet in self._sheets if sheet.stages]
         if self._shifts and self._kept.size:
             sheets.append(self._sheet(self.core_schedule))
-            sheets[-1].spread(Mix(), self._kept[:summed], self._inside_core(shift))
+            sheets[-1].spread(Mix(), self._kept[:summed], self._inside_core(shift), self._course.native)
         return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
 
     def _inside_core(self, shift: float) -> np.ndarray:
@@ -167,25 +181,19 @@ class Bundle:
 
     @property
     def core_schedule(self) -> Schedule:
-        return schedule_for(self._plan, self.flattening.reach, 0, core_samples(self._plan.samples))
+        return schedule_within(self._plan, self.flattening.reach, core_samples(self._plan.samples))
 
     def _sheet(self, schedule: Schedule, side: int = 0) -> Sheet:
         return Sheet(schedule, self._rows, self.flattening.taps, self._threads, side)
 
-    def _code(
-        self, cells: Cells, steps: np.ndarray, less: Mapping[int, tuple[np.ndarray, bytes]] | None = None
-    ) -> np.ndarray:
-        """Returns each slice's squared change. With `less`, it codes only those rows, less their rings."""
-        name = self._threads.instruction_set
+    def _cut(self, sheet: Sheet) -> Cut:
+        self._keep(cut := sheet.cut(self._steps))
+        self.budget.spent += CHANGE_OF_A_SQUARE * cut.changes
+        return cut
 
-        def code(row: int) -> float:
-            if less:
-                _native.subtract_rings(name, self._plan.cells, *less[row], cells.runs, cells.floats[row])
-            sector, squares = encoded(cells.floats[row], cells.runs, steps[row], cells.side, name)
-            self.sectors[row].append(sector)
-            return CHANGE_OF_A_SQUARE * squares
-
-        return np.array(self._threads.map(code, list(less or range(self._rows))))
+    def _keep(self, cut: Cut) -> None:
+        for row, sector in cut.sectors.items():
+            self.sectors[row].append(self._threads.memory.keep(sector))
 
 
 @functools.lru_cache(16)

@@ -6,6 +6,7 @@ native/sectors.h describes the runs, the streams and the arcs.
 
 import functools
 from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,12 +18,11 @@ from slicefarm.engine.fourier import twiddles
 from slicefarm.engine.threads import instruction_sets
 from slicefarm.model.output import MAX_SIDE
 
-PATCH, FIRST_ACROSS, MAX_RUN, BLOCK, FINE, KNOT_CELLS = 16, -32, 16, 128, 16, 8
+PATCH, FIRST_ACROSS, MAX_RUN, NIBBLE_WORDS, FINE, KNOT_CELLS = 16, -32, 16, 64, 16, 8
 """As in native/sectors.h."""
 PATCH_FLOATS = 2 * PATCH * PATCH
 HUFFMAN = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=21)
 """Repeats in noise are chance, and cost more than they save. So zstd gets its smallest table for finding them."""
-_RUN_BYTES = 6
 _NO_TABLE = np.empty(0, np.float32)
 
 
@@ -35,7 +35,7 @@ class Sector(msgspec.Struct, frozen=True, array_like=True, tag=0):
     runs: bytes
     widths: memoryview
     nibbles: memoryview
-    """These two are zstd frames."""
+    """A zstd frame, unless there are none."""
     lows: memoryview
 
 
@@ -73,15 +73,38 @@ _decoder = msgspec.msgpack.Decoder(Sector | Closing)
 packed = msgspec.msgpack.encode
 
 
+class Streams(NamedTuple):
+    """One row's patches, as the native code leaves them."""
+
+    step: float
+    widths: np.ndarray
+    room: np.ndarray
+    nibble_words: int
+    low_words: int
+
+
+def usable(steps: np.ndarray) -> np.ndarray:
+    return np.asarray(np.fmin(np.fmax(steps, 2.0**-100), 2.0**100), np.float32)
+
+
+def sectors_of(rows: Sequence[Streams], runs: bytes, side: int) -> list[bytes]:
+    """A packed `Sector` for each. zstd takes them all in one call, since threads queue for the lock after each."""
+    nibbles: list[Any] = [row.room[: row.nibble_words].data for row in rows if row.nibble_words]
+    frames: Any = zstandard.ZstdCompressor(0, None, HUFFMAN).multi_compress_to_buffer(nibbles) if nibbles else ()
+    frames, sectors = iter(frames), []
+    for step, widths, room, nibble_words, low_words in rows:
+        frame, lows = next(frames) if nibble_words else b"", room[len(widths) * NIBBLE_WORDS :][:low_words]
+        sectors.append(packed(Sector(step, side, runs, widths.data, memoryview(frame), lows.data)))
+    return sectors
+
+
 def encoded(cells: np.ndarray, runs: bytes, step: float, side: int, instruction_set: str) -> tuple[bytes, float]:
     """A packed `Sector`, and the sum of its cells' squared changes."""
-    step, blocks = float(np.float32(min(max(step, 2.0**-100), 2.0**100))), cells.size // BLOCK
-    widths, nibbles = np.empty(blocks, np.uint8), np.empty(blocks * PATCH, "<u4")
-    lows = np.empty(cells.size + 2 * PATCH, "<u4")
-    nibble_words, low_words, squares = _native.encode_cells(instruction_set, cells, step, widths, nibbles, lows)
-    zstd = zstandard.ZstdCompressor(0, None, HUFFMAN)
-    frames = [memoryview(zstd.compress(stream.data)) for stream in (widths, nibbles[:nibble_words])]
-    return packed(Sector(step, side, runs, frames[0], frames[1], lows[:low_words].data)), squares * step * step
+    step, widths = float(usable(np.array(step))), np.empty(cells.size // PATCH_FLOATS, np.uint8)
+    nibbles, lows, squares = _native.encode_cells(
+        instruction_set, cells, step, widths, room := np.empty(cells.size, "f")
+    )
+    return sectors_of([Streams(step, widths, room, nibbles, lows)], runs, side)[0], squares * step * step
 
 
 def closing_of(chunk: bytes | memoryview) -> Closing:
@@ -96,23 +119,30 @@ def decode(
 ) -> float:
     """Returns the sum of the pixels' squares. Raises `ValueError` for what is not of this form."""
     name, rings = instruction_set or instruction_sets()[0], closing.rings
-    opened = tuple(_opened(chunk, closing) for chunk in sectors)
+    opened = _opened(sectors, closing)
     table, arcs = (rings.table(closing.size, name), rings.arcs) if rings else (_NO_TABLE, b"")
     tables = closing.columns, _twiddles(closing.size), closing.unblur
     return _native.decode_sectors(name, *tables, closing.scale, closing.step, opened, table, arcs, image)
 
 
-def _opened(chunk: bytes | memoryview, closing: Closing) -> tuple[float, float, bytes, bytes, bytes, memoryview]:
-    if not isinstance(sector := _decoder.decode(chunk), Sector):
+def _opened(chunks: Sequence[bytes | memoryview], closing: Closing) -> tuple["_native.Sector", ...]:
+    sectors = [sector for sector in map(_decoder.decode, chunks) if isinstance(sector, Sector)]
+    if len(sectors) < len(chunks):
         raise ValueError("It is closed twice")
-    frames, most_bytes = (sector.widths, sector.nibbles), len(sector.runs) // _RUN_BYTES * MAX_RUN * PATCH_FLOATS // 2
+    frames: list[Any] = [sector.nibbles for sector in sectors if sector.nibbles]
     try:
-        if not all(0 <= zstandard.frame_content_size(frame) <= min(most_bytes, closing.size**2) for frame in frames):
-            raise ValueError("A stream is longer than its patches")
-        widths, nibbles = map(zstandard.ZstdDecompressor().decompress, frames)
+        for sector in sectors:
+            most_bytes = min(len(sector.widths) * 4 * NIBBLE_WORDS, closing.size**2)
+            if sector.nibbles and not 0 < zstandard.frame_content_size(sector.nibbles) <= most_bytes:
+                raise ValueError("A stream is longer than its patches")
+        nibbles: Any = zstandard.ZstdDecompressor().multi_decompress_to_buffer(frames) if frames else ()
     except zstandard.ZstdError as error:
         raise ValueError(str(error)) from error
-    return sector.step, sector.side * closing.shift / closing.size, sector.runs, widths, nibbles, sector.lows
+    nibbles, turns = iter(nibbles), closing.shift / closing.size
+    return tuple(
+        (each.step, each.side * turns, each.runs, each.widths, next(nibbles) if each.nibbles else b"", each.lows)
+        for each in sectors
+    )
 
 
 @functools.lru_cache(16)

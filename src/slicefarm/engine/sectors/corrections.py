@@ -12,6 +12,7 @@ from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.sectors import bounds
 from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, core_samples, tables_about
 from slicefarm.engine.sectors.codec import Rings
+from slicefarm.engine.sectors.course import Course
 from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of, streaks_from
 from slicefarm.engine.sectors.schedule import Schedule, schedule_beyond, schedule_near
 from slicefarm.engine.sectors.sheet import Mix
@@ -30,15 +31,15 @@ class Corrections:
     def __init__(
         self,
         settings: ScanSettings,
-        plan: Plan,
+        course: Course,
         threads: Threads,
         sums: int,
         rows: int,
         wobble: Wobble | None,
     ) -> None:
-        self._settings, self._plan, self._threads, self._wobble = settings, plan, threads, wobble
+        self._settings, self._course, self._threads, self._wobble = settings, course, threads, wobble
         self._row_of = np.arange(sums) % rows
-        self._pairs, self._paired = bounds.watched_pairs(plan), dict[int, np.ndarray]()
+        self._pairs, self._paired = bounds.watched_pairs(course.plan), dict[int, np.ndarray]()
         self._wobbles = np.zeros(sums, bool)
         """Sums whose wobble is too large to leave."""
         self._errors = np.zeros((2, sums))
@@ -114,6 +115,10 @@ class Corrections:
             self._schedules(bundle, usual=True)
         if self._wobble:
             self._schedules(bundle, usual=False)
+
+    @property
+    def _plan(self) -> Plan:
+        return self._course.plan
 
     @property
     def _flat_plan(self) -> Plan:

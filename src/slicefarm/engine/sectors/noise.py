@@ -10,7 +10,6 @@ import numpy as np
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import scatter
-from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import passed
 from slicefarm.engine.tables import shared
 from slicefarm.model.processing import FilterName
@@ -36,7 +35,7 @@ class Noise:
         if wanted := [number - first for number in WATCHED if 0 <= number - first < len(frames)]:
             self._lines += list(field.logarithms(frames[wanted]))
 
-    def levels(self, good: np.ndarray, settings: ScanSettings, plan: Plan, decay: float) -> np.ndarray:
+    def levels(self, good: np.ndarray, settings: ScanSettings, square_weight: float, decay: float) -> np.ndarray:
         """The roughness, the noise, and the noise once the slice is binned by 16, for each sum."""
         lines = np.broadcast_to(np.stack(self._lines), (len(WATCHED), good.shape[1], settings.columns))
         sound = good[WATCHED].reshape(-1, 3, good.shape[1], 1).all(axis=1)
@@ -46,7 +45,7 @@ class Noise:
         half_depth = scatter(lines[-1])[:, 0] / 3
         usual = np.minimum(usual, self._of_flats * (1 + half_depth + half_depth * half_depth / 2))
         sigmas = np.array([finest, usual, usual], float)
-        gains = _gains(settings.filter, settings.sharp, decay) * math.fsum(plan.weights * plan.weights)
+        gains = _gains(settings.filter, settings.sharp, decay) * square_weight
         return np.asarray(math.pi / 4 * sigmas * sigmas * gains[:, None])
 
 

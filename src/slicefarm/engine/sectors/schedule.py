@@ -1,24 +1,23 @@
 """When each patch of the grid is finished, and for how long each tile needs memory. The angles alone decide."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine import grid
-from slicefarm.engine.bad_projections import OPENING
+from slicefarm.engine import _native, grid
 from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.sectors.codec import FIRST_ACROSS, MAX_RUN, PATCH
 from slicefarm.engine.tables import shared
 
-CUT_AT = (1 / 8, 2 / 8, 3 / 8, 4 / 8, 5 / 8, 6 / 8, 0.86, 0.94, 0.975, 0.993)
-"""Shares of the last pass over the directions. Sectors shrink, so that each can cross the link before the end."""
+CUT_AT = (*(twelfths / 12 for twelfths in range(1, 10)), 0.81, 0.86, 0.9, 0.93, 0.955, 0.975, 0.992)
+"""Shares of the last pass over the directions. They shrink early, so little is unsent if the last frames are late."""
 _KERNEL_REACH = grid.KERNEL_CELLS / 2 + 0.05
 _TILE_BEHIND = 2, 4
 """A window's first cell is between so many cells behind its samples."""
-_RAYS_AT_ONCE = 512
+_NO_SQUARES = np.empty(0, bool)
 
 
 class Stage(NamedTuple):
@@ -38,7 +37,7 @@ class Stage(NamedTuple):
 class Schedule:
     """For the first `samples` of some of a plan's rays, which are flattened by taps of this reach.
 
-    It may be for `only` some of the patches.
+    It may be for `only` some of the patches. With a `gap`, the rays end so many cells apart, and stand for any between.
     """
 
     def __init__(
@@ -49,11 +48,15 @@ class Schedule:
         reach: int,
         ends: Sequence[int],
         only: np.ndarray | None = None,
+        gap: int = 0,
     ) -> None:
         self.plan, self.ends, self.first_sample = plan, ends, 0
         self.lengths = np.empty(0, np.int32)
         """How many samples of each ray are needed, unless all are."""
+        samples += math.ceil(gap / plan.step_cells)
         patches, tiles = _patches(plan, rays, samples, reach), _tiles(plan, rays, samples)
+        for visits in (patches, tiles) if gap else ():
+            visits.first[(visits.last >= 0) & (visits.first > 0)] -= 1
         if only is not None:
             patches.last[~only] = -1
         needed = np.full_like(tiles.last, -1)
@@ -81,11 +84,16 @@ class Schedule:
 
 
 @shared
-def schedule_for(plan: Plan, reach: int, side: int = 0, samples: int = 0) -> Schedule:
-    """For the rays of one side, or all. If only so many `samples` of each are summed, they make one sector."""
-    rays = np.flatnonzero(plan.sides != -side)
-    ends = [len(plan.sides)] if samples or not plan.is_in_order else _ends(plan, reach, bool(side))
-    return Schedule(plan, rays, samples or plan.samples, reach, ends)
+def schedule_for(plan: Plan, reach: int, side: int, least_end: int, gap: int) -> Schedule:
+    """For the rays of one side, or all."""
+    ends = sorted({max(least_end, end) for end in _ends(plan, reach, bool(side))})
+    return Schedule(plan, np.flatnonzero(plan.sides != -side), plan.samples, reach, ends, gap=gap)
+
+
+@shared
+def schedule_within(plan: Plan, reach: int, samples: int) -> Schedule:
+    """For one sector of so many samples of every ray."""
+    return Schedule(plan, np.arange(len(plan.sides)), samples, reach, [len(plan.sides)])
 
 
 @shared
@@ -94,7 +102,8 @@ def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], disc: float, ra
     every, patches = np.arange(len(plan.sides)), _patches(plan, np.array(rays, int), plan.samples, reach)
     only = ((patches.last >= 0) & ~patches.beyond(radius)) | ~patches.beyond(disc)
     schedule = Schedule(plan, every, plan.samples, reach, [len(every)], only)
-    schedule.lengths = _lengths(plan, patches.middles[only], reach)
+    lengths = _patches(plan, every, plan.samples, reach, only).lengths
+    schedule.lengths = np.asarray(lengths / plan.step_cells + 2 * grid.BUNCH, np.int32)
     return schedule
 
 
@@ -102,7 +111,7 @@ def schedule_near(plan: Plan, reach: int, rays: tuple[int, ...], disc: float, ra
 def schedule_beyond(plan: Plan, reach: int, radius: float) -> Schedule:
     every = np.arange(len(plan.sides))
     only = _patches(plan, every[:1], plan.samples, reach).beyond(radius)
-    schedule = Schedule(plan, every, plan.samples, reach, schedule_for(plan, reach).ends, only)
+    schedule = Schedule(plan, every, plan.samples, reach, [*_ends(plan, reach, False)[1:-1:2][:6], len(every)], only)
     schedule.first_sample = max(0, int((radius - 1.5 * (PATCH / 2 + reach + _KERNEL_REACH)) / plan.step_cells))
     return schedule
 
@@ -113,13 +122,14 @@ def count_patches(runs: bytes) -> int:
 
 @shared
 def _ends(plan: Plan, reach: int, by_side: bool) -> list[int]:
-    """No sector ends within the opening, which may have to be summed again."""
     angles = len(plan.sides)
+    if not plan.is_in_order:
+        return [angles]
     sheets = (np.flatnonzero(plan.sides != -side) for side in ((-1, 1) if by_side else (0,)))
     last = np.stack([_patches(plan, rays, plan.samples, reach).last for rays in sheets])
     due = np.sort(last[last >= 0])
     start = max(0, 2 * int(due[len(due) // 2]) - angles)
-    return sorted({angles, *(max(OPENING, start + int(share * (angles - start))) for share in CUT_AT)})
+    return sorted({angles, *(start + int(share * (angles - start)) for share in CUT_AT)})
 
 
 class _Visits(NamedTuple):
@@ -129,20 +139,19 @@ class _Visits(NamedTuple):
     last: np.ndarray
     across: int
     down: int
-
-    @property
-    def middles(self) -> np.ndarray:
-        """If the squares are patches."""
-        return np.asarray(PATCH * (np.moveaxis(np.indices(self.last.shape), 0, 2) + 0.5) - 0.5 + self[2:])
+    lengths: np.ndarray
+    """Where each ray leaves the last wanted square."""
 
     def beyond(self, radius: float) -> np.ndarray:
-        return np.asarray(np.square(self.middles).sum(axis=2) > radius * radius)
+        """If the squares are patches."""
+        middles = PATCH * (np.moveaxis(np.indices(self.last.shape), 0, 2) + 0.5) - 0.5 + (self.across, self.down)
+        return np.asarray(np.square(middles).sum(axis=2) > radius * radius)
 
 
-def _patches(plan: Plan, rays: np.ndarray, samples: int, reach: int) -> _Visits:
+def _patches(plan: Plan, rays: np.ndarray, samples: int, reach: int, wanted: np.ndarray = _NO_SQUARES) -> _Visits:
     count = (plan.cells // 2 - FIRST_ACROSS) // PATCH + 1
     margins, shape = (-reach - _KERNEL_REACH, reach + _KERNEL_REACH - 1), (count - FIRST_ACROSS // PATCH, 2 * count)
-    return _visits(plan, rays, samples, PATCH, margins, shape, (FIRST_ACROSS, -count * PATCH))
+    return _visits(plan, rays, samples, PATCH, margins, shape, (FIRST_ACROSS, -count * PATCH), wanted)
 
 
 def _tiles(plan: Plan, rays: np.ndarray, samples: int) -> _Visits:
@@ -159,36 +168,14 @@ def _visits(
     margins: tuple[float, float],
     shape: tuple[int, int],
     origin: tuple[int, int],
+    wanted: np.ndarray = _NO_SQUARES,
 ) -> _Visits:
     """A ray reaches a square if it has a sample between its two edges, once `margins` are added to those."""
-    first, last = np.full(math.prod(shape), len(plan.sides)), np.full(math.prod(shape), -1)
-    length, lefts = samples * plan.step_cells, origin[0] + side * np.arange(shape[0])
-    for some in _pieces(rays):
-        across, down = np.maximum(plan.headings[0, some, None], 1e-9), plan.headings[1, some]
-        enters, leaves = ((lefts + edge) / across for edge in (margins[0], side + margins[1]))
-        ray, column = np.nonzero((enters <= length) & (leaves >= 0))
-        ends = [down[ray] * along[ray, column].clip(0, length) - origin[1] for along in (enters, leaves)]
-        top = np.maximum((np.minimum(*ends) - margins[1]) // side, 0).astype(int)
-        counts = (np.minimum((np.maximum(*ends) - margins[0]) // side + 1, shape[1]).astype(int) - top).clip(0)
-        squares = np.repeat(column * shape[1] + top - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
-        np.minimum.at(first, squares, numbers := np.repeat(some[ray], counts))
-        np.maximum.at(last, squares, numbers)
-    return _Visits(first.reshape(shape), last.reshape(shape), *origin)
-
-
-def _lengths(plan: Plan, middles: np.ndarray, reach: int) -> np.ndarray:
-    """Where each ray leaves the last of the patches with these middles, in samples."""
-    half, lengths = PATCH / 2 + reach + _KERNEL_REACH, np.zeros(len(plan.sides))
-    per_cell = 1 / np.where(plan.headings == 0, 1e-9, plan.headings)
-    for middle in middles:
-        along, within = middle[:, None] * per_cell, half * np.abs(per_cell)
-        enters, leaves = np.maximum(*(along - within)), np.minimum(*(along + within))
-        np.maximum(lengths, leaves * (enters <= leaves), out=lengths)
-    return np.asarray(lengths / plan.step_cells + 2 * grid.BUNCH, np.int32)
-
-
-def _pieces(rays: np.ndarray) -> Iterator[np.ndarray]:
-    return (rays[start : start + _RAYS_AT_ONCE] for start in range(0, len(rays), _RAYS_AT_ONCE))
+    first, last = np.full(shape, len(plan.sides), np.int32), np.full(shape, -1, np.int32)
+    lengths, headings = np.empty(len(rays), np.float32), np.ascontiguousarray(plan.headings[:, rays])
+    squares = side, margins, shape, origin, first, last, wanted
+    _native.visit_squares(rays.astype(np.int32), headings, samples * plan.step_cells, *squares, lengths)
+    return _Visits(first, last, *origin, lengths)
 
 
 def _runs(marked: np.ndarray, first_patch: int) -> bytes:

@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.engine import _native
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.paganin import Retrieval
@@ -20,17 +19,18 @@ from slicefarm.engine.sectors import codec
 from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of
 from slicefarm.engine.sectors.codec import Closing, Rings
 from slicefarm.engine.sectors.corrections import Corrections
+from slicefarm.engine.sectors.course import Course, course_for
 from slicefarm.engine.sectors.noise import Noise
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines, Summing, View
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.verdicts import FIRST_LIGHT, READING
+from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.sectors import as_summed, assumed_center, can_shift, in_sectors
+from slicefarm.model.selection import runs_of
 
-PASS_SAMPLES = 1 << 19
-"""A bundle is transformed and spread in passes of about this many for each thread, which stay in the caches."""
 _PREVIEW_STEP = 1e-5
 """Of the open cells' RMS."""
 
@@ -42,7 +42,10 @@ class Closed(NamedTuple):
 
 
 class SectorSum(Summing):
-    """For settings that are `in_sectors`. Their `late_flats` may come after the projections, and so may `center`."""
+    """For settings that are `in_sectors`. Their `late_flats` may come after the projections, and so may `center`.
+
+    With `measured_angles`, give `take_angles` each projection's angle before the projection is added.
+    """
 
     def __init__(
         self, settings: ScanSettings, rows: int, threads: Threads, first: int = 0, centers: Sequence[float] = ()
@@ -52,13 +55,17 @@ class SectorSum(Summing):
         super().__init__(settings if len(centers) else as_summed(settings), rows, threads, first, about)
         self.center, self._shifts = settings.center, guess is not None
         own = self._settings
-        self._plan = plan_for(own.columns, own.slice_columns, own.angles_deg, False)
+        plan = plan_for(own.columns, own.slice_columns, own.angles_deg, False)
+        self._course = Course(plan, planned=True) if settings.measured_angles else course_for(plan)
+        self._waiting: np.ndarray = NONE
+        self._held: dict[int, np.ndarray] = {}
+        """Projections that wait for later angles, and those that may be added again."""
         self._noise, self._levels = Noise(), NONE
         self._bundles: list[Bundle] = []
         self._corrections: Corrections | None = None
         if self._shifts or self._late_flats or settings.remove_rings:
             wobble = Wobble(settings) if self._decay and self._late_flats else None
-            self._corrections = Corrections(own, self._plan, threads, self._count, rows, wobble)
+            self._corrections = Corrections(own, self._course, threads, self._count, rows, wobble)
         if len(centers):
             self._hopeless |= [not in_sectors(settings.changed({"center": center})) for center in centers]
         self._late: LateLines | None = None
@@ -69,6 +76,26 @@ class SectorSum(Summing):
     def is_hopeless(self) -> bool:
         """Every sum needs the exact pass, so there is no point in going on."""
         return bool(self._hopeless.all()) or (self._shifts and not can_shift(self._raw, self.center))
+
+    @property
+    def has_strayed(self) -> bool:
+        """The measured angles are not of the planned kind. All rows must be summed again, with those declared."""
+        return self._course.has_strayed
+
+    @property
+    def _plan(self) -> Plan:
+        return self._course.plan
+
+    def take_angles(self, angles_deg: np.ndarray) -> None:
+        """Those of the first projections, used or not."""
+        with self._changing:
+            used = self._used["projections"]
+            self._course.take(angles_deg[used[: used.searchsorted(len(angles_deg))]])
+            self._hopeless |= self.has_strayed
+
+    def add(self, kind: FrameKind, frames: np.ndarray) -> None:
+        if not self.has_strayed:
+            super().add(kind, frames)
 
     def sectors(self, row: int) -> list[bytes]:
         """So far. Any thread may call this."""
@@ -104,13 +131,13 @@ class SectorSum(Summing):
             return np.zeros((self._settings.slice_columns,) * 2, np.float32), self.projections
         with (bundle := self._bundle_of(row)).closing, self._changing:
             closing, own = self._closings.get(row) or self._closing(bundle, row, None), row - bundle.sums.start
-            sectors, projections = bundle.sectors[own].copy(), self.projections
+            sectors, projections = bundle.sectors[own].copy(), self.projections - len(self._waiting)
             closing = (
                 closing if center is None or row in self._closings else replace(closing, shift=self._shift_to(center))
             )
             open_cells = bundle.open_cells(own, closing.shift, self._summed)
-        for floats, runs, side, _ in open_cells:
-            step = _PREVIEW_STEP * math.sqrt(_native.sum_of_squares(floats) / floats.size)
+        for floats, runs, side, squares in open_cells:
+            step = _PREVIEW_STEP * math.sqrt(squares / floats.size)
             sectors.append(codec.encoded(floats, runs, step, side, self._threads.instruction_set)[0])
         image, decode = self._decoding(sectors, closing)
         decode()
@@ -124,29 +151,34 @@ class SectorSum(Summing):
         self._hopeless |= [span is not None for _, span in views]
         self._raw_field = self._deciding.part(self._own)
         self._noise.watch_flats(flats[:, self._own], self._raw_field)
-        self._clear()
         return [self._plan] * self._count
 
     def _clear(self) -> None:
         self._bundles, centers = [], self._centers[:, self._own].ravel().tolist()
         how = self._shifts, not self._raw.tilt_deg, self._threads
         self._bundles = [
-            Bundle(self._plan, sums, self._settings, centers[sums], *how) for sums in bundles_of(self._count)
+            Bundle(self._course, sums, self._settings, centers[sums], *how) for sums in bundles_of(self._count)
         ]
+
+    def _add_stretches(self, frames: np.ndarray, field: FlatField) -> None:
+        for some in (self._waiting, frames):
+            ready, rest = np.split(some, [self._course.ready - self._summed])
+            if len(ready) and not self._bundles:
+                self._clear()
+            super()._add_stretches(ready, field)
+            self._waiting = (
+                np.concatenate([self._waiting, rest]) if some is frames and len(self._waiting) else rest.copy()
+            )
 
     def _until_next_stop(self) -> int:
         return min(super()._until_next_stop(), self._bundles[0].next_cut - self._summed)
 
-    def _spread(self, lines: Lines) -> np.ndarray:
-        readings = np.empty(lines.shape, READING)
-        for bundle in self._bundles:
-            sums, samples = bundle.sums, PASS_SAMPLES * min(self._threads.count, 8)
-            step = max(BUNDLE, samples // (self._plan.samples * (sums.stop - sums.start)))
-            for start in range(0, len(readings), step):
-                some = slice(start, start + step), sums
-                spectra, readings[some] = lines.part(*some).spectra(self._threads, self._plan, bundle.tables)
-                bundle.add(lines.first_angle + start, spectra)
-                del spectra  # The next pass gets the same memory.
+    def _spread_and_total(self, lines: Lines, stripes: Stripes) -> np.ndarray:
+        return self._spread(lines, *stripes.room(lines.first_angle, len(lines.frames)))
+
+    def _spread(self, lines: Lines, *stripes: np.ndarray) -> np.ndarray:
+        some = [bundle.add(lines.part(slice(0, None), bundle.sums), *stripes) for bundle in self._bundles]
+        readings = np.concatenate(some, axis=1) if some[1:] else some[0]
         self._hopeless |= (readings["verdict"] == FIRST_LIGHT).any(axis=0)  # It condemns what is coded already.
         return readings
 
@@ -154,6 +186,9 @@ class SectorSum(Summing):
         self._noise.watch(self._summed, raw[:, self._own], self._raw_field)
         if self._corrections:
             self._corrections.watch(self._summed, raw)
+        bad = self._screen.bad_angles if self._raw.measured_angles else NONE
+        for place in np.flatnonzero(self._course.held(slice(self._summed, self._summed + len(frames)), bad)).tolist():
+            self._held[self._summed + place] = frames[place].copy()
 
     def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
         self._watched = stripes
@@ -161,13 +196,26 @@ class SectorSum(Summing):
         return field
 
     def _stretch_added(self, field: FlatField) -> None:
-        if self._summed == self._bundles[0].next_cut:
+        while self._summed == self._bundles[0].next_cut:
             self._cut()
-        if self._summed == self._settings.angles and (stand_ins := list(self._screen.stand_ins())):
+        if self._summed == self._settings.angles:
+            self._add_again(field)
+
+    def _add_again(self, field: FlatField) -> None:
+        """The stand-ins for bad projections, and those that lack some of their weight."""
+        factors, frames = self._screen.stand_ins(self._plan)
+        frames, self._held, missing = self._held | frames, {}, self._course.missing
+        for angle in np.flatnonzero(missing).tolist():
+            factors[angle] = factors.get(angle, 0) + missing[angle] * (self._screen.verdicts[angle] == GOOD)
+        if factors.keys() - frames.keys():
+            assert self._raw.measured_angles
+            self._course.has_strayed = self._hopeless[:] = True
+        elif factors:
             for bundle in self._bundles:
-                bundle.reopen([angle for angle, _, _ in stand_ins])
-            for angle, frame, weights in stand_ins:
-                self._spread(Lines(frame[None], angle, field, weights[None]))
+                bundle.reopen(sorted(factors))
+            for first, last in runs_of(sorted(factors)):
+                some, weights = (np.stack([each[k] for k in range(first, last + 1)]) for each in (frames, factors))
+                self._spread(Lines(some, first, field, weights))
             self._cut()
 
     def _all_added(self, field: FlatField) -> None:
@@ -185,11 +233,13 @@ class SectorSum(Summing):
 
     def _cut(self) -> None:
         if not self._levels.size:
-            self._levels = self._noise.levels(self._screen.good, self._settings, self._plan, self._decay)
-            if self._corrections:
+            self._levels = self._noise.levels(
+                self._screen.good, self._settings, self._course.square_weight, self._decay
+            )
+            if self._corrections and not self._raw.measured_angles:
                 self._corrections.make_tables(self._bundles[0])
         for bundle in self._bundles:
-            bundle.cut(self._levels[0, bundle.sums])
+            bundle.cut(self._levels[:, bundle.sums])
 
     @property
     def _true_centers(self) -> np.ndarray:
@@ -222,7 +272,7 @@ class SectorSum(Summing):
         return Closing(plan.slice_columns, plan.cells, unblur, float(scale), float(self._shift_to(self.center)), rings)
 
     def _decoding(self, sectors: list[bytes], closing: Closing) -> tuple[np.ndarray, Callable[[], float]]:
-        image = np.empty((closing.columns,) * 2, np.float32)
+        image = aligned(closing.columns, closing.columns)
         return image, functools.partial(codec.decode, sectors, closing, image, self._threads.instruction_set)
 
     def _bundle_of(self, row: int) -> Bundle:

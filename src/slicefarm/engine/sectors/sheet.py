@@ -7,19 +7,27 @@ import numpy as np
 from slicefarm.engine import _native
 from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.lines import NONE
-from slicefarm.engine.sectors.codec import PATCH_FLOATS
+from slicefarm.engine.sectors.codec import PATCH_FLOATS, Streams, sectors_of
 from slicefarm.engine.sectors.schedule import Schedule, count_patches
 from slicefarm.engine.threads import Threads
 
 
 class Cells(NamedTuple):
-    """Flattened patches, as (row, float)."""
+    """One row's flattened patches."""
 
     floats: np.ndarray
     runs: bytes
     side: int
+    squares: float
+
+
+class Cut(NamedTuple):
+    sectors: dict[int, bytes]
+    """By row."""
+    patches: int
+    changes: np.ndarray
     squares: np.ndarray
-    """Their sum for each row."""
+    """For each row: the sum of the squares of what rounding did to its cells, and of the cells themselves."""
 
 
 class Mix(NamedTuple):
@@ -43,45 +51,46 @@ class Sheet:
         floats = 2 * (TILE + WINDOW) ** 2 * rows
         self._pool = threads.memory.zeros(schedule.pool_tiles * floats).reshape(-1, floats)
 
-    def spread(self, mix: Mix, spectra: np.ndarray, factors: np.ndarray) -> None:
+    def spread(self, mix: Mix, spectra: np.ndarray, factors: np.ndarray, rays: "_native.Plan | None" = None) -> None:
         """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty."""
-        shape = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
+        angles, samples = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
         first_angle, lines, amounts, group = mix
-        _native.spread_sheet(
-            self._fields,
-            first_angle,
-            *shape,
-            self._side,
-            self.schedule.lengths,
-            spectra,
-            factors,
-            lines,
-            amounts,
-            group,
-        )
+        given = self.schedule.lengths, spectra, factors, lines, amounts, group
+        _native.spread_sheet(self.fields(rays), first_angle, angles, samples, *given)
 
-    def cut(self) -> Cells:
-        """Takes out what this stage's rays have finished, and goes on to the next."""
-        cells = self._flattened(self.stages[0].runs, 0, self._rows)
+    def cut(self, steps: np.ndarray, less: tuple[np.ndarray, bytes] = (NONE, b"")) -> Cut:
+        """Codes what this stage's rays have finished, and goes on to the next. A row with a step of 0 is left out.
+
+        `less` has each row's table of rings, and their arcs.
+        """
+        stage = self.stages[0]
+        room, widths, results = self._flattened(stage.runs, range(self._rows), steps, less)
+        rows = np.flatnonzero(steps).tolist() if stage.runs else []
+        streams = [Streams(float(steps[row]), widths[row], room[row], *results[row][:2]) for row in rows]
+        sectors = dict(zip(rows, sectors_of(streams, stage.runs, self._side), strict=True))
         del self.stages[0]
         if self.stages:
-            self._threads.map(lambda slot: self._pool[slot].fill(0), self.stages[0].reused)
+            self._pool.view(np.uint8)[self.stages[0].reused] = 0
         else:
             self._pool = NONE
-        return cells
+        changes, squares = np.array(results).T[2:]
+        return Cut(sectors, stage.patches, changes * steps * steps, squares)
 
     def peek(self, row: int) -> Cells:
         """All that is open of one row."""
-        return self._flattened(self.stages[0].open_runs, row, 1)
+        floats, _, results = self._flattened(runs := self.stages[0].open_runs, range(row, row + 1), NONE, (NONE, b""))
+        return Cells(floats, runs, self._side, results[0][3])
 
-    def _flattened(self, runs: bytes, first_row: int, rows: int) -> Cells:
-        floats = count_patches(runs) * PATCH_FLOATS
-        cells = self._threads.memory.empty(rows * floats).reshape(rows, floats)
-        squares = np.zeros((1 + floats // PATCH_FLOATS, rows), np.float32)
-        _native.flatten_sheet(self._fields, self._taps, runs, first_row, rows, cells, squares[1:])
-        return Cells(cells, runs, self._side, squares.cumsum(axis=0, dtype=float)[-1])
+    def fields(self, rays: "_native.Plan | None" = None) -> "_native.Sheet":
+        threads, plan = self._threads, rays or self.schedule.plan.native
+        return threads.team, threads.instruction_set, plan, self._rows, self._side, self.stages[0].slots, self._pool
 
-    @property
-    def _fields(self) -> "_native.Sheet":
-        threads, plan = self._threads, self.schedule.plan.native
-        return threads.team, threads.instruction_set, plan, self._rows, self.stages[0].slots, self._pool
+    def _flattened(
+        self, runs: bytes, rows: range, steps: np.ndarray, less: tuple[np.ndarray, bytes]
+    ) -> tuple[np.ndarray, np.ndarray, list[tuple[int, int, float, float]]]:
+        widths = np.empty((len(rows), count_patches(runs)), np.uint8)
+        cells = self._threads.memory.empty(widths.size * PATCH_FLOATS).reshape(
+            len(rows), widths.shape[1] * PATCH_FLOATS
+        )
+        given = self._taps, runs, rows.start, len(rows), cells, widths, steps
+        return cells, widths, _native.flatten_sheet(self.fields(), *given, *less)

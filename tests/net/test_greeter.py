@@ -1,5 +1,7 @@
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 
 from slicefarm.model.errors import unavailable
 from slicefarm.model.membership import Membership
@@ -58,3 +60,14 @@ async def test_a_peer_that_was_down_is_greeted_as_soon_as_it_is_back_however_sel
     await asyncio.wait_for(asked.get(), 1)
     assert greeter.answering == {"s0"}
     greeting.cancel()
+
+
+@pytest.mark.parametrize(("peers", "greeted"), [(32, 32), (100, 8)])
+async def test_one_of_a_crowd_greets_only_a_few_of_many_peers_and_blames_no_other(peers, greeted):
+    names, greet = [f"s{number}" for number in range(peers)], AsyncMock(side_effect=unavailable("No answer."))
+    greeter = Greeter(names, greet)
+    greeting = asyncio.create_task(greeter.keep_greeting_some(Membership([]), lambda: names))
+    await asyncio.sleep(5)
+    greeting.cancel()
+    asked = {call.args[0] for call in greet.call_args_list}
+    assert len(asked) == greeted and greeter.reached == greeter.answering == set(names) - asked

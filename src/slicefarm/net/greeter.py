@@ -4,6 +4,7 @@ import logging
 import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 
 from slicefarm.model.errors import Problem
@@ -15,6 +16,7 @@ from slicefarm.net.pool import KEEP_IDLE_S
 
 GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
 _GREET_AGAIN_S, _WHILE_DOWN_S, _FAILING_S = 0.9, 0.18, 1.5
+_MANY, _SOME = 32, 8
 
 
 class Greeter:
@@ -28,17 +30,18 @@ class Greeter:
         """All but those that keep failing their greetings, although they are not known to be down."""
         self._greet, self._is_down, self._complaints = greet, is_down, Complaints(logging.getLogger(__name__))
         self._answered_s: dict[str, float] = {}
+        self._left_to_others = frozenset[str]()
         self._one_is_down = Bell()
         self._phase_s = random.random()
         """All peers are looked at in the same moment, since waking costs an idle node more than looking does."""
 
     @property
     def answering(self) -> frozenset[str]:
-        """Those that have answered since they last failed a greeting, or were down."""
+        """Those that have answered since they last failed a greeting, or were down, and those that it leaves out."""
         for peer in list(filter(self._is_down, self._answered_s)):
             del self._answered_s[peer]
             self._one_is_down.ring()
-        return frozenset(self._answered_s)
+        return self._left_to_others.union(self._answered_s)
 
     def answered(self, peer: str) -> None:
         self._answered_s[peer] = time.monotonic()
@@ -50,6 +53,19 @@ class Greeter:
         await keep_one_for_each(
             members, peers, lambda peer: self._keep_greeting(peer, every_s * random.uniform(0.8, 1))
         )
+
+    async def keep_greeting_some(self, members: Membership, peers: Callable[[], Iterable[str]]) -> None:
+        """For one of a crowd. If the peers are many too, it greets only a few, and leaves the rest to the others."""
+        draws = defaultdict[str, float](random.random)
+
+        def some() -> list[str]:
+            drawn = sorted(peers(), key=draws.__getitem__)
+            count = _SOME if len(drawn) > _MANY else len(drawn)
+            self._left_to_others = frozenset(drawn[count:])
+            self.reached |= self._left_to_others
+            return drawn[:count]
+
+        await self.keep_greeting(members, some)
 
     async def _keep_greeting(self, peer: str, every_s: float) -> None:
         """One failure proves nothing, since either side may have been paused or restarted."""

@@ -35,6 +35,7 @@ from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.cpus import own_cpus
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import take_call
@@ -184,7 +185,9 @@ class _Worker:
         ]
         await run_together(
             self._keep_in_touch(),
-            self._stores.greeter.keep_greeting(self._stores.members, partial(self._stores.members.in_zone, "tier")),
+            self._stores.greeter.keep_greeting_some(
+                self._stores.members, partial(self._stores.members.in_zone, "tier")
+            ),
             self._leader.keep_greeting(),
             keep_stepping(stages, self._news, self._time_starvation),
             self._previewer.keep_previewing(self._news),
@@ -413,6 +416,7 @@ class _Worker:
             rack=self._rack,
             members=self._stores.members.digest,
             cores=self._cores,
+            cpus=own_cpus(),
             memory_bytes=self._memory.sums_bytes,
             staging_bytes=self._memory.staging_bytes,
             speed=self._computer.speed,

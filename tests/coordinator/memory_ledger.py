@@ -7,7 +7,7 @@ from tests.coordinator.stage import add_to_blocks, apply, under
 
 
 class MemoryLedger:
-    last_call = ("now", 1)
+    last_call, gathers_s = ("now", 1), 0
 
     def __init__(self, values=None):
         self.values, self.lose_next_answer, self.history = {} if values is None else values, False, []
@@ -30,7 +30,7 @@ class MemoryLedger:
         await self.transact()
         return taken
 
-    async def read_prefix(self, prefix, start=""):
+    async def read_prefix(self, prefix, start="", may_wait_s=0):
         await self.transact()
         self.served.update(found := {key: value for key, value in under(self.values, prefix).items() if key >= start})
         return found

@@ -37,7 +37,7 @@ class Takeover:
         return await Standby(self.ledger, "new", self.loader).win()
 
     def after_first_headers(self, happen):
-        async def read_prefix(prefix):
+        async def read_prefix(prefix, may_wait_s=0):
             values = await MemoryLedger.read_prefix(self.ledger, prefix)
             if prefix == ACTIVE_PREFIX:
                 del self.ledger.read_prefix

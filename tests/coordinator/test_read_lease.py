@@ -75,16 +75,18 @@ async def test_nor_is_one_whose_write_is_under_way(leader, monkeypatch):
     writing.cancel()
 
 
-async def test_polls_that_come_together_are_gathered_but_a_change_or_a_lone_caller_is_not(leader, monkeypatch):
+async def test_polls_and_slices_are_gathered_but_another_change_or_a_lone_caller_is_not(leader, monkeypatch):
     for name in ("_GAP_S_A_POLL", "_LONGEST_POLL_GAP_S", "_SETTLE_S"):
         monkeypatch.setattr(f"slicefarm.coordinator.term.{name}", 60)
     term, writing = leader.term, asyncio.create_task(leader.term.keep_writing())
     for _ in range(3):
         await term.settle()
     await asyncio.gather(term.settle(), term.settle())
+    term.farm.catalog.publish(leader.scan, 2, Record("d2", HOLDERS))
     poll = asyncio.create_task(term.settle())
     assert not (await asyncio.wait([poll], timeout=0.1))[0]
-    term.farm.catalog.publish(leader.scan, 2, Record("d2", HOLDERS))
+    assert not term.vouches_for(leader.scan.id, [2])
+    term.farm.lifecycle.scan_cancelled(leader.scan)
     await asyncio.gather(term.settle(), poll)
     writing.cancel()
 

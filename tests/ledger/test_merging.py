@@ -118,3 +118,25 @@ async def test_each_entry_has_one_winner_for_ever_and_every_stamp_covers_it(back
     assert len(told) > 400
     for key, number, value, stamp in told:
         assert back_end.entries(key)[number] == value and stamp >= back_end.written_at[key, number]
+
+
+async def test_a_flood_is_gathered_for_longer_and_only_then_do_other_writes_wait_for_it(back_end):
+    waits_s = []
+
+    async def apply(request):
+        waits_s.append(request.may_wait_s)
+        return await back_end.apply(request)
+
+    async def wait_s(**txn):
+        await member.apply(adding({}, txn=Txn(**txn)))
+        return waits_s[-1]
+
+    running, beat = asyncio.create_task((member := Merger(apply, 0, 0.01)).run()), {"leader": Block().encode()}
+    assert (await member.apply(adding({0: b""}))).gathers_s == 0.01
+    assert await wait_s(put=beat) == 0
+    gathers_s = (await member.apply(adding(dict.fromkeys(range(64), b"")))).gathers_s
+    assert 0.01 < gathers_s < await wait_s(put=beat) < 0.1
+    assert await wait_s(read=["leader"]) == 0
+    await asyncio.sleep(0.1)
+    assert await wait_s(put=beat) == 0
+    running.cancel()

@@ -63,7 +63,8 @@ _SINGLE_KEYS = [
     SEALED_KEY,
     SILENCES_KEY,
 ]
-_READ_AHEAD_S = 1.0
+_READ_AHEAD_S, _NEXT_BEAT_S = 1.0, 0.25
+"""A read that goes with the leader's beat costs the ledger nothing."""
 _LARGE_READS_AT_ONCE = 8
 """Beats would wait behind more, until they timed out."""
 
@@ -84,9 +85,14 @@ class Loader:
         self.has_read_ahead = False
         while True:
             with contextlib.suppress(Problem):  # A takeover reads whatever is lacking.
+                may_wait_s = _NEXT_BEAT_S * self.has_read_ahead
+                listed, headers = await asyncio.gather(
+                    self._ledger.transact(read=[MEMBERS_KEY], may_wait_s=may_wait_s),
+                    self._ledger.read_prefix(ACTIVE_PREFIX, may_wait_s=may_wait_s),
+                )
                 if members:
-                    members.change(Changes.found_in(await read_keys(self._ledger, [MEMBERS_KEY])))
-                active = headers_in(await self._ledger.read_prefix(ACTIVE_PREFIX))
+                    members.change(Changes.found_in(listed.values))
+                active = headers_in(headers)
                 keys = {ScanKeys(header.id).settings for header in active.values()}
                 self._settings = {key: self._settings[key] for key in keys & self._settings.keys()}
                 for key in keys - self._settings.keys():

@@ -46,7 +46,7 @@ _LONGEST_DELAY_S = 0.2
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
 _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
-"""Polls that come together are gathered for longer, to share a write. A change, or a lone caller, never waits."""
+"""Polls and slices that come together are gathered, to share a write. A lone caller or another change never waits."""
 _SETTLE_S = 2.0
 _LOADS_AT_ONCE = 8
 _BUILDS_AT_ONCE = 2
@@ -103,6 +103,7 @@ class Term:
             self._waiters.wake(EVENTS_PREFIX)
         if self.farm.catalog.writes:
             self._write_due.set()
+        if any(write.put or write.delete_prefixes for write in self.farm.catalog.writes):
             self._change_due.set()
         self.series.act()
         for note in self.farm.notes:

@@ -92,6 +92,8 @@ class Ledger:
         self._pings = Hedger(least_delay_s=_PAUSE_S)
         self._round, self._stays_until = 0, 0.0
         self._latency_s, self._served_at = 0.0, -math.inf
+        self.gathers_s = 0.0
+        """The last addition was answered so long before the next can be made."""
         self._alarm_logged = self._is_stranger = False
         self._standing_changed, self._complaints = Bell(), Complaints(log)
 
@@ -144,14 +146,15 @@ class Ledger:
         applied = await self._apply(Txn(expect=dict(expect), add=entries, at=dict(at)))
         if applied.rival is not None and applied.rival < len(self._urls) and time.monotonic() > self._stays_until:
             self._member, self._stays_until = self._urls[applied.rival], time.monotonic() + _FOLLOW_EVERY_S
+        self.gathers_s = applied.gathers_s
         return applied.taken if applied.succeeded else None
 
-    async def read_prefix(self, prefix: str, start: str = "") -> dict[str, bytes]:
+    async def read_prefix(self, prefix: str, start: str = "", may_wait_s: float = 0) -> dict[str, bytes]:
         """Sees every write that ended before the call. Each page is one transaction; the whole is not a snapshot."""
         found, pager, start = dict[str, bytes](), Pager(PAGE_KEYS), start or prefix
 
         async def read(limit: int) -> dict[str, bytes]:
-            return (await self._apply(Txn(page=Page(prefix, start, limit)))).values
+            return (await self._apply(Txn(page=Page(prefix, start, limit)), may_wait_s)).values
 
         while True:
             page, limit = await pager.read(read)

@@ -5,7 +5,8 @@ share. So the member that they call gathers their additions, and makes one for a
 wrote last, and so seldom has to read. That memory is only a guess, which the back end checks like any expectation.
 
 One caller's request *carries* that transaction. Each other caller gets an empty one beside it, so that the ledger
-checks its mark and gives it a stamp, just as if it had written by itself.
+checks its mark and gives it a stamp, just as if it had written by itself. While additions are being gathered, other
+writes wait to go with the next.
 """
 
 import asyncio
@@ -22,8 +23,10 @@ from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.errors import Problem, unavailable
 
 _REMEMBERED_BLOCKS = 4096
-_ENTRIES_A_GAP, _MOST_GAPS = 256, 4
-"""A write costs etcd about the same however large it is, so a flood is gathered for longer."""
+_ENTRIES_A_GAP, _MOST_GAPS = 5, 3.5
+"""A write costs etcd about the same however large it is, so a flood is gathered for longer.
+
+A sender with few frames under way is not, since it waits for their answers."""
 _MOST_TRIES = 20
 """Each that fails is another member's success. The callers try again, unless they have left by then."""
 
@@ -42,12 +45,16 @@ class Merger:
         """If so, the next transaction will probably have to as well."""
         self._batcher = Batcher(self._answer_all, gather_s=gather_s)
         self._gather_s = gather_s
+        self._added_at = self._period_s = 0.0
+        """In a flood, the next addition follows the last within this time."""
         self.run = self._batcher.run
 
     async def apply(self, request: Request) -> Reply:
         if request.txn.add:
             return await self._batcher.submit(request)
         self._clocks.heard(request.txn.at, time.monotonic())
+        if request.txn.put and time.monotonic() < self._added_at + (period_s := self._period_s):
+            request = replace(request, may_wait_s=max(request.may_wait_s, period_s))
         reply = await self._back_end(request)
         is_timed = request.txn.at and isinstance(reply, Applied)
         return replace(reply, at=self._clocks.at(time.monotonic())) if is_timed else reply
@@ -63,7 +70,9 @@ class Merger:
         for key in list(self._blocks)[: -_REMEMBERED_BLOCKS // 2] if len(self._blocks) > _REMEMBERED_BLOCKS else ():
             del self._blocks[key]
         entries = sum(len(block) for request in requests for block in request.txn.add.values())
-        self._batcher.gather_s = self._gather_s * min(_MOST_GAPS, 1 + entries // _ENTRIES_A_GAP)
+        gap_s = self._batcher.gather_s = self._gather_s * min(_MOST_GAPS, max(1, entries / _ENTRIES_A_GAP))
+        self._added_at, self._period_s = time.monotonic(), (gap_s + 2 * self._gather_s) * (entries > 1)
+        replies |= {at: replace(it, gathers_s=gap_s) for at, it in replies.items() if isinstance(it, Applied)}
         return [replies[place] for place in range(len(requests))]
 
     def _next_group(self, waiting: deque[tuple[int, Request]]) -> dict[int, Request]:

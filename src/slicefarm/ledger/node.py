@@ -30,7 +30,7 @@ from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
 
 _GATHER_S = 0.01
-"""While several stores are saving frames, writes to etcd are this far apart. Each costs it about 12 ms of CPU."""
+"""While frames come quickly, writes to etcd are at least so far apart. Each costs it about 12 ms of CPU."""
 
 
 async def run_ledger(config: ClusterConfig, name: str) -> None:

@@ -114,6 +114,8 @@ class Applied(msgspec.Struct, frozen=True, tag=True):
     """A read may get no new stamp. This is then that of the last call, by anyone, whose writes it could see."""
     at: Moment = {}
     """What the caller's clock should show by now. So a leader that was frozen with its clocks learns of that."""
+    gathers_s: float = 0
+    """After an addition: for how long the member gathers the next ones, if several are under way."""
 
 
 class Superseded(msgspec.Struct, frozen=True, tag=True):

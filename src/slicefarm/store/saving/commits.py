@@ -22,6 +22,8 @@ from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.drains import names_in
 
 _MOST_RECORDS = 8192
+_GATHERING = 0.7
+"""Of the ledger's pause. If the next call set out at once, the frames that follow it would wait for two pauses."""
 
 
 class Commit(msgspec.Struct, frozen=True):
@@ -102,6 +104,7 @@ class Committer:
             self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}
             known |= {key: values.get(key) for key in keys}
             self._ends = {key: value for key, value in values.items() if value.startswith(OPEN + b" ")}
+        self._batcher.gather_s = _GATHERING * self._ledger.gathers_s
         saved = {scan_id: self._announce(scan_id, records, taken) for scan_id, records in offered.items()}
 
         def outcome(commit: Commit) -> Saved | Problem:

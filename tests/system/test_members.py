@@ -105,11 +105,11 @@ def test_a_worker_finds_a_leader_that_its_file_lacks(growing):
 
 
 def test_a_ledger_member_moves_and_the_others_find_it_after_a_power_cut_with_their_old_files(growing):
-    farm, scan = growing(stores=2, coordinators=2), random_scan()
+    farm, scan = growing(stores=2, coordinators=2, tls=True), random_scan()
     farm.run(scan)
     farm.wait_until_well()
     farm.destroy("ledger-0")
-    farm.start("ledger-0")
+    farm.start("ledger-0", host="127.0.0.2")
     farm.join("ledger-0")
     eventually(lambda: all(Path(farm.nodes[name]["data_dir"], "members").exists() for name in ("ledger-1", "ledger-2")))
     for act in (farm.kill, farm.restart):

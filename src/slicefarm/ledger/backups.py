@@ -1,6 +1,8 @@
 """What an operator asks of the ledger's members themselves: a backup, and to serve without one that is gone."""
 
+import asyncio
 import tempfile
+import time
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,6 +19,7 @@ T = TypeVar("T")
 
 BACKUP_PATH, WITHOUT_PATH = "/backup", "/without"
 _BACKUP_S, _ANSWER_S = 600.0, 5.0
+_STARTING_S, _AGAIN_S = 120.0, 0.25
 
 Files = dict[str, bytes]
 """Those of a data_dir, by name."""
@@ -38,9 +41,17 @@ async def back_up(config: ClusterConfig, folder: Path) -> None:
 
 
 async def serve_without(config: ClusterConfig, names: list[str]) -> None:
+    """It waits for the others to start and read their disks."""
+    give_up_at = time.monotonic() + _STARTING_S
     async with node_session(config) as session:
         others = [member for member in config.ledgers if member.name not in names]
-        await _ask_any(session, others, WITHOUT_PATH, names, type(None), _ANSWER_S)
+        while True:
+            try:
+                return await _ask_any(session, others, WITHOUT_PATH, names, type(None), _ANSWER_S)
+            except Problem as problem:
+                if problem.code != "unavailable" or time.monotonic() > give_up_at:
+                    raise
+            await asyncio.sleep(_AGAIN_S)
 
 
 async def _ask_any(

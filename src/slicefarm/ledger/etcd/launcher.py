@@ -87,6 +87,8 @@ class Launcher:
             return message_response(None)
         disks = {name: it.disk for name, it in statuses.items() if it.disk} | {self._node.name: self._report}
         if obstacle := rules.why_indispensable(names, disks):
+            if starting := [name for name in names if name not in disks and name not in excused]:
+                raise unavailable(f"{starting[0]} has not read its disk. Start it, and try again.")
             raise Problem(409, "conflict", f"The ledger cannot be sure to lose nothing. {obstacle}")
         self._report = msgspec.structs.replace(self._report, excused=excused)
         return message_response(None)

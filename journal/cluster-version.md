@@ -29,8 +29,24 @@ A node also stamped its folder with the new format as it started. So an operator
 
 Raise `KNOWN.newest`, and describe the version in `model/versions.py`. Always read the new format. Write or send it only where `handshake.version` has reached the new number, and give a pure core that number as an input.
 
+## A release with a new engine
+
+The first plan was that the next release must keep the old engine until the upgrade is finalised. A real roll showed what happens if it does not.
+The test copies this tree, gives the copy another format and an engine with other bytes, and rolls to it while scans and series run. Messages, stamps and formats all mixed.
+But an upgraded leader refused new scans with "No worker is running", since it gave each its own engine. By the code, workers first is no better: running series fail when the last old one goes.
+
+| Option | Verdict |
+|---|---|
+| Every release carries the engine before it, and a scan's orders name one | Not built. It loses no capacity, but a worker must run both at once while old scans end, and nothing in 0.9.0 would exercise that. A later release can still do it, with no change here |
+| Old scans change their engine halfway | No. One volume would have two engines' bytes |
+| **New scans get the engine that most workers run** | Chosen. Forward, back, forward and finalising took 33 restarts of 11 nodes, with no refusal and every slice equal to its own engine's reference |
+
+- It counts workers, and not cores. Otherwise the last old worker could still be the majority, and nothing would warn before its restart.
+- Only a worker of another release, whose engine has another name, can outvote the leader. The same name with other bytes is a faulty machine, as before.
+- Health names the scans that need the other workers, and `ready` waits for them.
+- A scan with slices used to fail as soon as its engine's last worker was silent for 2.5 s. In a roll, one pause would do that. It now waits until the leader forgets that worker, after two minutes.
+
 ## What is left
 
-`tests/upgrade/test_rolling.py` rolls a cluster to a release that differs only in its span, while a scan is open. No test yet rolls under load to a release with another format and another engine, and the checker draws no mixed versions.
-A scan is tied to one engine, so such a release must keep the old engine for as long as the cluster has the old version.
+In the middle of such a roll, each engine has only half of the workers, so scans that were accepted before can be late. A series that runs for hours holds the roll up for as long.
 A node can be sent a new format a moment before its stamp is on its disk. The cluster still refuses the old release on that disk.

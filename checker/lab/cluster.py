@@ -45,12 +45,17 @@ class Process:
         self.node, self.disk, self.clock = node, disk, clock
         self._command, self._log = command, log
         self.task_errors = TaskErrors(log.with_suffix(".errors"))
+        self.release: Path | None = None
+        """The folder of another release, to run from its next start on."""
         self._child: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         if self._child is None:
             environment = os.environ | self.clock.environment
             environment |= self.task_errors.environment if self.node.role == "worker" else {}
+            if self.release:
+                folders = filter(None, [str(self.release), environment.get("PYTHONPATH")])
+                environment["PYTHONPATH"] = os.pathsep.join(folders)
             with self._log.open("ab") as log:
                 self._child = subprocess.Popen(
                     self._command, stdout=log, stderr=log, env=environment, start_new_session=True
@@ -122,7 +127,7 @@ class Process:
 class Cluster:
     def __init__(self, layout: Layout, scratch: Path, logs: Path, private: bool) -> None:
         """`private` says that this process runs under `system.PRIVATE`, and may make hosts and disks."""
-        self.layout, nodes = layout, layout.nodes()
+        self.layout, self.scratch, nodes = layout, scratch, layout.nodes()
         self.machines = sorted({node.machine for node in nodes})
         if private:
             call("ip", "link", "set", "lo", "up")
@@ -173,8 +178,11 @@ class Cluster:
             for process in self.processes + self.spares:
                 process.kill()
 
+    def operator(self) -> AsyncClient:
+        return AsyncClient(self.access.endpoints, self.access.token, authority=self.access.authority)
+
     async def _begin_archive(self) -> None:
-        async with AsyncClient(self.access.endpoints, self.access.token, authority=self.access.authority) as operator:
+        async with self.operator() as operator:
             await operator.begin_archive()
 
     async def supervise(self, history: History) -> None:

@@ -1,4 +1,4 @@
-"""What a facility meets in a year: a rack or two disks are lost, and nodes join and leave. Each comes under load."""
+"""What a facility meets in a year: lost racks and disks, joins, leaves and upgrades. Each comes under load."""
 
 import asyncio
 import itertools
@@ -12,6 +12,7 @@ from checker.lab.cluster import REPAIR_WITHIN_S, Cluster, Process
 from checker.lab.faults import WARM_UP_S, Saboteur
 from checker.lab.plan import Step
 from checker.lab.system import call
+from checker.lab.upgrades import Upgrade
 from checker.workload.client import Client
 from checker.workload.scans import SLICEFARM
 
@@ -19,6 +20,7 @@ from checker.workload.scans import SLICEFARM
 class Facility:
     def __init__(self, saboteur: Saboteur, cluster: Cluster, client: Client) -> None:
         self._saboteur, self._cluster, self._client = saboteur, cluster, client
+        self._upgrade = Upgrade(saboteur, cluster, self.wait_until_ready)
 
     async def take(self, step: Step, settled: Audit) -> None:
         rng = random.Random(step.seed)
@@ -29,6 +31,9 @@ class Facility:
         if step.kind == "lost_rack":
             rack = (await self._leader()).node.rack
             await self._destroy(step, [process for process in self._cluster.processes if process.node.rack == rack])
+        elif step.kind == "mixed_versions":
+            await self._upgrade.take_next_stage(rng)
+            await asyncio.sleep(step.for_s)
         else:
             change = self._join(step) if step.kind == "join" else self._leave(step, rng)
             await asyncio.gather(change, self._restart_the_leader(rng) if step.role == "store" else asyncio.sleep(0))
@@ -60,6 +65,7 @@ class Facility:
     async def _join(self, step: Step) -> None:
         new = next(process for process in self._cluster.spares if process.node.role == step.role)
         with self._saboteur.recorded("join", [new], ""):
+            new.release = self._cluster.processes[0].release
             new.start()
             await _slicefarm("join", new.node.name, "--config", self._cluster.grown_file)
             self._cluster.processes.append(new)

@@ -39,8 +39,9 @@ AT_A_FACILITY: dict[str, tuple[Role, ...]] = {
     "two_disks": ("store",),
     "join": ("store", "coordinator"),
     "leave": ("store", "coordinator"),
+    "mixed_versions": ("store",) * 3,  # The three stages of one upgrade, which may have other steps between them.
 }
-"""They need a larger cluster, so they have runs of their own, in which they come one after the other."""
+"""They need a larger cluster or more time, so they have runs of their own, in which they come one after the other."""
 CUTS = ("partition", "one_way", "pair")
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
@@ -96,7 +97,8 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
 
 def _draw_at_a_facility(seed: int, kinds: list[str]) -> Plan:
     rng = random.Random(f"facility {seed}")
-    layout = Layout(in_racks=True, gups=rng.choice([None, 0.02, 0.02]), task_rows=rng.choice([None, 4, 16]))
+    in_racks = kinds != ["mixed_versions"]
+    layout = Layout(in_racks=in_racks, gups=rng.choice([None, 0.02, 0.02]), task_rows=rng.choice([None, 4, 16]))
     steps = [
         Step(kind, role, rng.uniform(0, 3), rng.uniform(1, 6), rng.getrandbits(32))
         for kind in kinds

@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.engine.probe import OLDER, PREVIOUS
 from tests.coordinator.stage import ENGINE, Stage, settings
 
@@ -40,3 +41,42 @@ def test_it_fails_with_the_reason_if_the_new_engine_changes_its_slices(engine, f
     assert all(words in stage.farm.statuses.of(scan).warnings[0] for words in (engine, "re-run"))
     assert not stage.rows("w0") + stage.rows("w1")
     assert stage.rerun("g/again", scan).header.engine == ENGINE
+
+
+NEXT = {"engine": "engine-2", "release": "slicefarm next"}
+
+
+def restart(stage, name, **fields):
+    del stage.workers[name]
+    stage.workers[f"{name} again"], stage.names[f"{name} again"] = fields, name
+    stage.wait(3)
+
+
+def test_new_scans_get_the_engine_of_most_workers_and_health_names_those_that_need_the_rest():
+    stage = Stage(workers=3)
+    restart(stage, "w0", **NEXT)
+    stage.save(old := stage.accept("g/old", settings(rows=16, columns=500)))
+    restart(stage, "w1", **NEXT)
+    new = stage.accept("g/new", settings(rows=16, columns=500))
+    assert (old.header.engine, new.header.engine) == (ENGINE, "engine-2")
+    assert ["(g/old)" in it.detail for it in judge(stage.farm, "c").alarms if it.code == "other_engine"] == [True]
+
+
+@pytest.mark.parametrize("fields", [{"engine": "engine-2"}, NEXT | {"engine": f"{ENGINE}:other bytes"}])
+def test_machines_that_compute_wrongly_do_not_outvote_the_leader(fields):
+    stage = Stage(workers=3)
+    restart(stage, "w0", **fields)
+    restart(stage, "w1", **fields)
+    assert stage.accept("g/new", settings(rows=16, columns=500)).header.engine == ENGINE
+
+
+def test_a_scan_with_slices_waits_a_while_for_the_last_worker_of_its_engine():
+    stage = Stage(workers=2)
+    stage.save(scan := stage.accept("g/old", settings(rows=16, columns=500)))
+    stage.result("w0", scan, 3)
+    restart(stage, "w0", **NEXT)
+    del stage.workers["w1"]
+    stage.wait(100)
+    assert not scan.header.ended and scan.header.engine == ENGINE
+    stage.wait(25)
+    assert scan.state == "failed"

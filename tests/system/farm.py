@@ -4,10 +4,10 @@ import contextlib
 import io
 import json
 import os
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from signal import SIGKILL
 from urllib.parse import quote
 
 import numpy as np
@@ -144,8 +144,8 @@ class Farm:
     def signal(self, name, number):
         os.killpg(self.nodes[name]["pid"], number)
 
-    def kill(self, name):
-        self.signal(name, signal.SIGKILL)
+    def kill(self, name, number=SIGKILL):
+        self.signal(name, number)
         for process in (process for process in self._restarted if process.pid == self.nodes[name]["pid"]):
             process.wait()
         eventually(lambda: not psutil.pid_exists(self.nodes[name]["pid"]))
@@ -157,6 +157,7 @@ class Farm:
         eventually(lambda: self.cluster()["admitting"])
         self.restart(leader)
 
-    def restart(self, name):
-        self._restarted.append(subprocess.Popen(self.nodes[name]["argv"], cwd="/", start_new_session=True))
+    def restart(self, name, **environment):
+        argv = self.nodes[name]["argv"]
+        self._restarted.append(subprocess.Popen(argv, cwd="/", env=os.environ | environment, start_new_session=True))
         self.nodes[name]["pid"] = self._restarted[-1].pid

@@ -64,7 +64,7 @@ _CLOCKS_READ = 8
 
 class Farm:
     def __init__(self, config: ClusterConfig, catalog: Catalog, engine: str, term: str) -> None:
-        self.config, self._catalog, self.engine, self._term = config, catalog, engine, term
+        self.config, self._catalog, self._term = config, catalog, term
         self.catalog: CatalogView = catalog
         self.unix_s = 0.0
         """The wall clock at the takeover, and all time since, pauses included."""
@@ -97,8 +97,8 @@ class Farm:
         self.admission = Admission(config, fleet, self.probes, notes)
         self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
-        self.restoring = Restoring(catalog, leasing, losses, self.counters, engine)
         self.staffing = Staffing(catalog, fleet, engine)
+        self.restoring = Restoring(catalog, leasing, losses, self.counters, self.staffing)
         self.segments = Segments(catalog, fleet, audits)
         self.volumes = Volumes(catalog, fleet, leasing, self.segments, self.changed, lambda: self.staffing.admitting)
         self.lifecycle = Lifecycle(
@@ -116,7 +116,6 @@ class Farm:
             logbook,
             notes,
             self.changed,
-            engine,
         )
         self.accepting = Accepting(
             catalog,
@@ -129,7 +128,6 @@ class Farm:
             logbook,
             notes,
             self.counters,
-            engine,
             clock,
         )
         self.frames = Frames(self.segments, self.volumes, catalog, fleet, leasing, audits, self.clocks, clock)
@@ -170,6 +168,7 @@ class Farm:
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
         self.audits.survey_due |= self.fleet.time_passed(elapsed_s, held_up)
+        self.staffing.time_passed()
         self._silences.time_passed()
         self.planner.time_passed()
         self.slowness.time_passed(elapsed_s, self.roll_call)

@@ -48,7 +48,6 @@ class Lifecycle:
     _logbook: Logbook
     _notes: Notes
     _changed: set[Topic]
-    _engine: str
 
     def look_after(self, scan: Scan) -> None:
         now_s, silence_s = self._fleet.now_s, max(self._config.stall_after_s, 3 / scan.settings.fps)
@@ -188,9 +187,9 @@ class Lifecycle:
         """One scan never mixes versions. So once it has a slice, it goes on only if both make the same bytes of it."""
         if scan.header.ended or not self._staffing.lacks_workers(scan):
             return
-        sweep = scan.origin.asked.sweep if scan.origin else None
+        engine, sweep = self._staffing.engine, scan.origin.asked.sweep if scan.origin else None
         if not scan.final_slices or keeps_bytes(scan.header.engine, scan.settings, sweep):
-            self._catalog.change_header(scan, engine=self._engine)
-        else:
-            other = f"Its first slices were made by the engine {scan.header.engine}, and {self._engine} makes others."
+            self._catalog.change_header(scan, engine=engine)
+        elif not self._staffing.may_get_workers_back(scan):
+            other = f"Its first slices were made by the engine {scan.header.engine}, and {engine} makes others."
             self._fail(scan, f"{other} Its frames are kept, so re-run it.")

@@ -39,16 +39,15 @@ class Accepting:
     _logbook: Logbook
     _notes: Notes
     _counters: Counter[str]
-    _engine: str
     _unix_s: Callable[[], float]
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
-        self._accept(new_scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings))
+        self._accept(new_scan(name, Header(new_id, "active", 0, self._staffing.engine, accepted_at=unix_s), settings))
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
-        scan = new_scan(name, Header("", "active", 0, self._engine, accepted_at=self._unix_s()), settings)
+        scan = new_scan(name, Header("", "active", 0, self._staffing.engine, accepted_at=self._unix_s()), settings)
         return self._admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
     def rerun_requested(
@@ -67,7 +66,13 @@ class Accepting:
         lost = self._losses.to_do_without(source.name, asked.incomplete)
         settings, origin = plan_rerun(source, asked, lost, lender, centered)
         header = Header(
-            new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name, flats_from=origin.lender
+            new_id,
+            "active",
+            0,
+            self._staffing.engine,
+            accepted_at=unix_s,
+            rerun_of=source.name,
+            flats_from=origin.lender,
         )
         scan = new_scan(name, header, settings, origin)
         scan.borrow_frames(source, lender)

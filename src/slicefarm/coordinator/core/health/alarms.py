@@ -87,8 +87,12 @@ _WARNINGS = {
         "For lack of capacity, {scan} could not be accepted in the last hour.",
         "The list of scans says what was short.",
     ),
+    "other_engine": (
+        "Workers with another engine than new scans get are still needed for {scan}.",
+        "Restart none of those workers meanwhile.",
+    ),
     "other_version": (
-        "New scans cannot use {worker}, whose engine is not the leader's.",
+        "New scans cannot use {worker}, whose engine is not the one that they get.",
         "Install the same version everywhere.",
     ),
     "shared_name": ("Several running workers go by the name {names}.", "Restart each with a --name of its own."),

@@ -1,12 +1,15 @@
 """Which scans the workers can get on with, and what the others lack."""
 
 import math
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.recipe import SOFTWARE
 
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
@@ -16,7 +19,31 @@ GRACE_S = 0.8
 class Staffing:
     _catalog: Catalog
     _fleet: Fleet
-    _engine: str
+    _leaders_engine: str
+    engine: str = field(init=False)
+    """The one that new scans get. In an upgrade it goes with most workers, or in a tie with the latest to start."""
+
+    def __post_init__(self) -> None:
+        self.engine = self._leaders_engine
+
+    def time_passed(self) -> None:
+        reports = (worker.report for worker in reversed(self._fleet.workers_in_use()))
+        if votes := Counter(report.engine for report in reports if self._may_be_right(report)):
+            self.engine = votes.most_common(1)[0][0]
+
+    def _may_be_right(self, report: WorkerReport) -> bool:
+        """Only another release can have another engine. With the leader's, other bytes show a faulty machine."""
+        own, its = self._leaders_engine, report.engine
+        return its == own or (report.release != SOFTWARE and its.partition(":")[0] != own.partition(":")[0])
+
+    def with_another_engine(self) -> list[str]:
+        """The names of the running scans that would be stranded if the remaining workers were upgraded."""
+        others = self._engines() - {self.engine}
+        return [scan.name for scan in self._catalog.active() if scan.header.engine in others]
+
+    def may_get_workers_back(self, scan: Scan) -> bool:
+        """One with its engine has been heard lately."""
+        return any(worker.report.engine == scan.header.engine for worker in self._fleet.workers.values())
 
     @property
     def admitting(self) -> bool:
@@ -35,9 +62,9 @@ class Staffing:
 
     def lacks_workers(self, scan: Scan) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
-        if scan.header.engine == self._engine or not self.admitting:
+        if scan.header.engine == self.engine or not self.admitting:
             return False
-        return self._engines() == {self._engine}
+        return self._engines() == {self.engine}
 
     def lack_of_workers(self, scan: Scan) -> str | None:
         """A draining worker still finishes the rows that it holds."""

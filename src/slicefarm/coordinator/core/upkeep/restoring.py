@@ -18,6 +18,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.pacing import Pacing
+from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -30,9 +31,11 @@ _MOST_MISMATCHES = 2
 
 
 class Restoring:
-    def __init__(self, catalog: Catalog, leasing: Leasing, losses: Losses, counters: Counter[str], engine: str) -> None:
+    def __init__(
+        self, catalog: Catalog, leasing: Leasing, losses: Losses, counters: Counter[str], staffing: Staffing
+    ) -> None:
         self._stand_ins, self._leasing, self._losses = catalog.restoring, leasing, losses
-        self._counters, self._engine = counters, engine
+        self._counters, self._staffing = counters, staffing
         self._originals: dict[str, Scan] = {}
         """This keeps them in memory, where results look for them."""
         self._mismatches: Counter[str] = Counter()
@@ -110,7 +113,7 @@ class Restoring:
     def _start(self, scan: Scan, twin: Scan, sources: list[Scan], rows: set[int]) -> None:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
         stand_in = copy.copy(twin)
-        stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._engine)
+        stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._staffing.engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
         stand_in.pacing, stand_in.publishers = Pacing(), {}

@@ -135,6 +135,7 @@ showed, its cause, its fix and its test.
 
 ## Access and running
 
+- [new-secret](new-secret.md): Changing the secret while the cluster serves.
 - [tokens](tokens.md): Groups' tokens, and revoking them.
 - [roles](roles.md): A credential for each role.
 - [tls](tls.md): Certificates that need no keeping, and what TLS costs.

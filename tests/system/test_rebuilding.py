@@ -1,13 +1,16 @@
 """The ledger is backed up, lost, restored and rebuilt."""
 
 import contextlib
+import re
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
+from slicefarm.model.config import load_config
 from tests.plans import steady_plan
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, problem_code, scan_path
@@ -78,6 +81,23 @@ def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators
         assert told_of(farm, names) == before
 
 
+def test_an_archive_from_before_a_new_secret_returns_once_its_identity_file_has_the_name_that_rebuild_gives(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(shelved := random_scan("g/shelved"))
+        archived(farm, shelved)
+        farm.run(stored := random_scan("g/stored", rows=7))
+        eventually(lambda: not farm.cluster()["audits_pending"])
+    (file := folder / "config.toml").write_text(file.read_text().replace(load_config(file).secret, "n" * 32))
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        (name,) = re.findall("identity-[0-9a-f]+", slicefarm("rebuild", "--cluster", farm.file).stdout)
+        (identity,) = folder.glob("archive/identity-*")
+        identity.rename(identity.with_name(name))
+        succeeds("rebuild", "--cluster", farm.file)
+        for scan in (shelved, stored):
+            farm.check(scan)
+
+
 def test_reruns_that_the_backup_caught_on_their_way_return_whole(tmp_path):
     reruns = {"g/raw": "best", "g/series": "kept", "g/other": "shelved"}
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
@@ -120,10 +140,12 @@ def test_after_a_power_cut_two_members_serve_on_the_operator_s_word_and_tokens_k
         def health():
             return {farm.http.get(url, headers={"Authorization": None}, timeout=30).status_code for url in nodes}
 
-        farm.restart("ledger-0")
-        farm.restart("ledger-1")
-        eventually(lambda: health() == {503})
-        eventually(lambda: not slicefarm("serve-without", "ledger-2", "--config", folder / "config.toml").returncode)
+        with ThreadPoolExecutor(1) as operator:  # It does not wait for the members to start.
+            word = operator.submit(succeeds, "serve-without", "ledger-2", "--config", folder / "config.toml")
+            farm.restart("ledger-0")
+            eventually(lambda: health() == {503})
+            farm.restart("ledger-1")
+            word.result()
         farm.check(scan)
         assert farm.ask("GET", scan_path(scan.name), headers={"Authorization": f"Bearer {token}"}).ok
         eventually(lambda: health() == {200})

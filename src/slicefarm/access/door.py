@@ -11,10 +11,9 @@ from slicefarm.access.guard import Guard
 from slicefarm.access.proofs import publish_missing
 from slicefarm.access.register import Register
 from slicefarm.access.routes import token_routes
-from slicefarm.access.tokens import Holder, unseal
+from slicefarm.access.tokens import Holder, unseal_with_any
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials
 from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
@@ -37,11 +36,11 @@ async def serving_clients(
     routes = [*routes, web.get("/metrics", meter.report)]
 
     async def unsealed(token: str) -> Holder | None:
-        return unseal(Credentials(config.secret), token)
+        return unseal_with_any(config.credentials, token)
 
     async with contextlib.AsyncExitStack() as stack:
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
-        credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed, handshake)
+        credentials, guard = config.credentials, Guard(keys, register, unsealed, handshake)
         routes += token_routes(credentials, register, ledger)
         stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
         async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner, handshake):

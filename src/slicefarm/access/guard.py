@@ -19,8 +19,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import Holder, Scope, seal, unseal
-from slicefarm.model.credentials import Keys, LinkKey
+from slicefarm.access.tokens import Holder, Scope, seal, unseal_with_any
+from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import signed_text
 from slicefarm.net.handshake import Handshake
@@ -37,7 +37,7 @@ class Guard:
         self, keys: Keys, register: Register, holder_of: Callable[[str], Awaitable[Holder | None]], handshake: Handshake
     ) -> None:
         """`holder_of` tells whose a token is, if the cluster made it."""
-        self._keys, self._links, self._register, self._holder_of = keys, LinkKey(keys.link_key), register, holder_of
+        self._keys, self._links, self._register, self._holder_of = keys, keys.links, register, holder_of
         self._handshake = handshake
         self._known: dict[str, Holder | None] = {}
         """By the header that showed them, the tokens that the cluster made. That saves hashing one for each frame."""
@@ -73,9 +73,10 @@ class Guard:
         path = request.path
         if "signature" in request.match_info:
             link = signed_text(path.split("/")[1], request.match_info["link"])
-            if matches(signature := request.match_info["signature"], self._links.sign(link)):
+            signature = request.match_info["signature"]
+            if any(matches(signature, key.sign(link)) for key in self._links):
                 return None
-            holder = unseal(self._links, signature, f"link {link}")
+            holder = unseal_with_any(self._links, signature, f"link {link}")
         elif path.startswith("/v1/") or path == "/metrics":
             if (shown := request.headers.get("Authorization", "")) in self._known:
                 return self._known[shown]
@@ -107,7 +108,7 @@ class Guard:
         """Signs a link anew, so that it ends with the holder's token."""
 
         def signed(found: re.Match[str]) -> str:
-            return found["start"] + seal(self._links, holder, f"link {signed_text(found['kind'], found['link'])}")
+            return found["start"] + seal(self._links[0], holder, f"link {signed_text(found['kind'], found['link'])}")
 
         return _SIGNED_LINK.sub(signed, location)
 

@@ -1,6 +1,7 @@
 """How a store knows a group's token, though it has no key that could make one.
 
 Coordinators put a keyed hash of each token in the ledger, and a store compares what it is shown with that.
+While the secret is being changed, that value has several hashes end to end.
 """
 
 import asyncio
@@ -22,15 +23,15 @@ _MOST_LOOK_UPS = 8
 """Strangers can cause them, and must not crowd out the store's other calls to the ledger."""
 _MOST_FALSE, _FALSE_FOR_S = 10_000, 10.0
 """Nobody has a token before its proof is in the ledger, so remembering a false one delays no true one."""
-_PROOFS_A_WRITE = 1000
+_PROOF_BYTES, _PROOFS_A_WRITE = 32, 1000
 _RETRY_S = 0.2
 _COMPLAIN_EVERY = 50
 
 
 class Proofs:
-    def __init__(self, ledger: Ledger, links: LinkKey) -> None:
+    def __init__(self, ledger: Ledger, links: list[LinkKey]) -> None:
         self._ledger, self._links = ledger, links
-        self._proven: dict[Holder, bytes] = {}
+        self._proven: set[bytes] = set()
         self._false_until: dict[bytes, float] = {}
         self._look_ups = asyncio.Semaphore(_MOST_LOOK_UPS)
 
@@ -38,19 +39,21 @@ class Proofs:
         """None unless the cluster made this token. Raises a 503 if that cannot be known."""
         if not (holder := named_in(token)):
             return None
-        shown = _proof(self._links, token)
-        if self._is_in_doubt(holder, shown):
+        shown = _proof(self._links[0], token)
+        if self._is_in_doubt(shown):
             async with self._look_ups:
-                if self._is_in_doubt(holder, shown):
-                    await self._look_up(holder, shown)
-        return holder if hmac.compare_digest(shown, self._proven.get(holder, b"")) else None
+                if self._is_in_doubt(shown):
+                    await self._look_up(holder, token, shown)
+        return holder if shown in self._proven else None
 
-    def _is_in_doubt(self, holder: Holder, shown: bytes) -> bool:
-        return holder not in self._proven and self._false_until.get(shown, 0) <= time.monotonic()
+    def _is_in_doubt(self, shown: bytes) -> bool:
+        return shown not in self._proven and self._false_until.get(shown, 0) <= time.monotonic()
 
-    async def _look_up(self, holder: Holder, shown: bytes) -> None:
-        if hmac.compare_digest(shown, await self._read(holder)):
-            self._proven[holder] = shown
+    async def _look_up(self, holder: Holder, token: str, shown: bytes) -> None:
+        value = await self._read(holder)
+        proofs = [value[start : start + _PROOF_BYTES] for start in range(0, len(value), _PROOF_BYTES)]
+        if any(hmac.compare_digest(_proof(key, token), proof) for key in self._links for proof in proofs):
+            self._proven.add(shown)
             return
         if len(self._false_until) >= _MOST_FALSE:
             self._false_until.clear()
@@ -63,11 +66,11 @@ class Proofs:
         return found.get(_key(holder), b"")
 
 
-async def publish(ledger: Ledger, credentials: Credentials, holder: Holder) -> None:
+async def publish(ledger: Ledger, credentials: list[Credentials], holder: Holder) -> None:
     await ledger.transact(put={_key(holder): _proof_for(credentials, holder)})
 
 
-async def publish_missing(ledger: Ledger, credentials: Credentials) -> None:
+async def publish_missing(ledger: Ledger, credentials: list[Credentials]) -> None:
     """For the tokens that were issued by 0.4.0. It tries until the ledger answers."""
     for attempt in itertools.count(1):
         try:
@@ -88,8 +91,10 @@ def _key(holder: Holder) -> str:
     return f"{_PREFIX}{holder.group}/{holder.id}"
 
 
-def _proof_for(credentials: Credentials, holder: Holder) -> bytes:
-    return _proof(credentials.links, seal(credentials, holder))
+def _proof_for(credentials: list[Credentials], holder: Holder) -> bytes:
+    """Each secret vouches for its own token and for a newer secret's, so a token ends with the secret that made it."""
+    pairs = itertools.combinations_with_replacement(credentials, 2)
+    return b"".join(_proof(older.links, seal(newer, holder)) for older, newer in pairs)
 
 
 def _proof(links: LinkKey, token: str) -> bytes:

@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 _GROUP_PATH = "/v1/tokens/{group:[^/]+}"
 
 
-def token_routes(credentials: Credentials, register: Register, ledger: Ledger) -> list[web.RouteDef]:
+def token_routes(credentials: list[Credentials], register: Register, ledger: Ledger) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
         fresh = _requested_holder(request)._replace(salt=secrets.token_hex(8))
         asked = await read_json(request, TokenRequest) if request.get(BODY) else TokenRequest()
@@ -33,7 +33,7 @@ def token_routes(credentials: Credentials, register: Register, ledger: Ledger) -
         await publish(ledger, credentials, holder)
         if new := holder == fresh:
             _log_change("issued", holder)
-        issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(credentials, holder))
+        issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(credentials[-1], holder))
         return json_response(issued, 201 if new else 200)
 
     async def delete_token(request: web.Request) -> web.Response:

@@ -6,6 +6,7 @@ whether it is still in force. The ledger never holds the text.
 
 import base64
 import hmac
+from collections.abc import Iterable
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -74,6 +75,10 @@ def unseal(key: Key, text: str, purpose: str = "token") -> Holder | None:
     """None unless exactly this text was sealed with this key for this purpose."""
     holder = named_in(text)
     return holder if holder and hmac.compare_digest(text, seal(key, holder, purpose)) else None
+
+
+def unseal_with_any(keys: Iterable[Key], text: str, purpose: str = "token") -> Holder | None:
+    return next(filter(None, (unseal(key, text, purpose) for key in keys)), None)
 
 
 def named_in(text: str) -> Holder | None:

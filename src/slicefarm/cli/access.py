@@ -116,7 +116,7 @@ def certificates(
     require_replaceable(out, b"-----BEGIN CERTIFICATE-----", "a certificate")
     if is_file(out) and b"PRIVATE KEY" in out.read_bytes():
         raise invalid(f"{out} holds a key, and was left as it is. Choose another name.")
-    _save(out, authority_pem(Credentials(cluster.secret), only_for=hosts))
+    _save(out, authority_pem(*cluster.credentials, only_for=hosts))
     out.chmod(0o644)
     typer.echo(f"Wrote {out}, which holds no secret and vouches for {', '.join(hosts)}.")
     if cluster.authority:  # That vouches for any site, so nobody is to get it unawares.

@@ -28,9 +28,9 @@ class _JsonLines(JsonFormatter):
 class _Discreet(logging.Formatter):
     """A caller can put a token wherever a message quotes a request."""
 
-    def __init__(self, inner: logging.Formatter, secret: str) -> None:
+    def __init__(self, inner: logging.Formatter, secrets: tuple[str, ...]) -> None:
         self._inner = inner
-        self._hidden = re.compile(f"{re.escape(secret)}|{_SIGNATURE}" if secret else _SIGNATURE, re.IGNORECASE)
+        self._hidden = re.compile("|".join([*map(re.escape, filter(None, secrets)), _SIGNATURE]), re.IGNORECASE)
 
     def format(self, record: logging.LogRecord) -> str:
         return self._hidden.sub("[hidden]", self._inner.format(record))
@@ -40,8 +40,9 @@ def log_as_text() -> None:
     logging.basicConfig(level=logging.INFO, format=_TEXT)
 
 
-def log_as_node(name: str, role: str, secret: str) -> None:
+def log_as_node(name: str, role: str, *secrets: str) -> None:
     handler = logging.StreamHandler()
-    handler.setFormatter(_Discreet(logging.Formatter(_TEXT) if sys.stderr.isatty() else _JsonLines(name, role), secret))
+    formatter = logging.Formatter(_TEXT) if sys.stderr.isatty() else _JsonLines(name, role)
+    handler.setFormatter(_Discreet(formatter, secrets))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.captureWarnings(True)

@@ -77,7 +77,7 @@ def describe(config: ConfigFile) -> None:
     """Print a cluster.json, with the operator's token, for a cluster whose nodes are started one by one."""
     from slicefarm.client.access import operator_access
 
-    typer.echo(msgspec.json.encode(operator_access(load_config(config))))
+    typer.echo(msgspec.json.encode(operator_access(load_config(config), lasting=True)))
 
 
 def check(config: ConfigFile) -> None:
@@ -166,7 +166,7 @@ def _prepare(config: Path, name: str, role: Role) -> ClusterConfig:
     cluster = load_config(config)
     host = "" if role == "worker" else node_named([node for node in cluster.nodes if node.role == role], name).host
     own = for_role(cluster, role, host)
-    log_as_node(name, role, cluster.secret)
+    log_as_node(name, role, *cluster.secrets)
     if cluster.secret and not own.secret:
         log.warning(
             "%s holds the secret, which a %s does not need. Give it its file from `slicefarm roles`.", config, role

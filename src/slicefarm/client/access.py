@@ -21,9 +21,11 @@ class Access(msgspec.Struct, frozen=True, omit_defaults=True):
     """The PEM text of those that vouch for the cluster's certificates. Defaults to the system's authorities."""
 
 
-def operator_access(config: ClusterConfig) -> Access:
+def operator_access(config: ClusterConfig, lasting: bool = False) -> Access:
+    """A `lasting` token is the next secret's, if there is one. Only nodes that were restarted with that know it."""
+    credentials = config.credentials[-1] if lasting else Credentials(config.secret)
     endpoints = [node.url for node in config.coordinators]
-    return Access(endpoints, Credentials(config.secret).operator_token, authorities(config))
+    return Access(endpoints, credentials.operator_token, authorities(config))
 
 
 def load_access(path: Path | str | None) -> Access:

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from slicefarm.model.buckets import check_archive_settings
-from slicefarm.model.credentials import Keys
+from slicefarm.model.credentials import Credentials, Keys
 from slicefarm.model.errors import invalid
 from slicefarm.model.membership import Membership
 from slicefarm.model.roles import Role
@@ -23,6 +23,7 @@ Positive = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 Text = Annotated[str, msgspec.Meta(min_length=1)]
+Secret = Annotated[str, msgspec.Meta(min_length=32)]
 
 CLUSTER_VARIABLE = "SLICEFARM_CLUSTER"
 """Names the cluster.json of clients that are given none."""
@@ -127,8 +128,11 @@ class Capacities(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 class ClusterConfig(
     msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True, dict=True
 ):
-    secret: Annotated[str, msgspec.Meta(min_length=32)] = ""
+    secret: Secret = ""
     """Every token and certificate is derived from it. Of the nodes, only coordinators need it."""
+    next_secret: Secret = ""
+    previous_secret: Secret = ""
+    """While the secret is being changed, nodes also accept whatever is derived from one of these two."""
     ledgers: list[LedgerNode]
     """One is a SQLite ledger. Three or five are etcd members."""
     coordinators: list[Node]
@@ -179,6 +183,10 @@ class ClusterConfig(
     def __post_init__(self) -> None:
         if bool(self.secret) == bool(self.keys):
             raise ValueError("Give either `secret` or, in a file from `slicefarm roles`, its keys")
+        if self.next_secret and self.previous_secret:
+            raise ValueError("Finish one change of the secret first: take out previous_secret, and restart every node")
+        if len(set(self.secrets)) < len(self.secrets) or (self.keys and self.secrets):
+            raise ValueError("next_secret and previous_secret each need a secret beside them, and must differ from it")
         if self.tls is not None:
             for role in ("ledgers", "coordinators", "stores"):
                 told = [msgspec.structs.replace(node, tls=self.tls) for node in getattr(self, role)]
@@ -205,6 +213,16 @@ class ClusterConfig(
     @functools.cached_property
     def membership(self) -> Membership:
         return Membership(self.stores, self.coordinators, self.ledgers, self.ended_copies)
+
+    @property
+    def secrets(self) -> list[str]:
+        """From the oldest to the newest. A role's file has none."""
+        return [secret for secret in (self.previous_secret, self.secret, self.next_secret) if secret]
+
+    @property
+    def credentials(self) -> list[Credentials]:
+        """All that are accepted. Clients get their tokens from the last, so that those outlast a change."""
+        return [Credentials(secret) for secret in self.secrets or [self.secret]]
 
     @property
     def nodes(self) -> list[Node]:

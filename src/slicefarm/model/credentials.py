@@ -59,12 +59,19 @@ class Keys(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     role_key: str
     link_key: str = ""
     """A store checks links with it, and sends readers on to the other copy."""
+    other_link_keys: list[str] = []
+    """These are accepted too, while the secret is being changed."""
     authority: str = ""
     """The cluster's own, as PEM and without its private key."""
     identity: str = ""
     """A certificate for this host, followed by its private key."""
     callers: dict[str, Role | Literal["operator"]] = {}
     """By the fingerprints of their tokens, which are enough to check a token but not to make one."""
+
+    @property
+    def links(self) -> list[LinkKey]:
+        """The first one signs."""
+        return [LinkKey(text) for text in (self.link_key, *self.other_link_keys)]
 
     def caller(self, token: str) -> Role | Literal["operator"] | None:
         return self.callers.get(fingerprint(token)) if token.isascii() else None

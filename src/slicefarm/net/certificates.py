@@ -20,12 +20,12 @@ _KEY_USES = ("digital_signature", "content_commitment", "key_encipherment", "dat
 _KEY_USES_OF_AUTHORITIES = ("key_cert_sign", "crl_sign", "encipher_only", "decipher_only")
 
 
-def authority_pem(credentials: Credentials, only_for: Collection[str] = ()) -> bytes:
+def authority_pem(*credentials: Credentials, only_for: Collection[str] = ()) -> bytes:
     """With `only_for`, it vouches for no other hosts, so a browser that trusts it is as safe as before elsewhere."""
     critical: list[x509.ExtensionType] = [x509.BasicConstraints(ca=True, path_length=0), _usage("key_cert_sign")]
     if only_for:
         critical.append(_limited_to(only_for))
-    return _certificate(credentials, "authority", _key(credentials, "authority"), critical, [])
+    return b"".join(_certificate(each, "authority", _key(each, "authority"), critical, []) for each in credentials)
 
 
 def node_pem(credentials: Credentials, role: Role, hosts: Collection[str]) -> bytes:

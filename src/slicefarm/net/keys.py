@@ -22,22 +22,35 @@ def for_role(config: ClusterConfig, role: Role, host: str = "") -> ClusterConfig
         return config
     if role == "coordinator":
         return config
-    return msgspec.structs.replace(config, secret="", keys=_issued(config, role, host))
+    return msgspec.structs.replace(
+        config, secret="", next_secret="", previous_secret="", keys=_issued(config, role, host)
+    )
 
 
 def keys_of(config: ClusterConfig, node: Node) -> Keys:
     return config.keys or _issued(config, node.role, node.host)
 
 
-def server_keys(credentials: Credentials, role: Role, host: str, certified_hosts: Collection[str] = ()) -> Keys:
-    """For nodes that listen. They get a certificate only if there are hosts for it to name."""
+def server_keys(
+    credentials: Credentials,
+    role: Role,
+    host: str,
+    certified_hosts: Collection[str] = (),
+    others: Collection[Credentials] = (),
+) -> Keys:
+    """For nodes that listen. They get a certificate only if there are hosts for it to name.
+
+    They show what `credentials` gives, and also accept what the `others` give.
+    """
+    accepted = [credentials, *others]
     callers: dict[str, Role | Literal["operator"]] = {
-        fingerprint(credentials.of(caller).token_for(role, host)): caller for caller in get_args(Role)
+        fingerprint(each.of(caller).token_for(role, host)): caller for each in accepted for caller in get_args(Role)
     }
     keys = Keys(role=role, host=host, role_key=credentials.of(role).text, callers=callers)
     if role != "ledger":
-        callers[fingerprint(credentials.operator_token)] = "operator"
-        keys = msgspec.structs.replace(keys, link_key=credentials.links.text)
+        callers.update({fingerprint(each.operator_token): "operator" for each in accepted})
+        other_link_keys = [each.links.text for each in others]
+        keys = msgspec.structs.replace(keys, link_key=credentials.links.text, other_link_keys=other_link_keys)
     if certified_hosts:
         from slicefarm.net.certificates import node_pem
 
@@ -51,11 +64,13 @@ def _issued(config: ClusterConfig, role: Role, host: str) -> Keys:
         keys = Keys(role=role, role_key=credentials.of(role).text)
     else:
         here = [node for node in config.nodes if (node.role, node.host) == (role, host) and _is_certified(node)]
-        keys = server_keys(credentials, role, host, [name for n in here for name in (host, *config.aliases(n))])
+        hosts = [name for node in here for name in (host, *config.aliases(node))]
+        others = [each for each in config.credentials if each.text != config.secret]
+        keys = server_keys(credentials, role, host, hosts, others)
     if keys.identity or config.uses_tls:
         from slicefarm.net.certificates import authority_pem  # Plain clusters start sooner without it.
 
-        keys = msgspec.structs.replace(keys, authority=authority_pem(credentials).decode())
+        keys = msgspec.structs.replace(keys, authority=authority_pem(*config.credentials).decode())
     return keys
 
 

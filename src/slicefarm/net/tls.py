@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials, Keys
+from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import invalid
 from slicefarm.net.memfd import memfd_create
 
@@ -24,7 +24,7 @@ def authorities(config: ClusterConfig) -> str | None:
         return config.keys.authority + facility_authority(config)
     from slicefarm.net.certificates import authority_pem  # Clients and plain clusters start sooner without it.
 
-    return authority_pem(Credentials(config.secret)).decode() + facility_authority(config)
+    return authority_pem(*config.credentials).decode() + facility_authority(config)
 
 
 def facility_authority(config: ClusterConfig) -> str:

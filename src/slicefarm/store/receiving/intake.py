@@ -11,7 +11,6 @@ from slicefarm.access.register import Register
 from slicefarm.blobs.client import Stores
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.credentials import LinkKey
 from slicefarm.model.messages.stores import StoreOrders
 from slicefarm.net.accepting import most_open_files
 from slicefarm.net.crowd import MOST_CLIENTS, Crowd
@@ -55,7 +54,7 @@ class Intake:
         self._lanes = lanes = Lanes(self.urgency, self.tally, self.strain)
         self.gate, self._saver = lanes.usual.gate, Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
-        self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of, stores.handshake)
+        self._guard = Guard(keys, self._register, Proofs(ledger, keys.links).holder_of, stores.handshake)
         self._ingest = Ingest(ledger, self._saver, lanes, self.urgency, self.tally, self._packers, stores)
         self.receiver = Receiver(lanes, self.tally, writer, self._packers)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())))

@@ -1,0 +1,99 @@
+"""Changing the secret by the manual's steps, on real processes with TLS and etcd."""
+
+import contextlib
+import json
+import shutil
+
+import msgspec
+import pytest
+
+from slicefarm.model.config import load_config
+from slicefarm.model.errors import Problem
+from tests.system.commands import slicefarm, succeeds
+from tests.system.farm import Farm, scan_path
+from tests.system.rolling import TIERS, beamline, restart
+from tests.system.scans import random_scan
+
+OLD, NEW = "o" * 32, "n" * 32
+
+
+def restart_all_with(operator, **secrets):
+    file, roles = operator.file.with_name("config.toml"), operator.file.with_name("new-roles")
+    rest = {key: value for key, value in msgspec.toml.decode(file.read_text()).items() if "secret" not in key}
+    file.write_bytes(msgspec.toml.encode(secrets | rest))
+    succeeds("roles", "--config", file, "--out", roles)
+    for name, node in operator.nodes.items():
+        (node["argv"][node["argv"].index("--config") + 1],) = roles.rglob(f"{node['role']}.toml")
+        restart(operator, name)
+
+
+def links_to(farm, scan):
+    """One at a store, and one for viewers."""
+    to_a_slice = farm.ask("GET", f"{scan_path(scan.name)}/slices/0", allow_redirects=False).headers["Location"]
+    return [to_a_slice, farm.ask("POST", f"{scan_path(scan.name)}/links").json()["zarr"] + "/.zattrs"]
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("tier", TIERS)
+def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_afterwards(
+    tier, start_cluster, tmp_path
+):
+    def holding(name, *command):
+        (file := tmp_path / name / "cluster.json").parent.mkdir()
+        described = json.loads(slicefarm("describe", "--config", config_file).stdout)
+        if command:
+            described["token"] = slicefarm(*command, "--cluster", first.file).stdout.strip()
+        file.write_text(json.dumps(described | {"nodes": []}))
+        return stack.enter_context(contextlib.closing(Farm(file)))
+
+    def answers(client, links):
+        urls = [f"{url}{scan_path(long.name)}" for url in operator.endpoints]
+        found = [operator.ask("GET", "", [url], headers=client.http.headers) for url in urls]
+        found += [operator.ask("GET", "", [url], headers={"Authorization": None}) for url in links]
+        frame = {"data": long.frames["darks"][0].tobytes(), "headers": client.http.headers}
+        found += [operator.ask("PUT", f"{scan_path(long.name)}/darks/0", [url], **frame) for url in before.ingest]
+        return {reply.status_code for reply in found}
+
+    with contextlib.ExitStack() as stack:
+        file = start_cluster(tls=True, workers=2, **tier)
+        first, config_file = stack.enter_context(contextlib.closing(Farm(file))), file.with_name("config.toml")
+        old, before = load_config(config_file).secret, holding("before", "token", "tests")
+        shutil.copy(config_file, old_file := tmp_path / "old.toml")
+        before.run(early := random_scan())
+        before.open(long := random_scan(rows=5))
+        old_links = links_to(before, early) + links_to(first, early)
+
+        with beamline(before) as sent:
+            before.send(long, long.slots[:8])
+            restart_all_with(first, secret=old, next_secret=NEW)
+            operator, after = holding("operator"), holding("after", "token", "tests")
+        operator.file, operator.nodes, operator._restarted = file, first.nodes, first._restarted
+        with beamline(after) as sent_later:
+            restart_all_with(operator, secret=NEW, previous_secret=old)
+            new_links = links_to(after, early) + links_to(operator, early)
+            assert answers(before, old_links) == answers(first, []) == {200}
+            restart_all_with(operator, secret=NEW)
+            after.send(long, long.slots[8:])
+
+        for scan in (early, long, *sent, *sent_later):
+            after.check(scan)
+        assert answers(after, new_links) == answers(operator, []) == {200}
+        assert answers(before, old_links) == answers(first, []) == {401}
+        assert "CERTIFICATE_VERIFY_FAILED" in slicefarm("ready", "--config", old_file, "--patience-s", 1).stderr
+
+
+@pytest.mark.parametrize(
+    ("secrets", "words"),
+    [
+        ({"secret": OLD, "next_secret": OLD}, "must differ"),
+        ({"secret": OLD, "next_secret": "short"}, "openssl rand"),
+        ({"previous_secret": OLD}, "Give either `secret`"),
+        ({"secret": NEW, "previous_secret": OLD, "next_secret": "x" * 32}, "Finish one change"),
+    ],
+)
+def test_a_slip_in_the_steps_is_refused_by_name(secrets, words, tmp_path, request):
+    example = msgspec.toml.decode((request.config.rootpath / "deploy/cluster.toml").read_text())
+    del example["secret"]
+    (file := tmp_path / "cluster.toml").write_bytes(msgspec.toml.encode(secrets | example))
+    with pytest.raises(Problem, match=words):
+        load_config(file)

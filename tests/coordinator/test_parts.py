@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 from slicefarm.coordinator.core.costs import fewest_shares
 from slicefarm.model.messages.workers import Part
 from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings, worker_report
@@ -96,3 +98,14 @@ def test_a_worker_that_lags_far_behind_its_team_may_fetch_more():
     fleet, usual = stage.farm.fleet, stage.farm.fleet.windows_of(scan).fetching
     shares = {worker.report.name: fleet.windows_of(scan, worker).fetching / usual for worker in fleet.workers.values()}
     assert (round(shares["w0"]), shares["w1"], shares["w2"]) == (3, 1, 1)
+
+
+@pytest.mark.parametrize(("memory_gb", "scratch_gb", "spills"), [(0.6, 50, True), (0.6, 0, False), (8, 50, False)])
+def test_sums_go_to_disks_only_if_the_memory_cannot_hold_them(memory_gb, scratch_gb, spills):
+    stage = Stage(workers=8, link_mb_s=1000)
+    stage.workers = {name: {"memory_gb": memory_gb, "scratch_bytes": scratch_gb * 1e9} for name in stage.workers}
+    stage.wait(0.2)
+    scan = stage.accept("g/a", kestrel(deadline_s=600))
+    stage.wait(0.2)
+    rows = sum(len(task.rows) for name in stage.workers for task in stage.tasks(name))
+    assert scan.spills == spills and (rows == 2048) == (spills or memory_gb == 8)

@@ -58,6 +58,18 @@ def test_a_scan_gets_the_slices_of_one_that_declared_its_measured_angles(farm, c
     assert float(farm.get(f"{scan_path(scan.name)}/projections/3").headers["Slicefarm-Angles"]) == angles[3]
 
 
+@pytest.mark.parametrize("speed", [1.004, 1.1], ids=["steady", "strayed"])
+def test_measured_angles_are_summed_as_they_come_and_again_if_they_stray_from_the_plan(start_farm, speed):
+    farm, count = start_farm(workers=2), 200
+    scan = random_scan(rows=3, columns=512, angles=count, measured_angles=True)
+    angles = (180 / count * (speed * np.arange(count) + 0.1 * np.sin(np.arange(count)))).tolist()
+    with Client.from_file(farm.file) as client:
+        send_measured(client, farm, scan, angles, range(count - 1))
+        eventually(lambda: farm.total("updates") >= 0.9 * scan.updates)
+        client.put_frame(scan.name, "projections", count - 1, scan.frames["projections"][-1], angles[-1])
+    farm.check(declaring(scan, angles))
+
+
 def test_each_volume_of_a_series_has_its_own_measured_angles(farm):
     series, angles = random_series(30, stride=9, max_projections=30, measured_angles=True), rippled(30, 15)
     with Client.from_file(farm.file) as client:

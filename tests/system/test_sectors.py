@@ -9,8 +9,11 @@ import pytest
 
 from benchmarks.phantoms import Phantom
 from slicefarm import engine
+from slicefarm.engine.footprint import Footprint
+from slicefarm.model.config import WorkerSettings
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
+from slicefarm.worker.spilling import scratch_bytes, scratch_folder
 from tests.engine.scans import reader
 from tests.system.farm import scan_path
 from tests.system.scans import Scan, random_scan
@@ -78,3 +81,17 @@ def test_a_row_whose_closing_flats_show_another_bad_pixel_takes_the_exact_pass(f
     scan = scan_of(**ORDINARY)
     scan.frames["flats"][5:, 3, 200] *= 3
     farm.run(scan)
+
+
+@pytest.mark.parametrize("recipe", [{}, ORDINARY | {"off_middle": 30}], ids=["plain", "exact-pass"])
+def test_sums_beyond_the_memory_are_added_before_the_last_frame(start_farm, recipe):
+    if not scratch_bytes(scratch_folder(), 1):
+        pytest.skip("TMPDIR is not on a disk.")
+    scan = scan_of(**recipe)
+    row_mb = Footprint.of(msgspec.convert(scan.settings, ScanSettings)).row_bytes / 1e6
+    farm = start_farm(workers=1, worker_settings=WorkerSettings(memory_mb=2.9 * row_mb))
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-1])
+    eventually(lambda: farm.total("updates") >= 0.9 * scan.updates)
+    farm.send(scan, scan.slots[-1:])
+    farm.check(scan)

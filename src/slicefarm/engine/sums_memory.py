@@ -59,6 +59,9 @@ class SumsMemory:
         """Until its slice is closed."""
         return sector
 
+    def let_go(self) -> None:
+        """The sums will not be used for a while."""
+
     def empty(self, floats: int) -> np.ndarray:
         """For a short while. Such arrays differ much in size, and a thread gets what is in its core's cache again."""
         return self._taken(floats, threading.get_ident())[0] if floats else np.empty(0, np.float32)

@@ -28,9 +28,12 @@ def angles_in(header: str | None, settings: ScanSettings, kind: str, count: int)
     return angles
 
 
+def less_many_turns(angle_deg: float, first_deg: float) -> float:
+    return angle_deg - (360 * (first_deg // 360) if abs(first_deg) > _MANY_TURNS_DEG else 0)
+
+
 def as_measured(planned: ScanSettings, projections: Iterable[Record]) -> ScanSettings:
     """The scan that declares these angles. Its slices stay as wide as they were planned."""
     angles = [record.angle_deg or 0.0 for record in projections]
-    turns_deg = 360 * (angles[0] // 360) if abs(angles[0]) > _MANY_TURNS_DEG else 0
-    measured = tuple(angle - turns_deg for angle in angles)
+    measured = tuple(less_many_turns(angle, angles[0]) for angle in angles)
     return replace(planned, angles_deg=measured, measured_angles=UNSET).as_wide_as(planned)

@@ -13,13 +13,14 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from concurrent.futures import Executor
 from weakref import WeakKeyDictionary
 
+import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check import Sinogram, examine
 from slicefarm.engine.check.sinogram import milestones
 from slicefarm.model.report import RowCheck, checked_rows
-from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from slicefarm.model.sectors import late_flats
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
@@ -40,19 +41,20 @@ class _Watch:
     def __init__(self, job: Job[Pixels]) -> None:
         settings = replace(job.scan.settings, center=job.scan.declared.center)  # However far the search has got.
         rows = [] if not job.scan.is_checked else [row for row in checked_rows(settings.slices) if row in job.task.rows]
-        self.sinograms = {row: Sinogram(settings) for row in rows}
+        self._rows, self.sinograms = rows, dict[int, Sinogram]()
         self.last: dict[int, asyncio.Future[RowCheck | None]] = {}
         self.projections = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
-        self._milestones = milestones(settings.chosen) if rows else []
+        self._milestones = list[int]()
         self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
         in_order = job.scan.frame_order(closes_late=bool(late_flats(settings))) if rows else []
         self._to_come = [position for _, position in reversed(in_order) if position in self._kinds]
         self._to_come.sort(key=max(self._kinds, default=0).__ne__)  # Only the last answer may count all projections.
-        self._early: dict[int, Pixels] = {}
+        self._early: dict[int, np.ndarray] = {}
+        """The checked rows of the frames that cannot be passed on yet."""
 
     @property
     def whole(self) -> bool:
@@ -64,15 +66,23 @@ class _Watch:
         enough = 1 if quiet else math.ceil(_LEAST_GROWTH * self._settings.angles)
         return any(self.told < count <= self.projections for count in (self.told + enough, *self._milestones))
 
-    def feed(self, frames: Mapping[int, Pixels]) -> None:
-        """Frames come in any order, and are passed on in that of a sum."""
-        self._early |= {position: frames[position] for position in frames if position in self._kinds}
-        ready: dict[str, list[Pixels]] = {kind: [] for kind in FRAME_KINDS}
+    def feed(self, frames: Mapping[int, Pixels], settings: ScanSettings) -> None:
+        """Frames come in any order, and are passed on in that of a sum, once the settings have their angles."""
+        if bands := {position: frames[position] for position in frames if position in self._kinds}:
+            lines = [unpack_bands([*bands.values()], range(place, place + 1), settings) for place in self._places]
+            self._early.update(zip(bands, np.concatenate(lines, axis=1), strict=True))
+        if settings.measured_angles:
+            return
+        if not self.sinograms:
+            self._settings = replace(settings, center=self._settings.center)
+            self.sinograms = {row: Sinogram(self._settings) for row in self._rows}
+            self._milestones = milestones(self._settings.chosen)
+        ready: dict[str, list[np.ndarray]] = {kind: [] for kind in FRAME_KINDS}
         while self._to_come and self._to_come[-1] in self._early:
             ready[self._kinds[self._to_come[-1]]].append(self._early.pop(self._to_come.pop()))
         for kind in (kind for kind in FRAME_KINDS if ready[kind]):
-            for place, sinogram in zip(self._places, self.sinograms.values(), strict=True):
-                sinogram.add(kind, unpack_bands(ready[kind], range(place, place + 1), self._settings))
+            for place, sinogram in enumerate(self.sinograms.values()):
+                sinogram.add(kind, np.array([lines[place : place + 1] for lines in ready[kind]]))
         self.projections += len(ready["projections"])
 
 
@@ -84,13 +94,11 @@ class Checker:
         self.rest_s = _LEAST_REST_S
 
     def staged(self, job: Job[Pixels], frames: Mapping[int, Pixels], now_s: float) -> None:
-        if job.scan.settings.measured_angles:
-            return  # Its frames stay staged until the angles are known.
         if job not in self._watches:
-            self._watches[job], frames = _Watch(job), {**job.staged, **frames}
+            self._watches[job] = _Watch(job)
         if (watch := self._watches[job]).whole:
             return
-        watch.feed(frames)
+        watch.feed(frames, job.scan.settings)
         watch.fed_at_s = now_s
         if watch.whole:  # The fits run beside the last sums and the inversions.
             watch.last = {row: asyncio.create_task(self._last(job, row, one)) for row, one in watch.sinograms.items()}

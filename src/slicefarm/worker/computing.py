@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import hashlib
 import math
 import time
@@ -28,6 +29,7 @@ from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import LEAST_CHUNK_ANGLES, Job
+from slicefarm.worker.spilling import SpilledMemory
 from slicefarm.worker.witness import Witness
 
 _SPEED_MEMORY_S = 1.5
@@ -78,8 +80,10 @@ class _Piece:
 class Computer:
     """A job's bundles are each added by one core. Any other job takes turns on a team of all cores."""
 
-    def __init__(self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack) -> None:
-        self.witness = Witness()
+    def __init__(
+        self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack, scratch_dir: str | None = None
+    ) -> None:
+        self.witness, self._scratch_dir = Witness(), scratch_dir
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
@@ -91,8 +95,7 @@ class Computer:
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         """Chunks are added in the order of these calls."""
         if chunk.is_first or chunk.job not in self._pieces:
-            own = [_Piece(rows, self._one_core(), _Turns(self._pool)) for rows in chunk.job.bundles]
-            self._pieces[chunk.job] = own or [_Piece(chunk.job.task.rows, self._threads, self._team_turns)]
+            self._pieces[chunk.job] = self._new_pieces(chunk.job)
         pieces = sorted(self._pieces[chunk.job], key=lambda piece: chunk.job.scan.awaited.isdisjoint(piece.rows))
         steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
         job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) * pieces[0].threads.count / self._cores
@@ -115,6 +118,12 @@ class Computer:
         sums, index = self._place(job, row)
         sums.take_center(job.scan.settings.known_center)
         return sums.close(index)
+
+    def let_go(self, job: Job[Pixels], row: int) -> None:
+        """Of whatever was read back from a file for that row."""
+        for piece in self._pieces[job]:
+            if row in piece.rows:
+                piece.threads.memory.let_go()
 
     def estimate(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
@@ -145,10 +154,13 @@ class Computer:
         assert piece.sums
         return piece.sums, row - piece.rows.start
 
-    def _one_core(self) -> Threads:
-        threads = Threads(1)
-        threads.memory = self._threads.memory
-        return threads
+    def _new_pieces(self, job: Job[Pixels]) -> list[_Piece]:
+        own, memory = [_Piece(rows, Threads(1), _Turns(self._pool)) for rows in job.bundles], self._threads.memory
+        pieces = own or [_Piece(job.task.rows, copy.copy(self._threads), self._team_turns)]
+        for piece in pieces:
+            spills_to = job.scan.spills and self._scratch_dir
+            piece.threads.memory = SpilledMemory(spills_to, memory) if spills_to else memory
+        return pieces
 
     def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
         """One core unpacks what stays in its cache, as it goes. A team would wait for that, so it is done ahead."""
@@ -175,8 +187,11 @@ class Computer:
         with self.witness.busy_with(job.scan.work):
             piece.sums = piece.sums or self._new_sum(job, piece)
             began = time.monotonic()
+            if job.settings.measured_angles:
+                piece.sums.take_angles(job.scan.angles_so_far[:])
             for frames in unpacked:
                 piece.sums.add(chunk.kind, frames)
+            piece.threads.memory.let_go()
         if self._cap < math.inf and chunk.kind == "projections":
             updates = job.as_summed.updates(len(job.exact_rows or piece.rows), len(chunk.frames))
             others = self._burners.map(_burn_until, [began + updates / self._cap] * (self._cores - 1))

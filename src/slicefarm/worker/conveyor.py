@@ -334,7 +334,7 @@ class Conveyor(Generic[Pixels]):
     def searches(self, scan: KnownScan) -> bool:
         """One that still lacks frames gives way to any that does not."""
         asked = [each for each in self.scans.values() if each.to_search and not each.has_new_blanks]
-        asked = [each for each in asked if each.all_rows not in self.given_up]
+        asked = [each for each in asked if each.all_rows not in self.given_up and not each.settings.measured_angles]
         return scan in ([each for each in asked if each.can_be_searched] or asked)
 
     def is_pressed(self, job: Job[Pixels]) -> bool:
@@ -384,7 +384,9 @@ class Conveyor(Generic[Pixels]):
         if scan.settings.center is None and news.center is not None:
             scan.settings = with_found_center(scan.settings, news.center)
         scan.centers_by_value = news.centers_by_value or scan.centers_by_value
-        scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
+        scan.cursor, scan.to_preview, scan.spills = news.cursor, dict(news.to_preview), scan.spills or news.spills
+        goes_on = scan.to_search and scan.settings.center is None and scan.can_be_searched  # As under a new leader.
+        scan.to_search = news.to_search or goes_on
         scan.from_archive, scan.windows, scan.stand_ins = (
             news.from_archive,
             news.windows,

@@ -39,7 +39,7 @@ class _Row:
     saved: list[Part] = field(default_factory=list)
     pair: Pair = ()
     is_inherited: bool = False
-    """Another worker saved its last part, and this one has yet to see that its own sectors are the same."""
+    """Its last part is from other sums, and this worker has yet to see that its own sectors are the same."""
     tries_in_vain: int = 0
 
     @property
@@ -143,6 +143,7 @@ class Courier:
         if not (closed.chunks and (sending := self._jobs.get(job))):
             return None
         row = replace(sending.rows.pop(number, _Row()))  # A parcel may still change the original.
+        row.is_inherited |= job.has_begun_again
         row = row if self._is_of_use(job, number, row, closed.chunks) else _Row()
         rest, image = closed.chunks[row.count :], closed.final.image
         is_smaller = SECTORS_FACTOR * sum(map(len, rest)) < sum(map(len, closed.chunks))

@@ -68,6 +68,7 @@ class Job(Generic[Pixels]):
     """Rows that its sums have turned out not to give."""
     exact_rows: frozenset[int] = frozenset()
     """If there are any, it is summing only these, in the exact pass."""
+    has_begun_again: bool = False
     bundles: Sequence[range] = ()
     """If there are any, each of these runs of its rows is summed by itself, on one core."""
 
@@ -95,9 +96,13 @@ class Job(Generic[Pixels]):
         return [position for _, position in self.order[self.position : self.position + count]]
 
     def begin_again(self) -> None:
-        """For the unclosed rows. Those of an exact pass had been returned and were lost, and so need sectors."""
+        """For the unclosed rows. Those of an exact pass had been returned and were lost, and so need sectors.
+
+        Sums that followed measured angles are first made again as those of a scan that declares them.
+        """
         self.started_rows -= self.unclosed_rows
-        self.exact_rows, self.unclosed_rows = frozenset(() if self.exact_rows else self.unclosed_rows), set()
+        is_exact, self.has_begun_again = not (self.exact_rows or self.settings.measured_angles), True
+        self.exact_rows, self.unclosed_rows = frozenset(self.unclosed_rows if is_exact else ()), set()
         self.position, self.staged, self.kept = 0, self.kept, {}
         self.unfetched = sorted(self.scan.frames.keys() - self.staged.keys())
         self.choose_method()
@@ -113,10 +118,9 @@ class Job(Generic[Pixels]):
 
     @property
     def computable(self) -> bool:
-        """Without a centre it can only be staged, unless it is summed in sectors."""
-        if self.scan.settings.measured_angles:
-            return False
-        return self.scan.settings.center is not None or (self.in_sectors and not self.scan.sweep)
+        """Without its centre and its angles it can only be staged, unless it is summed in sectors."""
+        is_known = self.scan.settings.center is not None and not self.scan.settings.measured_angles
+        return is_known or (self.in_sectors and not self.scan.sweep)
 
     @property
     def projections(self) -> int:

@@ -1,11 +1,12 @@
 """What a worker has been told of a scan. Pure."""
 
+import array
 import functools
 import math
 from typing import Literal
 
 from slicefarm.model.blanks import blank_digest, skipping_blanks
-from slicefarm.model.measured import as_measured
+from slicefarm.model.measured import as_measured, less_many_turns
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Placing, StandIns, Windows
 from slicefarm.model.recipe import Origin, Sweep, detector_of
@@ -30,6 +31,8 @@ class KnownScan:
         self.declared, self._blanks, self.has_new_blanks = settings, set[int](), False
         self.acquired = settings
         """As declared, but with the measured angles once all have come."""
+        self.angles_so_far = array.array("d")
+        """The measured ones, up to the first projection that is missing."""
         self.cursor = ("", 0)
         self.published: set[int] = set()
         self.awaited: set[int] = set()
@@ -40,7 +43,7 @@ class KnownScan:
         self.sketching_bytes_per_s = math.inf
         self.to_search, self.search_tries = False, 0
         self.centers_by_value: tuple[float, ...] = ()
-        self.from_archive, self.windows = False, Windows()
+        self.from_archive, self.spills, self.windows = False, False, Windows()
 
     @property
     def sweep(self) -> Sweep | None:
@@ -90,7 +93,10 @@ class KnownScan:
 
     def _take_angles(self) -> None:
         positions = range(self.declared.position("projections", 0), self.declared.frames)
-        if len(self.frames) >= len(positions) and all(position in self.frames for position in positions):
+        while record := self.frames.get(positions.start + len(self.angles_so_far)):
+            first_deg = self.frames[positions.start].angle_deg or 0.0
+            self.angles_so_far.append(less_many_turns(record.angle_deg or 0.0, first_deg))
+        if len(self.angles_so_far) == len(positions):
             self.acquired = as_measured(self.declared, map(self.frames.__getitem__, positions))
             self.settings = skipping_blanks(with_found_center(self.acquired, self.settings.center), self._blanks)
 

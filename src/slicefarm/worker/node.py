@@ -55,6 +55,7 @@ from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
+from slicefarm.worker.spilling import scratch_bytes, scratch_folder
 from slicefarm.worker.stages import Stage, keep_stepping
 from slicefarm.worker.testimony import LastWords
 
@@ -121,7 +122,11 @@ class _Worker:
         self._usage, self._news, self._orders = Usage(), Bell(), Bell()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
-        self._computer = Computer(self._cores, settings.gups, self._usage, stack)
+        self._measure_scratch = partial(scratch_bytes, scratch_dir := scratch_folder(), settings.limit_share)
+        self._scratch_bytes = self._measure_scratch()
+        self._computer = Computer(
+            self._cores, settings.gups, self._usage, stack, scratch_dir if self._scratch_bytes else None
+        )
         self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
@@ -258,6 +263,7 @@ class _Worker:
                     return None
                 job, final = batch.job, closed.final
                 last = self._courier.last_part(job, row, closed, link_keeps_up)
+                self._computer.let_go(job, row)
                 last = last or self._layering.last_layer(job, row, final)
                 return last or (pack_slice(job.scan.slice_slot(row), *final), ())
 
@@ -349,6 +355,7 @@ class _Worker:
             with self._computer.witness.busy_with(scan.work):
                 outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan), self._orders)
         except Exception as error:
+            scan.to_search = False
             self._drop(scan.all_rows, error)
             return
         if outcome:
@@ -378,6 +385,8 @@ class _Worker:
         for rest_s in itertools.chain(_FIRST_CALIBRATIONS_S, itertools.repeat(_CALIBRATE_EVERY_S)):
             computed_s = self._usage.compute_s
             await asyncio.sleep(rest_s)
+            if self._scratch_bytes and not any(scan.spills for scan in self._conveyor.scans.values()):
+                self._scratch_bytes = max(1, await asyncio.to_thread(self._measure_scratch))
             has_room = not self._conveyor.jobs or self._memory.returning_bytes > _CALIBRATION_BYTES
             if has_room and self._conveyor.may_calibrate((self._usage.compute_s - computed_s) / rest_s):
                 await self.own_test.calibrates()
@@ -419,6 +428,7 @@ class _Worker:
             cpus=own_cpus(),
             memory_bytes=self._memory.sums_bytes,
             staging_bytes=self._memory.staging_bytes,
+            scratch_bytes=self._scratch_bytes,
             speed=self._computer.speed,
             cpu_s=time.process_time(),
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],

@@ -117,7 +117,7 @@ class _Order:
         few, _ = _for_a_sketch(
             replace(settings, center=center), (0.0, 90.0), darks, flats, None if flats else 1, self.size
         )
-        fixed_bytes = sum(Footprint.of(few)) + self.picture_bytes(settings if self.summed else few)
+        fixed_bytes = sum(Footprint.of(few)[:2]) + self.picture_bytes(settings if self.summed else few)
         fitting = (memory_bytes - fixed_bytes) / (_COPIES_OF_A_FRAME * frame_bytes) - darks - flats
         wanted = max(2, min(_SKETCH_BYTES // frame_bytes, max(_LEAST_ANGLES, _ANGLES_A_PIXEL * self.size)))
         if (most := int(min(fitting, wanted, len(self.saved["projections"])))) < 2:

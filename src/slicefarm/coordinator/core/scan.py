@@ -44,6 +44,8 @@ class Scan(ScanRecords):
         self.last_frame = LastFrame()
         self.pacing = Pacing()
         self.leased_as_cold = False
+        self.spills, self.stretch = False, 0.0
+        """If its sums are in files, workers take so many times the rows that their memory would hold."""
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
         self.reordered_s = -math.inf
@@ -68,6 +70,10 @@ class Scan(ScanRecords):
 
     @property
     def footprint(self) -> Footprint:
+        return self.whole_footprint.spilled(self.stretch) if self.spills else self.whole_footprint
+
+    @property
+    def whole_footprint(self) -> Footprint:
         """It looks at every angle, and a round of scheduling needs it for each lease."""
         if not self._footprint or self._footprint[0] is not self.settings:
             self._footprint = self.settings, Footprint.of(self.settings, self.origin)

@@ -200,7 +200,7 @@ class ScanRecords:
     @property
     def awaits_center(self) -> bool:
         """Or its angles. No projection can be added until then."""
-        return (self.settings.center is None and not self.in_sectors) or bool(self.settings.measured_angles)
+        return (self.settings.center is None or bool(self.settings.measured_angles)) and not self.in_sectors
 
     @property
     def saved_projections(self) -> int:

@@ -60,6 +60,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     cores: int
     memory_bytes: float
     staging_bytes: float = math.inf
+    scratch_bytes: float = 0
+    """On its disk, for sums that its memory cannot hold."""
     speed: Speed
     cpu_s: float = 0
     tasks: list[Progress] = []
@@ -146,6 +148,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """Sent with the centre of a sweep whose values each have their own."""
     to_search: bool = False
     """This worker should find the centre."""
+    spills: bool = False
+    """Its sums should be in files."""
     from_archive: bool = False
     """Its frames may come at any speed."""
     windows: Windows = Windows()

@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.judge import Judge
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import ask_searchers
+from slicefarm.coordinator.core.leases.spilling import judge_spilling
 from slicefarm.coordinator.core.leases.standing import deal
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
@@ -141,6 +142,7 @@ class Leasing:
         for scan in (scan for scan in scans if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
+                judge_spilling(scan, self._fleet)
                 if scan.is_cold and not scan.leased_as_cold:  # Smaller tasks let its returning start early.
                     scan.leased_as_cold = True
                     self.revoke(scan, sparing=lambda lease: lease.projections)

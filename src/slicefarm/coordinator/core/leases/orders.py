@@ -82,6 +82,7 @@ def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
         center=scan.settings.center,
         centers_by_value=scan.search.by_value if scan.search else (),
         to_search=_searches(worker, scan),
+        spills=scan.spills,
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),
         parts=scan.parts.to_resume(row for task in new_tasks if task.scan_id == scan.id for row in task.rows),

@@ -11,6 +11,7 @@ _TIMEOUT_S = 3.0
 _NOTICE_S, _FOLLOWING_S = 3.0, 0.5
 """All workers wait for the centre of a scan in sectors. So its searchers begin early, and get its last frames' news
 at once."""
+_SILENT_HOLDS = 3
 _ENOUGH_FOR_TWO = 8
 """Among so many workers, two search such a scan, in case one is slow or lost."""
 
@@ -33,7 +34,8 @@ def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
         return []
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
     asked = {boot: at_s for boot, at_s in scan.searchers.items() if boot in able}
-    if asked and fleet.now_s - max(asked.values()) < _TIMEOUT_S * 2 ** (len(asked) - 1):
+    is_heard = any(fleet.now_s - able[boot].heard_s < _SILENT_HOLDS * fleet.hold_of(able[boot]) for boot in asked)
+    if is_heard and fleet.now_s - max(asked.values()) < _TIMEOUT_S * 2 ** (len(asked) - 1):
         is_ending = is_due or scan.arrival.left_s < _FOLLOWING_S
         told = [able[boot] for boot, at_s in asked.items() if at_s == math.inf and is_ending]
     else:

@@ -103,7 +103,8 @@ def test_a_worker_that_lags_far_behind_its_team_may_fetch_more():
 @pytest.mark.parametrize(("memory_gb", "scratch_gb", "spills"), [(0.6, 50, True), (0.6, 0, False), (8, 50, False)])
 def test_sums_go_to_disks_only_if_the_memory_cannot_hold_them(memory_gb, scratch_gb, spills):
     stage = Stage(workers=8, link_mb_s=1000)
-    stage.workers = {name: {"memory_gb": memory_gb, "scratch_bytes": scratch_gb * 1e9} for name in stage.workers}
+    each = {"gups": 1000, "cores": 16, "memory_gb": memory_gb, "scratch_bytes": scratch_gb * 1e9}
+    stage.workers = dict.fromkeys(stage.workers, each)
     stage.wait(0.2)
     scan = stage.accept("g/a", kestrel(deadline_s=600))
     stage.wait(0.2)

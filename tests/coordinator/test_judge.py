@@ -3,6 +3,8 @@ import math
 import pytest
 
 from slicefarm.coordinator.core.costs import task_bytes
+from slicefarm.model.messages.work import Progress
+from slicefarm.model.messages.workers import Usage
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings
 
@@ -98,6 +100,23 @@ def test_a_worker_that_is_held_up_for_some_seconds_long_before_the_last_frame_is
     stage.computing = {}
     stage.run(30)
     assert "g/a" in stage.tails_s and stage.backups == 0
+
+
+def test_a_worker_that_fetches_all_frames_while_one_holds_it_up_is_not_late_then_or_as_it_adds_them():
+    stage = Stage(workers=3)
+    stage.workers = {name: {"gups": 5} for name in stage.workers}
+    stage.wait(0.1)
+    stage.save(scan := stage.accept("g/a", settings(24, 2048, 1000)))
+    for tick in range(80):
+        for name in stage.workers:
+            waited = min(tick, 30) * (name == "w0")
+            stage.workers[name]["usage"] = Usage(starved_s=waited / 10)
+            stage.report(
+                name, [Progress(task, 12 * (tick - waited), min(1000, 33 * tick)) for task in stage.tasks(name)]
+            )
+        stage.stores_report()
+        stage.tick(0.1)
+        assert not scan.pacing.shunned_s
 
 
 def test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle():

@@ -51,7 +51,8 @@ class Lease:
     """The ids of the scans whose memory it took. They get no rows here meanwhile, or they would take the cores too."""
     late: bool = False
     steps: int = 0
-    """Its progress at the last look. The `Judge` keeps these two."""
+    had_fetched: int = 0
+    """Its progress at the last look. The `Judge` keeps these three."""
     rows: range = field(init=False)
     """The task's, kept because every tick needs them."""
 

@@ -67,7 +67,7 @@ def places(
     saved = [scan for scan in queue if not scan.unsaved and scan not in fixed]
     patient = {scan for scan in saved if scan.origin or (scan.header.is_patient and scan.group != new.group)}
     usual = Place(queue, []) if new.origin else passing(patient, set())
-    if not fixed and (quick := _before_large_ones(new, usual, outlook, fleet, due_s)):
+    if not fixed and (quick := _before_large_ones(new, usual, outlooks, fleet, due_s)):
         yield quick
     yield usual
     long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}
@@ -78,11 +78,12 @@ def places(
 
 
 def _before_large_ones(
-    new: Scan, usual: Place, outlook: Outlook, fleet: Fleet, due_s: Callable[[Scan], float]
+    new: Scan, usual: Place, outlooks: Sequence[Outlook], fleet: Fleet, due_s: Callable[[Scan], float]
 ) -> Place | None:
-    queue = {each.id: each for each in usual.ahead + usual.behind}
+    queue, outlook = {each.id: each for each in usual.ahead + usual.behind}, outlooks[0]
     own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Scan, float]()
-    own_s = max(float(own.work_s.max()), own.computing_s * max(own.unevenness, own.crowding))
+    demands = (each.demand(new) for each in outlooks)  # What it will take, and not what it might.
+    own_s = min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
     if own_s > _MOST_DELAY_S or not ahead or ahead[-1].unsaved or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
         return None
     forecasts, loads = outlook.forecasts(ahead), (Load(worker, queue) for worker in fleet.workers_in_use())

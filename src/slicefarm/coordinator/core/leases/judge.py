@@ -113,13 +113,15 @@ class _Race:
         references = scan.settings.position("projections", 0)
         for worker in self._own.keys() | {w for boot in pacing.slices if (w := fleet.workers.get(boot))}:
             leases, boot, windows = self._own.get(worker, []), worker.report.boot, fleet.windows_of(scan, worker)
-            summing, summed_s, step_s = self._costs(worker, 0), 0.0, 0.0
+            summing, summed_s, fetched_s, step_s = self._costs(worker, 0), 0.0, 0.0, 0.0
             for lease in leases:  # A dark or flat that has come counts like a projection that is added.
                 steps, rows = lease.projections + min(references, lease.fetched), len(lease.rows)
-                steps = max(steps, lease.steps, lease.fetched * worker.is_starved)  # One frame can hold up the others.
+                if worker.is_starved and steps == lease.steps and lease.fetched > lease.had_fetched:
+                    fetched_s += summing.summing_s(rows, lease.fetched - lease.had_fetched)
                 summed_s += summing.summing_s(rows, steps - lease.steps) if steps > lease.steps else 0
                 step_s = max(step_s, summing.summing_s(rows, 1), summing.fetching_s(rows, _CHUNK_ANGLES))
-                lease.steps = steps
+                lease.steps, lease.had_fetched = steps, lease.fetched
+            used_s[worker, 0] += fetched_s  # One frame holds up those that came after it.
             slice_s, is_silent = self._costs(worker, 1).returning_s, fleet.now_s - worker.heard_s > 2 * fleet.hold_s
             is_due = (
                 windows.fetching > 1
@@ -155,8 +157,11 @@ class _Race:
         for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(fastest, held_up):
             boot = worker.report.boot
             if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= _CONFIRM_S:
-                lease.late, pacing.shunned_s[boot] = True, now_s + FORGET_S
+                lease.late, pacing.shunned_s[boot] = True, max(pacing.shunned_s.get(boot, 0), now_s + IN_VAIN_S)
                 worker.late_for_s = max(worker.late_for_s, 2 * IN_VAIN_S * is_far_slower)
+        for boot in (w.report.boot for w, e in self._held if e.late and not pacing.repeated.isdisjoint(e.rows)):
+            if boot in pacing.shunned_s:  # Otherwise the verdict soon lapses.
+                pacing.shunned_s[boot] = now_s + FORGET_S
         for worker, leases in self._own.items():
             speed, settings = worker.report.speed, scan.settings
             ready_s, all_s = (

@@ -155,7 +155,7 @@ def _begin(client: Client, cluster: Path, scan: str, **settings: object) -> subp
             time.sleep(0.2)
 
 
-def _processes() -> dict[psutil.Process, str]:
+def processes_by_role() -> dict[psutil.Process, str]:
     roles, known = {}, {"store", "coordinator", "ledger", "worker", "simulate"}
     for process in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -173,7 +173,7 @@ class _Usage:
     @staticmethod
     def _core_s() -> dict[tuple[str, int], float]:
         used = {}
-        for process, role in _processes().items():
+        for process, role in processes_by_role().items():
             with contextlib.suppress(psutil.NoSuchProcess):
                 used[role, process.pid] = sum(process.cpu_times()[:2])
         return used
@@ -189,7 +189,7 @@ class _Usage:
 
 
 def _lose_caches() -> None:
-    for process in (lost := [process for process, role in _processes().items() if role == "viewing"]):
+    for process in (lost := [process for process, role in processes_by_role().items() if role == "viewing"]):
         process.kill()
     psutil.wait_procs(lost)
     time.sleep(1)

@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from slicefarm import Problem, Rerun, ScanSettings
+from slicefarm import AsyncClient, Problem, Rerun, ScanSettings
 from slicefarm.export import export_slices
 from tests.export.readers import OUTS, assert_holds, read_export, read_level
 from tests.system.commands import slicefarm
@@ -39,6 +39,27 @@ def test_eight_bits_have_one_recorded_range(finished, client, tmp_path, out):
     levels, step = read_export(tmp_path / out)[0], (high - low) / 255
     assert (levels.dtype, np.ptp(levels) > 220) == (np.uint8, True)
     assert np.abs(low + step * levels - scan.reference).max() <= 0.501 * step
+
+
+@pytest.mark.parametrize(("bits", "unit"), [(8, "1/pixel"), (16, "1/cm")])
+def test_the_stores_make_the_grey_levels_of_a_small_part_and_tell_what_those_hide(
+    finished, client, tmp_path, monkeypatch, bits, unit
+):
+    scan, part = finished(rows=12, columns=600, pixel_size_um=2.5), {"bin": 2, "unit": unit}
+    export_slices(client, scan.name, tmp_path / "floats.npy", **part)
+    floats = np.load(tmp_path / "floats.npy")
+    assert not any(
+        "clip" in text for text in export_slices(client, scan.name, tmp_path / "a.npy", bits, **part).warnings
+    )
+    monkeypatch.setattr(AsyncClient, "box", None)  # No floats may travel.
+    low, high = np.percentile(floats.astype(float), [30.001, 90.001])
+    found = export_slices(client, scan.name, tmp_path / "b.npy", bits, (low, high), **part)
+    assert (
+        np.abs(np.load(tmp_path / "b.npy") - (floats.clip(low, high) - low) / (high - low) * (2**bits - 1)).max() < 0.6
+    )
+    assert found.value_range == (floats.min(), floats.max())
+    clipped = int(next(text for text in found.warnings if "clipped" in text).split()[0].replace(",", ""))
+    assert clipped == pytest.approx(((floats < low) | (floats > high)).sum(), rel=1e-3)
 
 
 @pytest.mark.parametrize("flags", ["--crop 1:2", "--crop 0:11,:,:", "--crop 3:3,:,:", "--bin 11", "--unit 1/cm"])

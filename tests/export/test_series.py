@@ -6,7 +6,7 @@ import zarr
 from ome_zarr_models.v05.image import Image as OmeImage
 
 from slicefarm import Problem
-from slicefarm.export import export_slices
+from slicefarm.export import export_frames, export_slices
 from slicefarm.model.scan import volume_name
 from slicefarm.sources.phantom import line_integrals, seed_pod
 from tests.export.readers import assert_holds, read_export, read_tiff
@@ -43,3 +43,15 @@ def test_a_four_dimensional_file_gives_the_same_volumes_either_way(client, clust
     np.testing.assert_allclose(low + step * read_export(tmp_path / "grey.h5")[0], whole, atol=step)
     with pytest.raises(Problem, match="some of 0:4"):
         export_slices(client, scan, tmp_path / "no.h5", volumes=np.s_[2:5])
+
+    windows = "--window", 40, "--stride", client.recipe(scan).settings.stride
+    for _ in range(2):
+        succeeds("export", scan, raw := tmp_path / "raw.h5", "--frames", "--cluster", cluster_file)
+    succeeds("reconstruct", raw, "--out", tmp_path / "again.npy", *windows)
+    assert np.array_equal(np.load(tmp_path / "again.npy"), whole)
+    export_frames(client, scan, some := tmp_path / "some.h5", volumes=np.s_[1:3])
+    succeeds("reconstruct", some, "--out", tmp_path / "some.npy", *windows)
+    assert np.array_equal(np.load(tmp_path / "some.npy"), whole[1:3])
+    export_frames(client, volume_name(scan, 2), third := tmp_path / "third.h5")
+    succeeds("reconstruct", third, "--out", tmp_path / "third.npy")
+    assert np.array_equal(np.load(tmp_path / "third.npy"), whole[2])

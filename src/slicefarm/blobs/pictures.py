@@ -7,6 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
+from slicefarm.model.looking import Tally
+
 
 def reduced(image: NDArray[np.float32], size: int) -> NDArray[np.float32]:
     """Means of square blocks, the smallest that leave at most `size` pixels a side. Edge blocks may be cut short."""
@@ -24,3 +26,10 @@ def to_levels(image: NDArray[np.float32], grey: tuple[float, float], dtype: np.d
     levels -= grey[0]
     levels *= 1 / step(grey, dtype)
     return np.minimum(np.rint(levels, out=levels), np.iinfo(dtype).max, out=levels).astype(dtype)
+
+
+def tally_of(image: NDArray[np.float32], grey: tuple[float, float] | None) -> Tally:
+    low, high = float(image.min()), float(image.max())
+    if not grey or grey[0] <= low <= high <= grey[1]:
+        return Tally(low, high)
+    return Tally(low, high, int(np.count_nonzero(image < grey[0]) + np.count_nonzero(image > grey[1])))

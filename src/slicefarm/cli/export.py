@@ -53,7 +53,7 @@ async def export(
     from slicefarm.export import Stack, export_frames_async, export_slices_async
 
     gc.enable()
-    if frames and (bits != 32 or grey_range or crop or bin > 1 or unit != "1/pixel" or volumes or ngff or stack):
+    if frames and (bits != 32 or grey_range or crop or bin > 1 or unit != "1/pixel" or ngff or stack):
         raise invalid("Frames are written as they were saved. Leave out --bits, --crop and the other flags for slices.")
     if not stack and (len(scans) > 1 or heights_mm or offsets or as_given):
         raise invalid("To join several scans, give --stack.")
@@ -64,7 +64,7 @@ async def export(
     joined = Stack(scans, _numbers("--heights-mm", heights_mm), _numbers("--offsets", offsets), as_given)
     with progress_bars() as bars:
         if frames:
-            metadata = await export_frames_async(client, scans[0], out, counter(bars, "Frames written"))
+            metadata = await export_frames_async(client, scans[0], out, counter(bars, "Frames written"), volumes=times)
         else:
             scan, show = joined if stack else scans[0], counter(bars, "Slices written")
             metadata = await export_slices_async(

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from slicefarm.blobs.strips import NPY_HEADER_BYTES
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import invalid
-from slicefarm.model.looking import Box, Grey, dtype_of, width_unknown
+from slicefarm.model.looking import Box, Grey, Tally, dtype_of, width_unknown
 from slicefarm.net.connections import Bytes
 from slicefarm.net.tasks import all_of
 
@@ -31,9 +31,10 @@ def range_text(part: slice) -> str:
     return ":".join("" if end is None else str(operator.index(end)) for end in (part.start, part.stop))
 
 
-async def read_box(get: Callable[[str], Awaitable[Bytes]], box: Box, grey: Grey | None) -> NDArray[Any]:
+async def read_box(get: Callable[[str], Awaitable[Bytes]], box: Box, grey: Grey | None) -> tuple[NDArray[Any], Tally]:
     """`get` takes a region's query. A large box is read in several requests, so it has no limit but memory."""
-    voxels = np.empty(box.voxels, dtype_of(grey))
+    voxels, tally = np.empty(box.voxels, dtype_of(grey)), Tally()
+    wish = {"tally": "true"} if grey and grey.tallied else {}
 
     def parts() -> Iterator[tuple[Box, NDArray[Any]]]:
         end = 0
@@ -41,16 +42,18 @@ async def read_box(get: Callable[[str], Awaitable[Bytes]], box: Box, grey: Grey 
             yield band, voxels[end : (end := end + band.voxels)]
 
     async def read(shared: Iterator[tuple[Box, NDArray[Any]]]) -> None:
+        nonlocal tally
         for band, out in shared:
             spans = zip("zyx", band.start, band.shape, strict=True)
             query = {axis: f"{first}:{first + size * box.bins[0]}" for axis, first, size in spans}
             levels = {"bits": grey.bits, "grey_range": f"{grey.low!r}:{grey.high!r}"} if grey else {}
-            body = await get(urlencode({**query, "bin": box.bins[0], **levels}))
-            out[:] = np.frombuffer(body, voxels.dtype, offset=NPY_HEADER_BYTES)
+            body = await get(urlencode({**query, "bin": box.bins[0], **levels, **wish}))
+            out[:] = np.frombuffer(body, voxels.dtype, len(out), NPY_HEADER_BYTES)
+            tally = tally.plus(body) if wish else tally
 
     shared = parts()
     await all_of(read(shared) for _ in range(_STREAMS))
-    return voxels.reshape(box.shape)
+    return voxels.reshape(box.shape), tally
 
 
 class LazyVolume:

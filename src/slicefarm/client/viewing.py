@@ -28,7 +28,7 @@ from slicefarm.model.api import (
     OverviewRow,
 )
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.looking import Box, Grey, Links, box_in, grey_of
+from slicefarm.model.looking import Box, Grey, Links, Tally, box_in, grey_of
 from slicefarm.net.connections import PROCESSING, Bytes
 from slicefarm.net.tasks import all_of
 
@@ -69,6 +69,10 @@ class Viewing(Scans):
 
     async def box(self, scan: str, box: Box, grey: Grey | None = None) -> NDArray[Any]:
         """Like `region`, for a box that is known to lie in the volume."""
+        return (await self.box_and_tally(scan, box, grey))[0]
+
+    async def box_and_tally(self, scan: str, box: Box, grey: Grey | None) -> tuple[NDArray[Any], Tally]:
+        """The tally is empty unless `grey` asks for it."""
 
         async def get(query: str) -> Bytes:
             path = f"{scan_path(scan)}/region?{query}"

@@ -9,18 +9,19 @@ import math
 import mmap
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.packed import STREAMS
-from slicefarm.export.metadata import Layer
+from slicefarm.export.metadata import GreyRange, Layer
 from slicefarm.export.region import Region
 from slicefarm.export.stack import StackReader
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.looking import Tally
 from slicefarm.model.recipe import Recipe
 
 T = TypeVar("T")
@@ -39,16 +40,17 @@ class Feed:
         slab_rows: int,
         region: Region | None = None,
         stack: Sequence[Layer] = (),
+        bits: int = 32,
     ) -> None:
         size_bytes = recipe.settings.slice_bytes
         self._reader = StackReader(client, stack, size_bytes) if stack else client.slice_reader(scan, size_bytes)
         self._scan, self._is_whole = scan, not region
         self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
         self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
-        self._client, self._is_cut_at_stores = client, not stack and self._region.travels_sooner_cut(side)
-        self._read_shape = 0 if self._is_cut_at_stores else region.bin if region else slab_rows, side, side
+        self._client, self.is_cut_at_stores = client, not stack and self._region.travels_sooner_cut(side, bits)
+        self._read_shape = 0 if self.is_cut_at_stores else region.bin if region else slab_rows, side, side
         held_bytes = 4 * (math.prod(self._read_shape) + (slab_rows * math.prod(region.shape[1:]) if region else 0))
-        self._room = asyncio.Semaphore(min(max(_HELD_BYTES // held_bytes, 2), STREAMS))
+        self._room = asyncio.Semaphore(min(max(_HELD_BYTES // held_bytes, 1 + (held_bytes < _HELD_BYTES)), STREAMS))
         self._idle: list[Image] = []
         self._writers = ThreadPoolExecutor(STREAMS)
 
@@ -72,7 +74,7 @@ class Feed:
         """Has a thread do `work` on a slab, once its slices are published and have matched their digests."""
         await self.until_published(rows)
         async with self._room:
-            if self._is_cut_at_stores:
+            if self.is_cut_at_stores:
                 slab = _whole_pages((len(rows), *self._region.shape[1:]))
                 slab[:] = self._region.in_its_unit(await self._client.box(self._scan, self._region.box(rows)))
                 return await asyncio.wrap_future(self._writers.submit(work, slab))
@@ -87,6 +89,14 @@ class Feed:
             outcome = await asyncio.wrap_future(self._writers.submit(work, slab))
             self._idle.append(buffer)
             return outcome
+
+    async def take_levels(self, rows: range, bits: int, span: GreyRange, work: Callable[[Any, Tally], T]) -> T:
+        """The same for a slab that `is_cut_at_stores`, which make its grey levels too."""
+        await self.until_published(rows)
+        async with self._room:
+            region = self._region
+            levels, tally = await self._client.box_and_tally(self._scan, region.box(rows), region.grey(bits, span))
+            return await asyncio.wrap_future(self._writers.submit(work, levels, region.tally(tally, span)))
 
 
 async def sized_recipe(client: AsyncClient, scan: str) -> Recipe:

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.blobs import format as blob_format
@@ -15,32 +17,38 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.client import AsyncClient
 from slicefarm.client.volumes import POLL_S
 from slicefarm.export.draft import Draft, drafting, unchanged
-from slicefarm.export.feed import fresh_status
+from slicefarm.export.feed import fresh_status, volumes_of
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_metadata
 from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, metadata_of, unwatched
 from slicefarm.export.pieces import Piece, Receipt, write_piece
+from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
-from slicefarm.sources.dxchange import FLAT_VALUE, lay_out_dxchange
+from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, volume_name
+from slicefarm.sources.dxchange import FLAT_VALUE, MAX_STORED_FRAMES, lay_out_dxchange
 from slicefarm.sources.hdf5_output import hdf5_in
 
 
 async def export_frames_async(
-    client: AsyncClient, scan: str, out: Path | str, on_progress: OnProgress = unwatched
+    client: AsyncClient,
+    scan: str,
+    out: Path | str,
+    on_progress: OnProgress = unwatched,
+    *,
+    volumes: slice | None = None,
 ) -> Metadata:
     """Writes the frames that a scan's slices are made from, with its settings, to the `.h5` file `out`.
 
     It waits until the scan has ended. A stalled or cancelled one gives the frames that it has, marked incomplete.
+    Of a series it writes every projection, or those from the first to the last of some `volumes`, once they are saved.
     """
     if format_of(Path(out)) is not Hdf5:
         raise invalid(f"Frames are exported as a DXchange file, so {out} must end in .h5.")
-    while (status := await fresh_status(client, scan)).state in ("acquiring", "reconstructing"):
-        on_progress(0, status.frames)
-        await asyncio.sleep(POLL_S)
+    scan = await client.pinned(scan)
+    status, own, span = await _wanted(client, scan, volumes, on_progress)
     recipe = await client.recipe(scan)
-    if recipe.settings.is_series:
-        raise invalid(f"{scan} is a series, whose frames cannot be exported as one scan. Read them with the client.")
+    if recipe.settings.measured_angles and recipe.settings.is_series:
+        raise invalid(f"{scan} has measured angles, so export the frames of one volume at a time: {scan}/volumes/0.")
     if recipe.settings.measured_angles:
         raise invalid(f"{scan} lacks some of its measured angles. Export the frames of an incomplete re-run of it.")
     origin = recipe.origin
@@ -48,22 +56,26 @@ async def export_frames_async(
         raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")
     if origin and recipe.settings.margin_rows and recipe.settings.rows < origin.rows:
         raise invalid(f"{scan} is made from more rows than its own. Export those of {origin.scan}.")
-    owner = origin.scan if origin else scan
+    owner = origin.scan if origin else own
     lender = origin and origin.lender
     whole = (await client.recipe(owner)).settings
     if lender:
         await client.status(lender)  # It may be deleted.
         whole = whole.changed(recipe.settings.lending("flats") | recipe.settings.lending("darks"))
-    missing = origin.missing_frames if origin else status.missing_frames
-    saved = {kind: sorted(set(range(whole.count(kind))) - set(missing.get(kind, []))) for kind in FRAME_KINDS}
+    missing = {} if span else origin.missing_frames if origin else status.missing_frames
+    every = {kind: span if span and kind == "projections" else range(whole.count(kind)) for kind in FRAME_KINDS}
+    saved = {kind: sorted(set(every[kind]) - set(missing.get(kind, []))) for kind in FRAME_KINDS}
     if not saved["projections"]:
         raise Problem(409, "not_saved", f"No projection of {scan} was saved, so its frames cannot make a scan's file.")
 
     never_came = 0 if origin else sum(map(len, missing.values()))
     lost = recipe.settings.lost_frames + never_came
-    request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost)
+    ends = (span.start, span.stop) if span else None
+    request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost, projections=ends)
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
-    settings = recipe.settings if origin else _as_saved(recipe.settings, missing)
+    settings = recipe.settings if origin or span else _as_saved(recipe.settings, missing)
+    if span and settings.is_series:
+        settings = _part_of(settings, span)
     settings = replace(
         settings,
         lost_frames=lost,
@@ -87,6 +99,37 @@ async def export_frames_async(
         metadata = metadata_of(request, recipe, receipts, warnings=marks)
         await asyncio.wrap_future(thread.submit(_finish, draft, metadata))
     return metadata
+
+
+async def _wanted(
+    client: AsyncClient, scan: str, volumes: slice | None, on_progress: OnProgress
+) -> tuple[ScanStatus, str, range | None]:
+    """Waits for the frames. Gives the status, the scan's name or its series', and which projections of a series."""
+    status, own = await client.status(scan), "/".join(scan.split("/")[:2])
+    if volumes and (status.volumes is None or own != scan):
+        raise invalid(f"{scan} is not a series, so it has no volumes to choose from.")
+    chosen = range(*await volumes_of(client, scan, volumes)) if volumes else None
+    last = volume_name(scan, chosen[-1]) if chosen else scan
+    while (status := await fresh_status(client, last)).state in ("acquiring", "reconstructing"):
+        on_progress(0, status.frames)
+        await asyncio.sleep(POLL_S)
+    if not (series := (await client.recipe(own)).settings).is_series:
+        return status, own, None
+    if status.volume is not None:
+        first, end = (series.windowing.projections_of(k) for k in ((chosen or [status.volume])[0], status.volume))
+        span = range(first.start, end.stop)
+    elif not (span := range(status.projections or 0)):
+        raise invalid(f"{scan} is {status.state}, and was never finished. Name some of its volumes with --volumes.")
+    if len(span) > MAX_STORED_FRAMES:
+        raise invalid(f"That is {len(span):,} projections, and a file may have {MAX_STORED_FRAMES:,}. Give --volumes.")
+    return status, own, span
+
+
+def _part_of(series: ScanSettings, span: range) -> ScanSettings:
+    """The series of just these projections. Whole turns before them are left out of the angles."""
+    turned_deg = math.fmod(span.start * (series.angle_step_deg or 0), 360)
+    start_deg = (series.angle_start_deg or 0) + turned_deg
+    return replace(series, angle_start_deg=start_deg, max_projections=len(span), first_projection=UNSET, volumes=UNSET)
 
 
 def _as_saved(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:

@@ -2,9 +2,6 @@
 
 import math
 
-import numpy as np
-from numpy.typing import NDArray
-
 from slicefarm.blobs.pictures import step as step
 from slicefarm.blobs.pictures import to_levels as to_levels
 from slicefarm.export.metadata import GreyRange
@@ -28,7 +25,3 @@ def with_headroom(low: float, high: float, bits: int) -> GreyRange:
     """A range that the rows which were not sampled probably fit in too."""
     room = _HEADROOM[bits] * (high - low if not math.isclose(low, high, abs_tol=1e-20) else 1.0)
     return low - room, high + room
-
-
-def count_clipped(image: NDArray[np.float32], grey: GreyRange) -> int:
-    return int(np.count_nonzero(image < grey[0]) + np.count_nonzero(image > grey[1]))

@@ -46,6 +46,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     region: Region | None = None
     volumes: tuple[int, int] | None = None
     """Of a series: the first, and the one after the last."""
+    projections: tuple[int, int] | None = None
+    """The same, for a series' frames."""
     stack: tuple[Layer, ...] = ()
     """`scan` is then the top one."""
     ngff: Ngff = "0.4"
@@ -62,7 +64,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             return f"of this scan's {self.content}"
         if self.missing_frames != other.missing_frames:
             return f"from when this scan lacked {self.missing_frames} frames"
-        if (self.volumes, self.stack, self.ngff) != (other.volumes, other.stack, other.ngff):
+        if any(getattr(self, name) != getattr(other, name) for name in ("volumes", "projections", "stack", "ngff")):
             return "of other volumes, of another stack, or in another version of OME-Zarr"
         if self.region != other.region:
             return "of this scan with another crop, binning or unit"

@@ -9,7 +9,7 @@ import numpy as np
 
 from slicefarm.blobs.strips import Image
 from slicefarm.model.errors import invalid
-from slicefarm.model.looking import MAX_BIN, Box
+from slicefarm.model.looking import MAX_BIN, Box, Grey, Tally
 from slicefarm.model.recipe import Recipe
 
 Unit = Literal["1/pixel", "1/cm"]
@@ -44,13 +44,21 @@ class Region(msgspec.Struct, frozen=True, kw_only=True):
     def in_its_unit(self, means: Image) -> Image:
         return means if self.scale == 1 else np.asarray(means * np.float64(self.scale), np.float32)
 
+    def grey(self, bits: int, span: tuple[float, float]) -> Grey:
+        """For the stores, which know no unit."""
+        return Grey(bits, span[0] / self.scale, span[1] / self.scale, tallied=True)
+
+    def tally(self, theirs: Tally, span: tuple[float, float]) -> Tally:
+        low, high = self.in_its_unit(np.array(theirs[:2], np.float32)).tolist()
+        return Tally(low, high, 0 if span[0] <= low <= high <= span[1] else theirs.clipped)
+
     def box(self, planes: range) -> Box:
         (_, top, left), (_, height, width) = self.start, self.shape
         return Box((self.slices_of(planes).start, top, left), (len(planes), height, width), (self.bin, self.bin))
 
-    def travels_sooner_cut(self, side: int) -> bool:
-        """Its floats are fewer bytes than its whole slices, which are packed to about a byte a pixel."""
-        return 4 * math.prod(self.shape[1:]) < self.bin * side**2 and self.bin <= MAX_BIN
+    def travels_sooner_cut(self, side: int, bits: int) -> bool:
+        """Its voxels are fewer bytes than its whole slices, which are packed to about a byte a pixel."""
+        return bits // 8 * math.prod(self.shape[1:]) < self.bin * side**2 and self.bin <= MAX_BIN
 
 
 def region_of(

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeVar, get_args
 
+from slicefarm.blobs.pictures import tally_of
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.export import grey
@@ -23,6 +24,7 @@ from slicefarm.export.pieces import Receipt, is_intact, write_piece
 from slicefarm.export.region import Unit, region_of
 from slicefarm.export.stack import Stack, depth_of
 from slicefarm.model.errors import invalid
+from slicefarm.model.looking import Tally
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.scan import volume_name
@@ -162,7 +164,11 @@ class _Export:
             await feed.until_published(own)
             slab = claimed.get(rows.start)
             if not slab or not await self._in_thread(self._is_intact, slab):
-                slab = await feed.take(own, functools.partial(self._write_slab, volume, rows))
+                write = functools.partial(self._write_slab, volume, rows)
+                if volume.grey and feed.is_cut_at_stores:
+                    slab = await feed.take_levels(own, 8 * volume.dtype.itemsize, volume.grey, write)
+                else:
+                    slab = await feed.take(own, write)
             done += len(rows)
             self.on_progress(done, volume.slices)
             return slab
@@ -179,7 +185,7 @@ class _Export:
         """Works on slabs of one volume, while its feed follows it."""
         request, volume = self.request, self._volume()
         scan = volume_name(request.scan, volume.volumes[time]) if request.volumes else request.scan
-        feed = Feed(self.client, scan, self.recipe, volume.slab_rows, request.region, request.stack)
+        feed = Feed(self.client, scan, self.recipe, volume.slab_rows, request.region, request.stack, request.bits or 32)
         with contextlib.closing(feed):
             async with together() as group:
                 following = group.create_task(feed.follow())
@@ -190,14 +196,15 @@ class _Export:
     def _is_intact(self, slab: Slab) -> bool:
         return all(is_intact(self.draft.root, receipt) for receipt in slab.receipts)
 
-    def _write_slab(self, volume: Volume, rows: range, pixels: Image) -> Slab:
-        seen: list[tuple[float, float, int]] = []
+    def _write_slab(self, volume: Volume, rows: range, pixels: Band, of_levels: Tally | None = None) -> Slab:
+        """With a tally, the pixels are grey levels already."""
+        seen = [of_levels] if of_levels else []
 
         def as_stored(band: Band) -> Band:
-            (low, high), span = _extremes(band), volume.grey
-            clipped = grey.count_clipped(band, span) if span and (low < span[0] or high > span[1]) else 0
-            seen.append((low, high, clipped))
-            return grey.to_levels(band, span, volume.dtype) if span else band
+            if of_levels:
+                return band
+            seen.append(tally_of(band, volume.grey))
+            return grey.to_levels(band, volume.grey, volume.dtype) if volume.grey else band
 
         pieces = volume.pieces(rows, map(as_stored, volume.bands(pixels)))
         write = functools.partial(write_piece, self.draft.root)

@@ -3,8 +3,9 @@
 import base64
 import math
 import re
+import struct
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Annotated, Literal, Self
+from typing import Annotated, Literal, NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -56,6 +57,24 @@ class Grey(msgspec.Struct, frozen=True, array_like=True):
     bits: int
     low: float
     high: float
+    tallied: bool = False
+    """A region then ends with a `Tally`."""
+
+
+class Tally(NamedTuple):
+    """What grey levels no longer show of their voxels."""
+
+    low: float = math.inf
+    high: float = -math.inf
+    clipped: int = 0
+
+    def plus(self, packed: bytes | bytearray | memoryview) -> "Tally":
+        """Of these voxels, and of those whose bytes end with another tally."""
+        low, high, clipped = TALLY.unpack(packed[-TALLY.size :])
+        return Tally(min(self.low, low), max(self.high, high), self.clipped + clipped)
+
+
+TALLY = struct.Struct("<ffQ")
 
 
 def dtype_of(grey: Grey | None) -> str:
@@ -77,14 +96,18 @@ def grey_of(bits: int, grey_range: tuple[float, float] | None) -> Grey | None:
 
 
 def region_in(shape: Triple, query: Mapping[str, str], is_sweep: bool) -> tuple[Box, Grey | None]:
-    if unknown := query.keys() - {"z", "y", "x", "bin", "bits", "grey_range"}:
-        raise invalid(f"A region has z, y, x, bin, bits and grey_range, but no {min(unknown)[:40]!r}.")
+    if unknown := query.keys() - {"z", "y", "x", "bin", "bits", "grey_range", "tally"}:
+        raise invalid(f"A region has z, y, x, bin, bits, grey_range and tally, but no {min(unknown)[:40]!r}.")
     try:
         factor, bits = int(query.get("bin", "1")), int(query.get("bits", "32"))
         low, high = map(float, query.get("grey_range", "0:1").replace(" ", "+").split(":"))
     except ValueError as error:
         raise invalid("bin and bits are whole numbers, and grey_range is LOW:HIGH.") from error
     grey = grey_of(bits, (low, high) if "grey_range" in query else None)
+    if "tally" in query:
+        if not grey or query["tally"] != "true":
+            raise invalid("tally can only be true, and is for 8 or 16 bits.")
+        grey = replace(grey, tallied=True)
     box = box_in(shape, [query.get(axis, ":") for axis in "zyx"], factor, is_sweep)
     if (size_bytes := box.voxels * bits // 8) > MAX_REGION_BYTES:
         advice = "Ask for it in parts, or with bin or fewer bits."

@@ -19,6 +19,8 @@ FRAMES: dict[FrameKind, str] = {
     "flats": "/exchange/data_white",
     "darks": "/exchange/data_dark",
 }
+MAX_STORED_FRAMES = 200_000
+"""A file with more is neither read nor written."""
 THETA = "/exchange/theta"
 FLAT_VALUE = "/process/acquisition/flat_fields/flat_field_value"
 RECORDED = "/process/slicefarm/settings"

@@ -29,11 +29,16 @@ def check_scan(
 
 
 def supported_angles(
-    settings: ScanSettings, read_band: ReadBand, candidates: Sequence[Sequence[float]], packed: bool = False
+    settings: ScanSettings,
+    read_band: ReadBand,
+    candidates: Sequence[Sequence[float]],
+    packed: bool = False,
+    ties_matter: bool = True,
 ) -> list[int]:
     """The indexes of the lists of angles, in degrees, that the frames support best.
 
     There is one if the frames decide, several if they cannot tell, and none if they contradict every list.
+    Unless `ties_matter`, a faultless first list is the only one that is judged.
     """
     sinograms = _read(settings, read_band, None, packed)
 
@@ -43,7 +48,8 @@ def supported_angles(
         codes = {finding.code for finding in report_of(checks, settings).findings}
         return _CONTRADICTED if "wrong_angles" in codes else _DOUBTED * bool(codes & MOVING)
 
-    doubts = list(map(doubt, candidates))
+    first = doubt(candidates[0])
+    doubts = [first, *map(doubt, candidates[1:] if first or ties_matter else ())]
     return [index for index, own in enumerate(doubts) if own == min(doubts) < _CONTRADICTED]
 
 

@@ -92,9 +92,10 @@ def _has_slices(file: h5py.File, metadata: Metadata) -> bool:
 
 def _has_frames(file: h5py.File, metadata: Metadata) -> bool:
     settings, shapes = metadata.recipe.settings, [_shape(file, name) for name in FRAMES.values()]
-    never_came = metadata.request.missing_frames - settings.lost_frames
+    left_out = metadata.request.missing_frames - settings.lost_frames
+    left_out += settings.angles - len(range(*metadata.request.projections or (settings.angles,)))
     found = sum(shape[0] for shape in shapes if shape[1:] == (settings.rows, settings.columns))
-    return found == settings.frames - never_came and _shape(file, THETA) == _shape(file, _DATA)[:1] and RECORDED in file
+    return found == settings.frames - left_out and _shape(file, THETA) == _shape(file, _DATA)[:1] and RECORDED in file
 
 
 def _shape(file: h5py.File, name: str) -> tuple[int, ...]:

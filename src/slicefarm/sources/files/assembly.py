@@ -117,7 +117,7 @@ def assemble(
         saturation_value=own.saturation_value,
         pixel_size_um=pixel_size_um,
     )
-    reading = choose(readings, lambda candidates: _supported(candidates, settings, frames))
+    reading = choose(readings, lambda candidates: _supported(candidates, settings, frames, bool(readings[0].doubt)))
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
     notes = [*own_notes, *contents.notes, *reading.notes]
     if lost.size:
@@ -265,13 +265,15 @@ def _flips(contents: Contents, choices: Choices) -> Flips:
     return flips
 
 
-def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]]) -> list[int]:
+def _supported(
+    candidates: list[Degrees], settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]], is_in_doubt: bool
+) -> list[int]:
     """Wrong angles can make any motion look like a time series, so the plain reading yields only to a faultless one."""
     some = slice(None, None, len(candidates[0]) // _JUDGED + 1)
     lists = [tuple(degrees[some].tolist()) for degrees in candidates]
     settings = replace(settings, angles_deg=tuple(np.linspace(0, 90, len(candidates[0]))[some].tolist()), center=None)
     scan = FileScan(settings, {**frames, "projections": frames["projections"][some]})
-    best = supported_angles(settings, scan.read_band, lists, scan.packed)
+    best = supported_angles(settings, scan.read_band, lists, scan.packed, ties_matter=is_in_doubt)
     if len(best) == 1 and best != [0]:
         # Degrees that are read as radians scatter so widely that a wide sample may fail to contradict them.
         is_scattered = np.ptp(lists[best[0]]) > 50 * np.ptp(lists[0]) > 50 * TURN_RAD

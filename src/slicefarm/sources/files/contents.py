@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import FrameKind
+from slicefarm.sources.dxchange import MAX_STORED_FRAMES as MAX_STORED_FRAMES
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.source import Pixels
 
 READERS = min(8, len(os.sched_getaffinity(0)))
 """How many threads unpack frames."""
 
-MAX_STORED_FRAMES = 200_000
 AS_STORED = "To use the frames as they are stored all the same, give --as-stored."
 
 _LISTED = 12

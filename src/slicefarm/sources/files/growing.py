@@ -7,6 +7,7 @@ another scan than was planned. `ending` says so, before the last frame is sent.
 
 import contextlib
 import functools
+import gc
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +27,7 @@ from slicefarm.sources.files.contents import Frame, Frames, reading
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import DatasetStack
+from slicefarm.sources.files.names import parse_ahead
 from slicefarm.sources.files.opening import Opening
 from slicefarm.sources.files.places import places_of
 from slicefarm.sources.files.plans import NEARLY_HALF_A_TURN_DEG, planned_projections, unlike
@@ -201,7 +203,7 @@ class GrowingScan:
 
     def ending(self, planned: FileScan, is_last_try: bool) -> Ending | None:
         """None until the files are finished. tomoscan closes its file, and only then adds the angles."""
-        with contextlib.suppress(Problem), self._look() as look:
+        with contextlib.suppress(Problem), _collecting_later(), self._look() as look:
             if look.has_a_writer or is_locked(self.path):
                 raise invalid(_OPEN)
             if is_last_try or self.choices.angles or self.choices.angle_range or look.contents.angles():
@@ -226,7 +228,10 @@ class GrowingScan:
         self.stamps, path_of = stamps, self._counting.path_of
 
         def whole(kind: FrameKind, number: int) -> Frame | None:
-            return self._tiffs.frames(Path(path_of(number)))[0] if kind == "projections" and number < count else None
+            if kind != "projections" or number >= count:
+                return None
+            parse_ahead((path := Path(path_of(number))).relative_to(self.path))
+            return self._tiffs.frames(path)[0]
 
         return whole
 
@@ -242,6 +247,16 @@ class GrowingScan:
         may_count_on = len(files) == len(look.frames("projections")) and all(all(look.frames(kind)) for kind in others)
         self._counting = Counting.of(files, self._tiffs.paths) if is_dir(self.path) and may_count_on else None
         return lambda kind, number: look.frames(kind)[number] if number < whole[kind] else None
+
+
+@contextlib.contextmanager
+def _collecting_later() -> Iterator[None]:
+    """A full collection would add a tenth of a second to the tail."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 def _begun(frames: Frames, known: int) -> int:

@@ -37,12 +37,20 @@ _LATE = re.compile(r"post(?:flat|white|bright|ref|dark|ff|ob).*|post|last|.*(?:a
 _SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
 
 _T = TypeVar("_T")
+_PARSERS: list[Callable[[str], object]] = []
+path_named = functools.lru_cache(1 << 17)(PurePath)
 
 
 def once_a_name(parse: Callable[[PurePath], _T]) -> Callable[[PurePath], _T]:
     """Each of thousands of names is looked at many times, and again whenever a growing folder is."""
-    remembered = functools.lru_cache(1 << 15)(lambda text: parse(PurePath(text)))
+    _PARSERS.append(remembered := functools.lru_cache(1 << 17)(lambda text: parse(path_named(text))))
     return lambda name: remembered(str(name))
+
+
+def parse_ahead(name: PurePath) -> None:
+    """While a folder grows, so that the look after its last frame finds that done."""
+    for parse in _PARSERS:
+        parse(str(name)), parse(name.name)
 
 
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:

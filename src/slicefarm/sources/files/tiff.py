@@ -15,7 +15,7 @@ from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, listed, reading
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
-from slicefarm.sources.files.names import by_series, in_natural_order, pattern_of
+from slicefarm.sources.files.names import by_series, in_natural_order, path_named, pattern_of
 from slicefarm.sources.files.tiff_pages import axis_in, frames_in, pixel_size_um
 
 _SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
@@ -76,7 +76,7 @@ class TiffFolder(NamedFrames):
         self._folder, pattern = folder, choices.projections
         with reading(folder):
             found = itertools.chain(*(glob.glob(depth, root_dir=folder) for depth in ("*", "*/*")))  # noqa: PTH207 (Quicker.)
-            self._all = list(map(PurePath, sorted(found)))
+            self._all = list(map(path_named, sorted(found)))
         if not (tiffs := list(filter(_is_named_tiff, self._all))):
             inside = [name for name in self._all if name.suffix.lower() in (".h5", ".hdf5", ".nx", ".nxs")]
             raise invalid(f"{folder} has no TIFF files." + (f" Name one scan: {listed(inside)}." if inside else ""))

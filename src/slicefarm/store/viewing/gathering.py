@@ -15,9 +15,9 @@ from numcodecs import blosc
 from numpy.typing import NDArray
 
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.pictures import to_levels
+from slicefarm.blobs.pictures import tally_of, to_levels
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, Box, Held, Locate, Located, Look, dtype_of, in_turn
+from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, TALLY, Box, Held, Locate, Located, Look, dtype_of, in_turn
 from slicefarm.model.ngff import BLOSC
 from slicefarm.net.tasks import all_of
 from slicefarm.net.threads import Threads
@@ -179,7 +179,10 @@ def _finished(look: Look, sums: NDArray[Any]) -> Bytes:
     deep, wide = look.box.bins
     voxels = sums if deep == wide == 1 else (sums / (deep * wide * wide)).astype(np.float32)
     if grey := look.grey:
-        voxels = to_levels(voxels, (grey.low, grey.high), np.dtype(dtype_of(grey)))
+        levels = to_levels(voxels, span := (grey.low, grey.high), np.dtype(dtype_of(grey)))
+        if grey.tallied:
+            return levels.tobytes() + TALLY.pack(*tally_of(voxels, span))
+        voxels = levels
     if not look.chunk:
         return voxels.data.cast("B")
     if voxels.shape != look.chunk:  # A chunk at the edge is sent whole.

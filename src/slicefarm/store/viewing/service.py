@@ -15,7 +15,7 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.strips import npy_header
 from slicefarm.model.errors import Problem
-from slicefarm.model.looking import Held, Look, dtype_of
+from slicefarm.model.looking import TALLY, Held, Look, Tally, dtype_of
 from slicefarm.model.membership import Membership
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Pieces, Streamed
@@ -66,6 +66,7 @@ class ViewService:
         messages = (msgspec.msgpack.encode((look, band)) for band in look.box.bands(_BAND_VOXELS))
         asking = (asyncio.create_task(self._ask("/bands", message, Priority.NEW_READ)) for message in messages)
         under_way, dtype = deque(itertools.islice(asking, _BANDS_AT_ONCE)), dtype_of(look.grey)
+        tally, tally_bytes = Tally(), TALLY.size * bool(look.grey and look.grey.tallied)
         try:
             while under_way:
                 body = await under_way.popleft()
@@ -73,13 +74,18 @@ class ViewService:
                 await require_still_in_force(request)
                 if not response.prepared:
                     head = b"" if look.chunk else npy_header(look.box.shape).replace(b"<f4", dtype.encode())
-                    response.content_length = len(head) + look.box.voxels * int(dtype[-1]) if head else len(body)
+                    file_bytes = len(head) + look.box.voxels * int(dtype[-1]) + tally_bytes
+                    response.content_length = file_bytes if head else len(body)
                     await response.prepare(request)
                     if request.method == "HEAD":
                         return
                     if head:
                         await response.write(head)
+                if tally_bytes:
+                    tally, body = tally.plus(body), memoryview(body)[:-tally_bytes]
                 await response.write(body)
+            if tally_bytes:
+                await response.write(TALLY.pack(*tally))
         finally:
             for task in under_way:
                 task.cancel()

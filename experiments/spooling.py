@@ -66,19 +66,19 @@ def _keep_in_a_ring(file: Path, frame_bytes: int) -> None:
         os.posix_fallocate(stream.fileno(), 0, _RING_SLOTS * (_SLOT_HEAD_BYTES + frame_bytes))
         ring = np.frombuffer(mmap.mmap(stream.fileno(), 0), np.uint8).reshape(_RING_SLOTS, -1)
 
-    def write_file(frame: Path, pixels: Packed) -> None:
+    def write_file(frame: Path, pixels: Packed, _: object) -> None:
         slot = ring[int(frame.name) % _RING_SLOTS]
         slot[_SLOT_HEAD_BYTES:][: len(pixels.data)] = np.frombuffer(pixels.data, np.uint8)
         slot[:16] = list(int(frame.name).to_bytes(8) + checksum(frame.name.encode(), pixels.data))
 
-    buffer.write_file, buffer.erase_file = write_file, lambda _: None
+    buffer.write_file, buffer.erase_file = write_file, lambda *_: None
 
 
 def _survivors(folder: Path) -> set[int]:
     """The indexes of the frames that a next start could find."""
     for draft in folder.glob("spool/frames/*.draft"):
         frame_files.recover(draft)
-    serials = {int(file.name) for file in folder.glob("spool/frames/*")}
+    serials = {int(file.name) for file in folder.glob("spool/frames/*[0-9]")}
     for file in folder.glob("ring"):
         serials |= {int.from_bytes(slot[:8]) for slot in np.memmap(file, mode="r").reshape(_RING_SLOTS, -1)}
     return {serial - 1 for serial in serials if serial}

@@ -179,3 +179,26 @@ async def test_the_copy_of_a_spooled_frame_is_on_disk_before_it_is_used(tmp_path
         assert await held.copy([2]) == [3], "A full disk holds nothing up."
 
     await run_together(copy(), held.keep_spilling())
+
+
+async def test_large_frames_are_written_over_saved_ones_which_never_pass_for_them(tmp_path):
+    def frame(rows):
+        return Packed(Shape(rows, 512, "uint16"), "", memoryview(np.full((rows, 512), rows, "u2").tobytes()))
+
+    async def story():
+        held.release(await held.add(frame(600), draft_s=1), "saved")
+        await asyncio.sleep(0.1)
+        (spare,) = tmp_path.iterdir()
+        inode, stale = spare.stat().st_ino, spare.read_bytes()
+        serial = await held.add(frame(500), draft_s=1)
+        assert [file.stat().st_ino for file in tmp_path.iterdir()] == [inode]
+        held.release(await held.add(frame(400), draft_s=1), "saved")
+        await asyncio.sleep(1)
+        assert len(list(tmp_path.iterdir())) == 1
+        for name in "8.draft", "9.spare":  # As a kill leaves them, before or after the spare is taken.
+            (tmp_path / name).write_bytes(stale)
+        restarted = buffer.FrameBuffer(tmp_path, 1 << 30, next_serial=1)
+        assert [file.name for file in tmp_path.iterdir()] == [str(serial)] and await restarted.get(serial) == frame(500)
+
+    held = buffer.FrameBuffer(tmp_path, 1 << 30, next_serial=1)
+    await run_together(story(), held.keep_spilling())

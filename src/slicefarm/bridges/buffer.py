@@ -23,7 +23,7 @@ from typing import Literal
 
 import msgspec
 
-from slicefarm.bridges.frame_files import as_found, erase_file, read_file, recover, sync_file, write_file
+from slicefarm.bridges.frame_files import Spares, as_found, erase_file, read_file, recover, sync_file, write_file
 from slicefarm.bridges.pixels import Label, Packed, Shape
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import sync_directory
@@ -62,6 +62,8 @@ class FrameBuffer:
         # Its own threads, so that a stalled disk holds up nothing else, and a slow sync no draft.
         self._threads = ThreadPoolExecutor(_DRAFTERS + _SYNCERS + _ERASERS)
         list(self._threads.map(recover, folder.glob("*.draft")))
+        self._spares, self._draft_bytes = Spares(folder), dict[int, int]()
+        """The sizes are those of the drafts that are to be erased."""
         self.on_disk = {
             int(name) for file in folder.iterdir() if (name := file.name.removesuffix(".draft")).isdecimal()
         }
@@ -174,7 +176,7 @@ class FrameBuffer:
 
     @property
     def _is_erasing(self) -> bool:
-        return bool(self._unerased or self._erasing or self.released & self._in_a_thread)
+        return bool(self._unerased or self._erasing or self._spares or self.released & self._in_a_thread)
 
     @property
     def _is_crowded(self) -> bool:
@@ -222,6 +224,11 @@ class FrameBuffer:
     async def _keep_erasing(self) -> None:
         """A file that cannot be erased stays in `released`, for the next start."""
         while True:
+            if self._spares and not self._unerased:
+                await self._erasable.wait(_LOOK_AGAIN_S)
+                if time.monotonic() > self._released_s + _LOOK_AGAIN_S:
+                    await asyncio.wrap_future(self._threads.submit(self._spares.clear))
+                continue
             await self._erasable.until(lambda: self._unerased or None)
             batch = set(itertools.islice(self._unerased, _BATCH_FRAMES))
             self._unerased -= batch
@@ -270,6 +277,8 @@ class FrameBuffer:
     def _discard(self, serial: int) -> None:
         if serial in self.on_disk or serial in self._has_draft:
             self.released.add(serial)
+            if pixels := self._in_memory.get(serial):
+                self._draft_bytes[serial] = len(pixels.data)
             if serial not in self._in_a_thread:
                 self._unerased.add(serial)
                 self._erasable.ring()
@@ -295,12 +304,12 @@ class FrameBuffer:
         def write(serial: int) -> None:
             if pixels := self._in_memory.get(serial):
                 require_room_once()
-                write_file(self._file(serial), pixels)
+                write_file(self._file(serial), pixels, self._spares)
 
         return write
 
     def _erase(self, serial: int) -> None:
-        erase_file(self._file(serial))
+        erase_file(self._file(serial), self._spares, self._draft_bytes.pop(serial, 0))
 
     def _forget(self, serial: int) -> None:
         if pixels := self._in_memory.pop(serial, None):

@@ -7,7 +7,6 @@ Binned boxes are still cut from planes and sketches. No store may fail.
 import asyncio
 import itertools
 import time
-from collections.abc import Sequence
 from typing import Any
 from unittest.mock import patch
 
@@ -16,10 +15,9 @@ from numcodecs import blosc
 
 from slicefarm.blobs.protocol import Link
 from slicefarm.blobs.slices import unpack_slice
-from slicefarm.coordinator.api import looking
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.looking import CHUNK_SIDE as N
-from slicefarm.model.looking import Box, Held, Look, in_turn
+from slicefarm.model.looking import Box, Held, Look, home_of
 from slicefarm.model.ngff import BLOSC
 from slicefarm.net.keys import keys_of
 from slicefarm.net.pool import Pool
@@ -32,10 +30,6 @@ from slicefarm.store.viewing.planes import Cache
 
 _store: dict[str, Any] = {}
 """This process's `config`, `node` and `cutter`."""
-
-
-def _home(_: Sequence[str], row: int, tier: Sequence[str]) -> list[str]:
-    return in_turn((), row, tier)
 
 
 class BrickCutter(Cutter):
@@ -51,8 +45,12 @@ class BrickCutter(Cutter):
     def brick(self, first: Held, y: int, x: int) -> Any:
         return self.bricks.get(f"{first.blob} {y} {x}", time.monotonic())
 
+    async def adopt(self, piece: Piece) -> None:
+        pass
+
     async def cut(self, piece: Piece) -> Any:
         if not (box := piece.box):
+            await self._sketch(piece, is_needed=False) if piece.sketches_first else None
             return np.empty(0)
         if box.bins != (1, 1):
             return await super().cut(piece)
@@ -113,7 +111,9 @@ class BrickGatherer(Gatherer):
             start, stop = max(first, box.rows.start), min(first + N, box.rows.stop)
             own = Box((start, *box.start[1:]), (stop - start, *box.shape[1:]))
             slices = [volume.slices[row] for row in range(first, first + N) if row in volume.slices]
-            answer = await self._ask(_home((), first, volume.told.stores)[0], Piece(own, slices, volume.told.side))
+            answer = await self._ask(
+                (tier := volume.told.stores)[home_of(volume.scan, first, tier)], Piece(own, slices, volume.told.side)
+            )
             return np.frombuffer(answer, np.float32).reshape(own.shape)
 
         if box.bins != (1, 1):
@@ -129,4 +129,3 @@ def install() -> None:
         return serve(config, node, *others)
 
     patch.multiple(process, _serve=noting, Cutter=BrickCutter, Gatherer=BrickGatherer).start()
-    patch.object(looking, "in_turn", _home).start()

@@ -1,14 +1,22 @@
 """Zarr, regions and links on a real cluster."""
 
+import asyncio
+import contextlib
+import socket
+import ssl
 import subprocess
+from urllib.parse import urlsplit
 
+import aiohttp
 import dask.array
 import numpy as np
 import psutil
 import pytest
 import zarr
+from numcodecs import blosc
 from ome_zarr_models import open_ome_zarr
 
+from slicefarm.client.access import load_access
 from slicefarm.export import export_slices_async
 from tests.access.test_groups import member
 from tests.system import test_series as series_tests
@@ -133,6 +141,40 @@ def test_a_link_at_a_standby_outlasts_any_store_a_lost_cache_and_archiving(start
     for url in farm.endpoints:  # That makes each ask the leader which stores are up.
         farm.ask("GET", f"{scan_path(scan.name)}/zarr/.zattrs", [url])
     check()
+
+
+def test_a_link_that_names_all_coordinators_outlasts_the_one_that_made_it(start_farm):
+    """The viewer's resolver stands in for DNS. The certificates must have the name, and the first address is dead."""
+    farm = start_farm(coordinators=2, tls=True)
+    farm.run(scan := random_scan(rows=3))
+    (config := farm.file.with_name("config.toml")).write_text(
+        f'viewers_url = "https://localhost:1"\n{config.read_text()}'
+    )
+    for name in "coordinator-0", "coordinator-1":
+        farm.kill(name)
+        farm.restart(name)
+    url = link(farm, scan.name)
+    assert url.startswith("https://localhost:1/")
+    farm.kill("coordinator-0")
+
+    class Both(aiohttp.ThreadedResolver):
+        async def resolve(self, host, port=0, family=0):
+            address = {"hostname": host, "host": "127.0.0.1", "family": socket.AF_INET, "proto": 0, "flags": 0}
+            return [address | {"port": urlsplit(endpoint).port} for endpoint in farm.endpoints]
+
+    async def session(**_):
+        trust = ssl.create_default_context(cadata=load_access(farm.file).authority)
+        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(resolver=Both(), ssl=trust))
+
+    async def chunk():
+        async with await session() as http, http.get(f"{url}/0/0/0/0") as reply:
+            return reply.status == 200 and blosc.decompress(await reply.read())
+
+    def read():
+        with contextlib.suppress(aiohttp.ClientConnectionError):  # The other may still be starting.
+            return asyncio.run(chunk())
+
+    eventually(lambda: read() == scan.reference.tobytes())
 
 
 def test_a_series_is_read_while_it_runs_and_a_volume_that_never_came_is_not_zeros(farm, client):

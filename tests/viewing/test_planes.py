@@ -10,15 +10,15 @@ import pytest
 from slicefarm.blobs.slices import pack_slice
 from slicefarm.client.regions import LazyVolume
 from slicefarm.model.errors import Problem, deleted_scan, unavailable
-from slicefarm.model.looking import LEASE_S, Box, Held, Located, Look
+from slicefarm.model.looking import LEASE_S, Box, Held, Located, Look, home_of
 from slicefarm.model.pyramid import Pyramid
-from slicefarm.store.viewing import planes
+from slicefarm.store.viewing import pieces, planes
 from slicefarm.store.viewing.gathering import Gatherer
 from slicefarm.store.viewing.pieces import Cutter
 from slicefarm.store.viewing.planes import Cache, Plane
 from tests.viewing.reading import means
 
-STEP = np.float32(3.7e-7)
+STEP, HOME = np.float32(3.7e-7), "abc"[home_of("g/s", 0, "abc")]
 
 
 def rounded(shape, span=3000, offset=0):
@@ -69,8 +69,8 @@ class Stores:
         self.held = [Held(row, "ab", each.name, tuple("abcab"[row % 3 :][:2])) for row, each in enumerate(packed)]
         self.copies = {(store, each.row): packed[each.row].blob for each in self.held for store in each.holders}
         self.cutters = {store: self._cutter(store, cache_bytes) for store in "abc"}
-        self.reads, self.calls, self.state = 0, 0, "reconstructing"
-        self.gatherer = Gatherer(self._locate, self._ask, self.cutters["a"].threads)
+        self.reads, self.calls, self.state, self.asked = 0, 0, "reconstructing", set()
+        self.gatherer = Gatherer(HOME, self.cutters[HOME], self._locate, self._ask)
 
     def _cutter(self, store, cache_bytes):
         async def find(slices):
@@ -78,7 +78,7 @@ class Stores:
 
         async def fetch(held):
             self.reads += 1
-            return self.copies[store, held.row]
+            return self.copies[store if store in held.holders else held.holders[0], held.row]
 
         return Cutter(2, cache_bytes, 1e9, find, fetch)
 
@@ -89,6 +89,7 @@ class Stores:
         return Located("1", asked.known, self.held[asked.known : self.final], [*"abc"], set(), self.state, 75)
 
     async def _ask(self, store, piece):
+        self.asked.add(store)
         if store not in self.cutters:
             raise unavailable("No answer.")
         return (await self.cutters[store].cut(piece)).tobytes()
@@ -120,6 +121,32 @@ async def test_a_coarse_look_comes_first_and_then_the_whole_volume_is_decoded_ah
     reads = stores.reads
     await stores.check()
     assert stores.reads == reads
+
+
+async def test_once_zarr_has_opened_a_volume_a_chunks_home_needs_no_other_store(monkeypatch):
+    monkeypatch.setattr(planes, "_MAPPED_BYTES", 0)
+    (stores := Stores()).state = "complete"
+    coarse = Box((0, 0, 0), (2, 9, 9), (8, 8))
+    await stores.gatherer.gather(Look("g/s", "ab", None, None, coarse, coarse.shape), coarse)
+    await asyncio.sleep(0.5)
+    assert stores.reads == 70  # The rest of the coarse level is ready too.
+    await asyncio.sleep(3)
+    stores.asked.clear()
+    await stores.check()
+    await stores.check(deep=2, wide=2)
+    assert stores.asked == {HOME}
+    adopted = next(each for each in stores.held if HOME not in each.holders)
+    stores.cutters[HOME]._planes.get(adopted.blob, 0)._values.madvise(mmap.MADV_DONTNEED)
+    stores.copies[adopted.holders[0], adopted.row] = b"damaged"
+    await stores.check(deep=2, wide=2)
+
+
+async def test_a_first_look_through_many_slices_leaves_their_planes_to_the_second(monkeypatch):
+    monkeypatch.setattr(pieces, "_DEEP_ROWS", 50)
+    stores = Stores()
+    for reads in 70, 140, 140:
+        await stores.check()
+        assert stores.reads == reads
 
 
 @pytest.mark.parametrize("factor", [1, 2])

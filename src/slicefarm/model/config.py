@@ -175,6 +175,8 @@ class ClusterConfig(
     """Ended scans are archived this long after they were accepted. By default, only when someone asks."""
     group_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = GROUP_SHARE
     """The part of capacity and disk that one group may take while others use the cluster."""
+    viewers_url: Annotated[str, msgspec.Meta(pattern=r"^https?://([\w.-]+|\[[0-9a-fA-F:]+\])(:\d+)?\Z")] | None = None
+    """One address for all coordinators, such as a name in DNS with each one's address. Viewers' links then name it."""
     relays: dict[str, str] = {}
     """Maps a node's URL to the URL by which it is reached from the other side of the link."""
     keys: Keys | None = None
@@ -233,8 +235,9 @@ class ClusterConfig(
         return any(node.uses_tls for node in self.nodes)
 
     def aliases(self, node: Node) -> list[str]:
-        """The other host by which `node` is dialled, if it has a relay."""
-        return [urlsplit(self.relays[node.url]).hostname or ""] if node.url in self.relays else []
+        """The other hosts by which `node` is dialled."""
+        urls = self.relays.get(node.url), self.viewers_url if node.role == "coordinator" else None
+        return [urlsplit(url).hostname or "" for url in urls if url]
 
     @property
     def uses_etcd(self) -> bool:

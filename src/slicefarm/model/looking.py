@@ -4,7 +4,8 @@ import base64
 import math
 import re
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+import zlib
+from collections.abc import Iterator, Mapping, Sequence, Sized
 from typing import Annotated, Literal, NamedTuple, Self
 
 import msgspec
@@ -220,11 +221,16 @@ class Held(msgspec.Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[str, ...]
 
 
-def in_turn(holders: Sequence[str], row: int, tier: Sequence[str]) -> list[str]:
-    """The stores to ask for a slice, in order. They take turns by layers of chunks, and those of the tier go first.
+def home_of(scan: str, row: int, tier: Sized) -> int:
+    """The place in the tier of the store that serves this row's chunks. A chunk of level 1 has one home too."""
+    return (zlib.crc32(scan.encode()) + row // (2 * CHUNK_SIDE)) % len(tier)
+
+
+def in_turn(scan: str, holders: Sequence[str], row: int, tier: Sequence[str]) -> list[str]:
+    """The stores to ask for a slice, in order: its home, those of the tier in turns by layer, and then the others.
 
     Any store of the tier can read an archived slice, which has no holders.
     """
     near = sorted(name for name in holders or tier if name in tier) or sorted(holders)
-    first = row // CHUNK_SIDE % len(near)
+    first = near.index(home) if (home := tier[home_of(scan, row, tier)]) in near else row // CHUNK_SIDE % len(near)
     return [*near[first:], *near[:first], *(name for name in holders if name not in near)]

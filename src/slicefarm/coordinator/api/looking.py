@@ -21,7 +21,6 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable, unknown_scan
 from slicefarm.model.looking import (
-    CHUNK_SIDE,
     LEASE_S,
     Held,
     LinkRequest,
@@ -31,7 +30,7 @@ from slicefarm.model.looking import (
     Look,
     Shared,
     grey_of,
-    in_turn,
+    home_of,
     name_a_volume,
     region_in,
     width_unknown,
@@ -61,11 +60,9 @@ class _Guide(msgspec.Struct, frozen=True):
     scan_id: str
     pyramid: Pyramid | None
     stores: list[str]
-    """The URLs of the tier's stores that are up."""
-    homes: dict[int, int]
-    """By layer of chunks, which of those decodes its first row, and so probably most of it."""
+    """The URLs of the tier's stores. That of one which is down is empty."""
     endpoint: str
-    """The coordinator that links should name. It is a standby if there is one."""
+    """What links should name: all coordinators if they share an address, or else a standby if there is one."""
 
     @property
     def shaped(self) -> Pyramid:
@@ -91,16 +88,12 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
             size_um=settings.pixel_size_um,
         )
     members, leader = farm.fleet.members, term.fence.coordinator
-    tier, homes = [*members.in_zone("tier")], dict[int, int]()
-    up = [name for name in tier if farm.fleet.is_up(name)]
-    stores = [farm.config.url(members[name], "tier") for name in up]
-    for row in () if series else filter(scan.published, range(0, settings.slices, CHUNK_SIDE)):
-        if first := next((name for name in in_turn(_held(scan, row).holders, row, tier) if name in up), None):
-            homes[row // CHUNK_SIDE] = up.index(first)
+    tier = members.in_zone("tier")
+    stores = [farm.config.url(members[name], "tier") if farm.fleet.is_up(name) else "" for name in tier]
     urls = {node.name: node.url for node in members.coordinators}
     standbys = [url for name, url in urls.items() if name != leader and name in farm.roll_call.coordinators]
     endpoint = random.choice(standbys) if standbys else urls.get(leader) or next(iter(urls.values()))
-    return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, homes, endpoint))
+    return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, farm.config.viewers_url or endpoint))
 
 
 async def locate(term: Term, asked: Locate) -> Located:
@@ -192,10 +185,10 @@ class Looking:
         return self._redirect(guide, look)
 
     def _redirect(self, guide: _Guide, look: Look) -> web.Response:
-        if not guide.stores:
+        row = random.choice(look.box.rows)
+        first = home_of(look.scan, row, guide.stores) if guide.stores else 0
+        if not (urls := list(filter(None, guide.stores[first:] + guide.stores[:first]))):
             raise unavailable("No store of the tier was heard from just now.")
-        first = guide.homes.get(random.choice(look.box.rows) // CHUNK_SIDE, random.randrange(len(guide.stores)))
-        urls = guide.stores[first:] + guide.stores[:first]
         headers = {"Location": urls[0] + look.path("looks", self._key), ALSO_AT_HEADER: " ".join(urls[1:3])}
         return web.Response(status=307, headers=headers)
 

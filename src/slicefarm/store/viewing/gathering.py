@@ -17,11 +17,23 @@ from numpy.typing import NDArray
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.pictures import tally_of, to_levels
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.looking import CHUNK_SIDE, LEASE_S, TALLY, Box, Held, Locate, Located, Look, dtype_of, in_turn
+from slicefarm.model.looking import (
+    CHUNK_SIDE,
+    LEASE_S,
+    TALLY,
+    Box,
+    Held,
+    Locate,
+    Located,
+    Look,
+    dtype_of,
+    home_of,
+    in_turn,
+)
 from slicefarm.model.ngff import BLOSC
 from slicefarm.net.tasks import all_of
-from slicefarm.net.threads import Threads
-from slicefarm.store.viewing.pieces import Piece, planes_of, room_for
+from slicefarm.store.viewing.pieces import Cutter, Piece, planes_of, room_for
+from slicefarm.store.viewing.planes import Sketch
 
 _MOST_VOLUMES = 256
 _ASK_GAP_S = 0.05
@@ -44,7 +56,8 @@ class _Volume:
     """When the leader was asked for what it last `told`."""
     asking: asyncio.Task[Problem | None] | None = None
     doubts_holders: bool = False
-    ahead: asyncio.Task[None] | None = None
+    ahead: dict[tuple[bool, bool], asyncio.Task[None]] = field(default_factory=dict)
+    """By whether it was begun for Zarr, and for a coarse level."""
     _choices: dict[tuple[int, tuple[str, ...]], list[str]] = field(default_factory=dict)
 
     def hear(self, told: Located, asked_at: float) -> None:
@@ -64,7 +77,8 @@ class _Volume:
 
     def _in_order(self, held: Held) -> list[str]:
         if (key := (held.row // CHUNK_SIDE, held.holders)) not in self._choices:
-            up = [name for name in in_turn(held.holders, held.row, self.told.stores) if name not in self.told.down]
+            names = in_turn(self.scan, held.holders, held.row, self.told.stores)
+            up = [name for name in names if name not in self.told.down]
             self._choices[key] = up if held.holders else up[:2]
         return self._choices[key]
 
@@ -72,11 +86,13 @@ class _Volume:
 class Gatherer:
     def __init__(
         self,
+        name: str,
+        cutter: Cutter,
         locate: Callable[[Locate], Awaitable[Located]],
         ask: Callable[[str, Piece], Coroutine[Any, Any, Bytes]],
-        threads: Threads,
     ) -> None:
-        self._locate, self._ask, self._threads = locate, ask, threads
+        """`name` and `cutter` are this store's."""
+        self._name, self._cutter, self._locate, self._ask = name, cutter, locate, ask
         self._volumes: OrderedDict[tuple[str, str], _Volume] = OrderedDict()
         self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
 
@@ -89,11 +105,11 @@ class Gatherer:
         await self._require_final(volume, look.box.rows)
         if band.start == look.box.start and band != look.box:
             volume.shares(look.box.rows)
-        if volume.told.state == "complete" and not volume.ahead:
-            volume.ahead = asyncio.create_task(self._decode_ahead(volume))
+        if volume.told.state == "complete" and (kind := (bool(look.chunk), Sketch.serves(band))) not in volume.ahead:
+            volume.ahead[kind] = asyncio.create_task(self._decode_ahead(volume, *kind))
         async with self._large if band.voxels > _SMALL_VOXELS else contextlib.nullcontext():
             finish = functools.partial(_finished, look, await self._sums(volume, band))
-            answer = await self._threads.run_briefly(finish, band.voxels / _FINISHED_PER_S)
+            answer = await self._cutter.threads.run_briefly(finish, band.voxels / _FINISHED_PER_S)
         await self._hear_since(volume, time.monotonic() - LEASE_S)
         return answer
 
@@ -110,6 +126,7 @@ class Gatherer:
         out = room_for(box, box.shape[0])
 
         async def add(store: str, slices: list[Held], failed: dict[str, str]) -> None:
+            nonlocal out
             try:
                 piece = np.frombuffer(await self._ask(store, Piece(box, slices, volume.told.side)), out.dtype).reshape(
                     -1, *box.shape[1:]
@@ -123,7 +140,9 @@ class Gatherer:
                 volume.doubts_holders = True
                 await all_of([deal(bad, failed | {store: problem.detail}), deal(rows - bad, failed)])
                 return
-            if box.bins[0] == 1:
+            if len(slices) == len(box.rows):
+                out = piece
+            elif box.bins[0] == 1:
                 out[list(planes_of(box, slices))] = piece
             else:
                 out[list(planes_of(box, slices))] += piece
@@ -132,8 +151,13 @@ class Gatherer:
             await all_of(add(*share, failed) for share in volume.shares(sorted(rows), failed).items())
 
         slices = volume.slices
+        own = [] if Sketch.serves(box) else list(filter(self._cutter.has_plane, map(slices.__getitem__, box.rows)))
         try:
-            await deal(box.rows, {})
+            if len(own) == len(box.rows):
+                await add(self._name, own, {})
+            else:
+                others = set(box.rows).difference(each.row for each in own)
+                await all_of([deal(others, {}), *([add(self._name, own, {})] if own else [])])
         except Problem:  # Repair or archiving may have moved the copies.
             volume.doubts_holders = True
             await self._hear_since(volume, time.monotonic())
@@ -143,11 +167,21 @@ class Gatherer:
             return await self._sums(volume, box)
         return out
 
-    async def _decode_ahead(self, volume: _Volume) -> None:
-        """Whoever has looked at some of a volume will probably look at more."""
+    async def _decode_ahead(self, volume: _Volume, is_zarr: bool, is_coarse: bool) -> None:
+        """Whoever has looked at some of a volume will probably look at more.
+
+        A Zarr viewer asks for thousands of chunks. They are cheapest where all their rows are, so each layer's home
+        adopts the slices that it lacks.
+        """
+        told, slices = volume.told, [volume.slices[row] for row in sorted(volume.slices)]
         with contextlib.suppress(Problem):
-            shares = volume.shares(sorted(volume.slices))
-            await all_of(self._ask(store, Piece(None, slices, volume.told.side)) for store, slices in shares.items())
+            shares = volume.shares(each.row for each in slices).items()
+            await all_of(
+                self._ask(store, Piece(None, some, told.side, is_zarr and is_coarse)) for store, some in shares
+            )
+        near = (each for each in slices if is_zarr and not set(each.holders).isdisjoint(told.stores))
+        if adopted := [each for each in near if told.stores[home_of(volume.scan, each.row, told.stores)] == self._name]:
+            await self._cutter.adopt(Piece(None, adopted, told.side))
 
     async def _hear_since(self, volume: _Volume, since: float) -> None:
         while volume.asked_at < since:
@@ -159,7 +193,8 @@ class Gatherer:
             await asyncio.sleep(volume.asked_at + _ASK_GAP_S - time.monotonic())
             asked_at = time.monotonic()
             if is_afresh := volume.doubts_holders or asked_at - volume.asked_at > _LEADER_S:  # Repair moves copies.
-                volume.doubts_holders, volume.ahead = False, None
+                volume.doubts_holders = False
+                volume.ahead = {kind: task for kind, task in volume.ahead.items() if not task.done()}
             asked = Locate(volume.scan, volume.scan_id, volume.told.term, 0 if is_afresh else len(volume.slices))
             try:
                 async with asyncio.timeout(_LEADER_S):

@@ -21,6 +21,7 @@ from slicefarm.blobs.strips import npy_header
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.looking import Box, Held
 from slicefarm.model.records import digest_of
+from slicefarm.net.loops import Bell
 from slicefarm.net.tasks import all_of
 from slicefarm.net.threads import Threads
 from slicefarm.store.viewing.planes import SKETCH_BIN, Cache, Plane, Sketch
@@ -46,6 +47,8 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     """Without one, the slices are only decoded ahead, and the answer is empty."""
     slices: list[Held]
     side: int
+    sketches_first: bool = False
+    """A viewer has opened a coarse level, and will soon want all of it."""
 
 
 def room_for(box: Box, planes: int) -> NDArray[Any]:
@@ -66,8 +69,12 @@ class _Lane:
     """For decoding slices of about one size, so that a small one never waits behind large ones."""
 
     def __init__(self, threads: int, memory_bytes: float, side: int) -> None:
-        self.width = max(1, min(threads + 2, int(memory_bytes / (_DECODING_BYTES_A_PIXEL * side**2))))
-        self.under_way, self.decoders = asyncio.Semaphore(self.width), ThreadPoolExecutor(threads)
+        at_once = max(1, min(threads, int(memory_bytes / (_DECODING_BYTES_A_PIXEL * side**2))))
+        self.width = at_once + at_once // 4
+        """So many may be under way, and then a thread that ends one finds the next."""
+        self.under_way, self.decoders = asyncio.Semaphore(self.width), ThreadPoolExecutor(at_once)
+        self.needed = 0
+        """How many viewers' decodings are under way, or wait to be."""
 
 
 class Cutter:
@@ -85,17 +92,19 @@ class Cutter:
         self._planes = Cache[Plane]((1 - _SKETCHES_SHARE) * cache_bytes)
         self._sketches = Cache[Sketch](_SKETCHES_SHARE * cache_bytes)
         self._decoding: dict[str, asyncio.Task[tuple[Plane, Sketch] | Problem]] = {}
-        self._ahead: dict[str, asyncio.Task[None]] = {}
+        self._ahead: dict[tuple[str, bool], asyncio.Task[None]] = {}
         self._threads_ahead, self._first_look_s = max(1, threads // 4), -math.inf
-        self._few_ahead = asyncio.Semaphore(self._threads_ahead)
+        self._few_ahead, self._progress = asyncio.Semaphore(self._threads_ahead), Bell()
 
     async def cut(self, piece: Piece) -> NDArray[Any]:
         if not (box := piece.box):
-            if (first := piece.slices[0].blob) not in self._ahead:
-                self._ahead[first] = asyncio.create_task(self._decode_ahead(piece))
-                self._ahead[first].add_done_callback(lambda _: self._ahead.pop(first))
+            if (key := (piece.slices[0].blob, piece.sketches_first)) not in self._ahead:
+                self._ahead[key] = asyncio.create_task(self._decode_ahead(piece))
+                self._ahead[key].add_done_callback(lambda _: self._ahead.pop(key))
             return np.empty(0)
         cache, now_s = self._sketches if Sketch.serves(box) else self._planes, time.monotonic()
+        if cache is self._sketches:
+            await self._sketch(piece, is_needed=True)
         planes = planes_of(box, piece.slices).values()
         wanted = [(each, at, cache.get(each.blob, now_s)) for at, slices in enumerate(planes) for each in slices]
         out, found = room_for(box, len(planes)), [entry for entry in wanted if entry[2]]
@@ -109,6 +118,34 @@ class Cutter:
             del wanted, found  # The cache may drop those meanwhile.
             await self._cut_anew(box, lacking, out, self._lane_of(piece))
         return out
+
+    def has_plane(self, held: Held) -> bool:
+        return held.blob in self._planes
+
+    async def adopt(self, piece: Piece) -> None:
+        """Makes the planes of slices that other stores hold, in what room its own leave."""
+        while self._ahead:
+            await asyncio.wait([*self._ahead.values()])
+        await self._decode_ahead(piece)
+
+    async def _sketch(self, piece: Piece, is_needed: bool) -> None:
+        """Makes those that nobody else has made or is making, while there is room. So many chunks share the work."""
+        lane, size_bytes = self._lane_of(piece), 8 * (piece.side // SKETCH_BIN) ** 2
+
+        async def work() -> None:
+            for each, place in jobs:
+                while lane.needed >= lane.width and not is_needed:
+                    await self._progress.wait()
+                if each.blob in self._sketches or each.blob in self._decoding:
+                    continue
+                if not self._sketches.has_room(lane.width * size_bytes, time.monotonic() - _IN_USE_S):
+                    return
+                self._first_look_s = time.monotonic()
+                await self._decoded(each, place, lane, lasts=False, is_needed=is_needed)
+
+        if lacking := [each for each in piece.slices if each.blob not in self._sketches]:
+            jobs = zip(lacking, await self._find(lacking), strict=True)
+            await all_of(work() for _ in range(lane.width))
 
     def _lane_of(self, piece: Piece) -> _Lane:
         return self._lane(1 << (piece.side - 1).bit_length())
@@ -159,19 +196,29 @@ class Cutter:
                             await asyncio.sleep(_QUIET_S)
                             continue
                         is_own = each.blob not in self._decoding
-                        await self._decoded(each, place, self._lane_of(piece), lasts=True)
+                        await self._decoded(each, place, self._lane_of(piece), lasts=True, is_needed=False)
                         if is_own:
                             break
 
         with contextlib.suppress(Problem):
+            if piece.sketches_first:
+                await self._sketch(piece, is_needed=False)
             jobs = zip(piece.slices, await self._find(piece.slices), strict=True)
             await all_of(work(jobs) for _ in range(self._threads_ahead))
 
-    async def _decoded(self, held: Held, place: Place, lane: _Lane, lasts: bool) -> tuple[Plane, Sketch] | Problem:
+    async def _decoded(
+        self, held: Held, place: Place, lane: _Lane, lasts: bool, is_needed: bool = True
+    ) -> tuple[Plane, Sketch] | Problem:
         """All who ask share one decoding, which outlasts those who leave. The plane is kept only if it `lasts`."""
         if held.blob not in self._decoding:
             self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lane, lasts))
-        return await asyncio.shield(self._decoding[held.blob])
+        lane.needed += is_needed
+        try:
+            return await asyncio.shield(self._decoding[held.blob])
+        finally:
+            lane.needed -= is_needed
+            if lane.needed < lane.width:
+                self._progress.ring()
 
     async def _decode_and_keep(
         self, held: Held, place: Place, lane: _Lane, lasts: bool

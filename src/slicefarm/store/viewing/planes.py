@@ -58,15 +58,13 @@ class Sketch:
 
     @staticmethod
     def serves(box: Box) -> bool:
-        return not any(number % SKETCH_BIN for number in (box.bins[1], *box.start[1:]))
+        return not (box.bins[1] | box.start[1] | box.start[2]) % SKETCH_BIN
 
     @staticmethod
     def take(sketches: Sequence[tuple["Sketch", int]], box: Box, out: NDArray[Any]) -> list[bool]:
-        (y, x, n), (_, height, width) = (each // SKETCH_BIN for each in (*box.start[1:], box.bins[1])), out.shape
-        for sketch, at in sketches:
-            window = sketch._sums[y : y + n * height, x : x + n * width]
-            out[at] += window if n == 1 else window.reshape(height, n, -1).sum(1).reshape(height, width, n).sum(2)
-        return [True] * len(sketches)
+        y, x, n = (each // SKETCH_BIN for each in (*box.start[1:], box.bins[1]))
+        forms = [((sketch._sums, len(sketch._sums), 0.0, 1), at) for sketch, at in sketches]
+        return _native.take(forms, (y, x, *box.shape[1:], n), out)
 
 
 class _Sized(Protocol):
@@ -82,6 +80,9 @@ class Cache(Generic[T]):
     def __init__(self, limit_bytes: float) -> None:
         self.limit_bytes, self.size_bytes = limit_bytes, 0
         self._entries: OrderedDict[str, tuple[T, float]] = OrderedDict()
+
+    def __contains__(self, blob: str) -> bool:
+        return blob in self._entries
 
     def get(self, blob: str, now_s: float) -> T | None:
         if not (entry := self._entries.pop(blob, None)):

@@ -9,6 +9,7 @@ import contextlib
 import gc
 import logging
 import os
+import random
 import select
 import signal
 import socket
@@ -95,8 +96,11 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
         return msgspec.msgpack.decode(await post(node, "/places", slices), type=list[Place])
 
     async def fetch(held: Held) -> Bytes:
-        link = Link(held.folder, held.blob, [node.name], {}, archived=not held.holders, packed_with=[])
-        return await as_reader.request("GET", config.url(node, node.zone), link.path(links))
+        """From this store, unless only others of the tier hold it."""
+        others = [name for name in config.membership.in_zone("tier") if name in held.holders]
+        name = random.choice(others) if others and node.name not in held.holders else node.name
+        link = Link(held.folder, held.blob, [name], {}, archived=not held.holders, packed_with=[])
+        return await as_reader.request("GET", config.url(config.membership[name], node.zone), link.path(links))
 
     async def locate(asked: Locate) -> Located:
         return await leader.call("/locations", asked, Located)
@@ -134,7 +138,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
     default_bytes = _MEMORY_SHARE * min(total_bytes(), allowed_bytes()) / max(1, neighbours)
     cache_bytes = default_bytes if node.view_cache_mb is None else 1e6 * node.view_cache_mb
     cutter = Cutter(cores, cache_bytes, default_bytes / 2, find, fetch)
-    gatherer, has_ended = Gatherer(locate, ask, cutter.threads), asyncio.Event()
+    gatherer, has_ended = Gatherer(node.name, cutter, locate, ask), asyncio.Event()
     routes = [web.post("/bands", give_band), web.post("/pieces", give_piece)]
     front = Front(routes, checks(noting_use))
     keep_collecting_garbage()

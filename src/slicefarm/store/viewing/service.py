@@ -53,7 +53,7 @@ class ViewService:
         with self._allowance.holding(charged_to(request), size_bytes) as hold:
             try:
                 async with self._allowance.giving_way(hold):
-                    await self._stream(request, response, look)
+                    await (self._send_chunk if look.chunk else self._stream)(request, response, look)
             except (Problem, OSError):
                 if not response.prepared:
                     raise
@@ -61,6 +61,14 @@ class ViewService:
                 if request.transport:
                     request.transport.abort()
         return response
+
+    async def _send_chunk(self, request: web.Request, response: web.StreamResponse, look: Look) -> None:
+        body = await self._ask("/bands", msgspec.msgpack.encode((look, look.box)), Priority.NEW_READ)
+        await require_still_in_force(request)
+        response.content_length = len(body)
+        await response.prepare(request)
+        if request.method != "HEAD":
+            await response.write(body)
 
     async def _stream(self, request: web.Request, response: web.StreamResponse, look: Look) -> None:
         messages = (msgspec.msgpack.encode((look, band)) for band in look.box.bands(_BAND_VOXELS))
@@ -73,14 +81,12 @@ class ViewService:
                 under_way.extend(itertools.islice(asking, 1))
                 await require_still_in_force(request)
                 if not response.prepared:
-                    head = b"" if look.chunk else npy_header(look.box.shape).replace(b"<f4", dtype.encode())
-                    file_bytes = len(head) + look.box.voxels * int(dtype[-1]) + tally_bytes
-                    response.content_length = file_bytes if head else len(body)
+                    head = npy_header(look.box.shape).replace(b"<f4", dtype.encode())
+                    response.content_length = len(head) + look.box.voxels * int(dtype[-1]) + tally_bytes
                     await response.prepare(request)
                     if request.method == "HEAD":
                         return
-                    if head:
-                        await response.write(head)
+                    await response.write(head)
                 if tally_bytes:
                     tally, body = tally.plus(body), memoryview(body)[:-tally_bytes]
                 await response.write(body)

@@ -26,6 +26,7 @@ typedef struct {
     Py_ssize_t y, x, height, width, bin;
 } Window;
 
+INLINE bool is_sketch(const Plane *plane) { return !plane->step && plane->base == 1; }
 INLINE uint32_t bits_of(float value) { return (union { float value; uint32_t bits; }){value}.bits; }
 INLINE float float_of(uint32_t bits) { return (union { uint32_t bits; float value; }){bits}.value; }
 INLINE int32_t nearest(float value) { return bits_of(value + 0x1.8p23f) - bits_of(0x1.8p23f); }
@@ -65,7 +66,7 @@ static bool is_within(Py_ssize_t first, Py_ssize_t count, Py_ssize_t bin, Py_ssi
 static bool describe(PyObject *item, const Window *w, Py_ssize_t places, Plane *p) {
     if (!PyArg_Parse(item, "((y*nfi)n)", &p->values, &p->side, &p->step, &p->base, &p->at)) return false;
     if (p->side <= MAX_SIDE && is_within(w->y, w->height, w->bin, p->side) && is_within(w->x, w->width, w->bin, p->side) &&
-        p->values.len >= p->side * p->side * (p->step ? 2 : 4) && 0 <= p->at && p->at < places)
+        p->values.len >= p->side * p->side * (is_sketch(p) ? 8 : p->step ? 2 : 4) && 0 <= p->at && p->at < places)
         return true;
     PyErr_SetString(PyExc_ValueError, "The window does not fit");
     return false;

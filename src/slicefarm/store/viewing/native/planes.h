@@ -2,7 +2,7 @@
  *
  * With a step, a plane has a uint16 for each pixel, which is (base + that) x step. Without, it has each pixel's bits,
  * which a base of -1 inverts. Then no value in it is 0, so a page that the kernel has taken back shows wherever it is read.
- * With neither, it is a plain image. */
+ * With neither, it is a plain image. A base of 1 marks a sketch, which has a double for each block. */
 
 TARGET INLINE bool NAMED(pack_from)(const float *restrict pixels, size_t count, float step, int32_t base,
                                     uint16_t *restrict plane) {
@@ -84,6 +84,11 @@ TARGET INLINE bool NAMED(add_bins)(const Plane *plane, const Window *window, con
                 for (size_t each = 0; each < SKETCH_BIN; each++) sum += pixels[each * side + at];
                 columns[at] = sum;
             }
+        } else if (is_sketch(plane)) {
+            const double *blocks = (const double *)plane->values.buf + start;
+            memcpy(columns, blocks, count * sizeof *columns);
+            for (size_t each = 1; each < bin; each++)
+                for (size_t at = 0; at < count; at++) columns[at] += blocks[each * side + at];
         } else {
             memset(columns, 0, count * sizeof *columns);
             for (size_t each = 0; each < bin; each++) {
@@ -102,6 +107,8 @@ TARGET INLINE bool NAMED(add_bins)(const Plane *plane, const Window *window, con
 
 TARGET static bool NAMED(take)(const Plane *plane, const Window *window, void *out) {
     if (!window->bin) return NAMED(copy)(plane, window, out);
+    if (window->bin == 1) return NAMED(add_bins)(plane, window, 1, out);
+    if (window->bin == 2) return NAMED(add_bins)(plane, window, 2, out);
     if (window->bin == SKETCH_BIN) return NAMED(add_bins)(plane, window, SKETCH_BIN, out);
     return NAMED(add_bins)(plane, window, window->bin, out);
 }

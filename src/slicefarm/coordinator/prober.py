@@ -12,6 +12,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.core.measuring.probes import joint_rate
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe, Probe, Probed
 from slicefarm.net.complaints import Complaints
 
@@ -31,7 +32,7 @@ class Prober:
         probes, complaints = self._farm.probes, Complaints(log)
         ways = {"disk": self._probe_disks, "link": self._probe_link, "cores": self._probe_cores}
         while True:
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await asyncio.sleep(_LOOK_EVERY_S if probes.wanted else HEARTBEAT_S)
             while (due := probes.next()) and self._farm.staffing.is_idle:
                 subject, probe = due
                 probes.begun(subject)

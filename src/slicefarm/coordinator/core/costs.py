@@ -26,6 +26,8 @@ SAMPLED_SPEEDS = 8
 """So many workers stand for a larger crowd."""
 USABLE = 0.85
 """Of a deadline. The rest is for what no estimate shows: last chunks, uneven shares, noticing a fault."""
+DELAY_S = 2.0
+"""The most that later scans may add to an earlier one's tail."""
 AT_RISK = 0.5
 """Of the deadline. A share should take no more, since a late frame or a lost worker leaves all of it for the end."""
 _WORTH_SPARES_S = 1.0

@@ -19,7 +19,7 @@ from msgspec import UNSET
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
-from slicefarm.coordinator.core.costs import SAMPLED_SPEEDS, USABLE, fewest_shares, fitting_rows, task_bytes
+from slicefarm.coordinator.core.costs import DELAY_S, SAMPLED_SPEEDS, USABLE, fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
@@ -45,9 +45,9 @@ _SLOW_REFILL_S, _MOST_DOUBTED = 0.3, 0.55
 and work that takes half the deadline is still accepted."""
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
-_BESIDE_OTHERS_S, _SURELY_SAVED_S = 2.0, 6.0
+_SURELY_SAVED_S, _SURELY_RECORDED_S = 6.0, 30.0
 """A store's CPU and the ledger serve all frames alike, in no order of scans. So beside a scan that is still sending,
-frames may wait for them only so long, unless all their work takes no more than the second time."""
+frames may wait for them only `DELAY_S`, unless all the work takes under these times, and so must be accepted."""
 _SERIES_MARGIN = 1.5
 """A series that costs a little more than was thought falls ever further behind. Costs were seen to be this far off."""
 _SURELY_RECORDED_S = 30.0
@@ -148,12 +148,12 @@ class Outlook:
             del waits_s["ledger"]
         waiting_s = min(1e9, sum(waits_s.values()))
         if self.bad_data and self._crowds_others(scans, waits_s):
-            saving_s = _BESIDE_OTHERS_S
+            saving_s = DELAY_S
         return (forecast.tail_s, self.usable * deadline_s), (waiting_s, saving_s)
 
     def _crowds_others(self, scans: list[Scan], waits_s: Mapping[Resource, float]) -> bool:
-        at_stores = waits_s.get("stores", 0) > _BESIDE_OTHERS_S and self._work_s(scans, "stores") > _SURELY_SAVED_S
-        is_crowded = at_stores or waits_s.get("ledger", 0) > _BESIDE_OTHERS_S
+        at_stores = waits_s.get("stores", 0) > DELAY_S and self._work_s(scans, "stores") > _SURELY_SAVED_S
+        is_crowded = at_stores or waits_s.get("ledger", 0) > DELAY_S
         return is_crowded and any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1])
 
     def _work_s(self, scans: list[Scan], supply: Supply) -> float:

@@ -10,15 +10,15 @@ from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.costs import task_bytes
+from slicefarm.coordinator.core.costs import DELAY_S, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.records import PATIENT_ORDER
 from slicefarm.model.scan import USUAL_DEADLINE_S
 
-_MOST_DELAY_S = 1.5
-"""By the forecast, where 2 s are promised."""
+_MOST_DELAY_S = 0.75 * DELAY_S
+"""By the forecast."""
 _LARGER = 4
 """Scans of about one size keep their order."""
 

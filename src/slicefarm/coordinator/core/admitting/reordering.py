@@ -3,9 +3,8 @@
 from collections.abc import Sequence
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
+from slicefarm.coordinator.core.costs import DELAY_S
 from slicefarm.coordinator.core.scan import Scan
-
-_DELAY_S = 2.0
 
 
 class Reordering:
@@ -55,7 +54,7 @@ class Reordering:
         if not later:
             return {}
         late_s, without_s = self._late_s(self._queue, self._place), self._late_s(self._others, self._place)
-        return {other: late_s[other] for other in later if late_s[other] > without_s[other] + _DELAY_S}
+        return {other: late_s[other] for other in later if late_s[other] > without_s[other] + DELAY_S}
 
     def _behind(self, passing: list[Scan]) -> list[Scan]:
         after = self._others.index(passing[-1]) + 1 if passing else self._place

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
-from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.fleet import LATENCY_S, Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.judge import Judge
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import ask_searchers
@@ -23,8 +23,6 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.work import Failure, Progress, Task
 from slicefarm.model.messages.workers import WorkerReport
-
-_UNWATCHED_S = 0.75
 
 
 class Leasing:
@@ -192,7 +190,7 @@ class Leasing:
                 with self._containing(volume):
                     self.grant_standing(volume)
             is_one_task = [len(lease.rows) for _, lease in held[volume.id]] == [volume.settings.slices]
-            if not is_one_task or volume.unsaved or self._fleet.now_s - volume.dealt_s > _UNWATCHED_S:
+            if not is_one_task or volume.unsaved or self._fleet.now_s - volume.dealt_s > LATENCY_S:
                 yield volume
 
     def _place(self, scan: Scan) -> tuple[bool, bool, float]:

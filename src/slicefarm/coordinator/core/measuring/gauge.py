@@ -6,6 +6,12 @@ from dataclasses import dataclass
 _SMOOTHING_S = 1.0
 _STEEPEST_FALL = 1 / 3
 """In that time, so that a moment's standstill does little harm."""
+_RECOVERING_S = 30.0
+
+
+def recovered(rate: float, most: float, elapsed_s: float, doubling_s: float = _RECOVERING_S) -> float:
+    """A refused scan measures nothing, and a busy cluster is not probed. So a low reading grows, unless it recurs."""
+    return min(most, rate * math.exp2(elapsed_s / doubling_s))
 
 
 @dataclass

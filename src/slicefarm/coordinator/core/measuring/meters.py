@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.measuring.flows import Flows
-from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated
+from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated, recovered
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.measuring.records import RecordRate
 from slicefarm.coordinator.core.measuring.starvation import Starvation
@@ -24,11 +24,6 @@ _LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
 _SCAN_S, _MOST_FOR_SCANS = 0.03, 0.25
 """Any scan costs the stores so much, for its files, manifest and audit. That hides their speed beyond this share."""
 _SLOWEST_STORE = 0.1
-_RECOVERING_S, _DISPROVED_S = 30.0, 2.0
-"""A busy cluster is not probed. So a low reading of the stores' cores doubles in this time, unless it recurs.
-
-It takes the second time while starved stores use most of that reading, and hardly wait for it.
-"""
 _WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
 _LINK_SETTLING_S = _WORKERS_WINDOW_S + 2
 """Transfers count only when they end, so a queue's first seconds read low."""
@@ -173,8 +168,9 @@ class Meters:
         self.disk.observe(flow["disk_bytes"] / stores, for_disk, elapsed_s)
         self.store_cores.observe(computing, queueing and not for_disk, elapsed_s)
         at_ease = starvation.holds and flow["cpu_s"] > _MOSTLY * flow["runnable_s"]
-        doubling_s = _DISPROVED_S if at_ease and computing > _MOSTLY * self.store_cores.rate else _RECOVERING_S
-        self.store_cores.rate = min(1, self.store_cores.rate * 2 ** (elapsed_s / doubling_s))
+        self.store_cores.rate = recovered(self.store_cores.rate, 1, elapsed_s)
+        if at_ease and computing > _MOSTLY * self.store_cores.rate:  # They use that reading, and hardly wait for it.
+            self.store_cores.rate = recovered(self.store_cores.rate, 1, elapsed_s, _STORES_WINDOW_S)
         moved_bytes = flow["frame_bytes"] + flow["disk_bytes"] + flow["band_bytes"]
         work_s = serving_s(flow["frames"], flow["bands"], moved_bytes)
         if cores_each:
@@ -183,8 +179,7 @@ class Meters:
                 left_s = flow["cpu_s"] * self.serving_speed - serving_s(0, 0, moved_bytes)
                 starvation.requests_took(left_s / serving_s(flow["frames"], flow["bands"], 0), elapsed_s)
         starvation.believed(self.store_cores.rate * cores / stores)
-        recovered = self._left_by_readers * 2 ** (elapsed_s / _RECOVERING_S)
-        self._left_by_readers = min(1, recovered) if flow["reads"] else 1
+        self._left_by_readers = recovered(self._left_by_readers, 1, elapsed_s) if flow["reads"] else 1
         is_telling = flow["scans"] * _SCAN_S <= _MOST_FOR_SCANS * work_s and not starvation.holds
         if is_telling and flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:
             # Other things take CPU time too, so a reading counts by the work that was done.

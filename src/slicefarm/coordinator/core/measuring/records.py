@@ -1,7 +1,7 @@
 """How many records a second the ledger and the leader take. Each passes through one process of both."""
 
 from slicefarm.coordinator.core.measuring.flows import Flows
-from slicefarm.coordinator.core.measuring.gauge import Gauge
+from slicefarm.coordinator.core.measuring.gauge import Gauge, recovered
 
 MOST_PER_S = 60_000.0
 """Of frames. That fills the leader's one core. See journal/ranges.md."""
@@ -10,8 +10,6 @@ FRAMES_A_SLICE, FRAMES_A_VOLUME = 3, 60
 _LEAST_PER_S = 2000.0
 """If writes are slow with fewer, records are not the cause."""
 _SLOW_WRITE_S, _WINDOW_S = 0.25, 2.0
-_RECOVERING_S = 30.0
-"""A refused scan measures nothing, so a low reading doubles in this time unless it recurs."""
 
 
 class RecordRate:
@@ -33,4 +31,4 @@ class RecordRate:
         self._flows.time_passed(elapsed_s)
         self.gauge.observe(self.flow, self._write_s > _SLOW_WRITE_S and self.flow > _LEAST_PER_S, elapsed_s)
         if self.gauge.rate < MOST_PER_S:
-            self.gauge.rate = min(MOST_PER_S, self.gauge.rate * 2 ** (elapsed_s / _RECOVERING_S))
+            self.gauge.rate = recovered(self.gauge.rate, MOST_PER_S, elapsed_s)

@@ -93,3 +93,9 @@ def test_where_only_one_fits_there_is_no_doubt_and_a_wrong_centre_is_put_right(s
 def test_half_a_turn_of_a_noisy_array_gets_its_centre_although_another_is_nearly_as_sharp():
     made = random_scan(SAMPLES["fibres"], "wide half turn", 2)
     assert find_center(made.settings, made.read_band).center == pytest.approx(made.center, abs=1)
+
+
+@pytest.mark.parametrize(("sample", "seed"), [("plates", 2), ("plates", 4), ("plates", 39), ("layers", 1)])
+def test_half_a_turn_of_a_wide_laminate_gets_its_centre_from_its_outline(sample, seed):
+    made = random_scan(SAMPLES[sample], "wide half turn", seed)
+    assert find_center(made.settings, made.read_band).center == pytest.approx(made.center, abs=0.5)

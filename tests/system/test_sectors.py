@@ -95,3 +95,15 @@ def test_sums_beyond_the_memory_are_added_before_the_last_frame(start_farm, reci
     eventually(lambda: farm.total("updates") >= 0.9 * scan.updates)
     farm.send(scan, scan.slots[-1:])
     farm.check(scan)
+
+
+@pytest.mark.parametrize("guess", [{}, {"center_guess": 440}], ids=str)
+def test_a_half_acquisition_gets_its_centre_and_is_summed_before_its_last_third(farm, guess):
+    farm.open(scan := scan_of(190, 1.2, **ORDINARY, **guess))
+    scan.frames["projections"][280:282] = 0
+    last = [*(("projections", index) for index in range(200, 300)), *CLOSING]
+    farm.send(scan, [slot for slot in scan.slots if slot not in last])
+    assert eventually(lambda: farm.status(scan)["center"]) == pytest.approx(445.5, abs=0.2)
+    eventually(lambda: farm.total("updates") >= 5 * 200 * 880**2)
+    farm.send(scan, last)
+    farm.check(Searched(scan.name, scan.settings | {"skip_projections": [280, 281]}, scan.frames))

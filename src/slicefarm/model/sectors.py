@@ -64,6 +64,24 @@ def half_turns(angles_deg: tuple[float, ...]) -> int:
     return count if _STEADY_STEPS[0] <= min(shares) and max(shares) <= _STEADY_STEPS[1] else 0
 
 
+def searched_first(settings: ScanSettings) -> int:
+    """So many projections may be enough to find the centre. For a wide, steady turn that is not all of them."""
+    is_plain = (
+        not (settings.measured_angles or settings.is_series or settings.pick_projections) and settings.turn is None
+    )
+    kept: dict[str, int] = vars(settings)  # Skips do not count, since blank frames may yet add some.
+    if "_searched_first" not in kept:
+        is_turn = is_plain and settings.columns >= LEAST_COLUMNS and abs(half_turns(settings.angles_deg)) == 2
+        kept["_searched_first"] = settings.angles * 5 // 8 if is_turn else settings.angles
+    return kept["_searched_first"]
+
+
+def can_go_on(begun: ScanSettings, known: ScanSettings) -> bool:
+    """Whether sectors that were begun without the centre or the measured angles can become the slices."""
+    is_as_planned = not begun.measured_angles or len({half_turns(one.chosen.angles_deg) for one in (begun, known)}) == 1
+    return is_as_planned and in_sectors(known)
+
+
 def has_linear_flats(settings: ScanSettings) -> bool:
     """Whether even the exact pass adds what closing flats show at the end. Narrow scans keep their earlier bytes."""
     is_wide = settings.columns // settings.bin >= LEAST_COLUMNS

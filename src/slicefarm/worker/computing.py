@@ -117,6 +117,8 @@ class Computer:
         """Any thread may call this, once the job is summed. None if the row needs another pass."""
         sums, index = self._place(job, row)
         sums.take_center(job.scan.settings.known_center)
+        if sums.has_strayed:
+            job.has_strayed = True
         return sums.close(index)
 
     def let_go(self, job: Job[Pixels], row: int) -> None:

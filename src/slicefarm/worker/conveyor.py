@@ -17,7 +17,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
+from slicefarm.model.sectors import can_go_on, is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
@@ -117,7 +117,7 @@ class Conveyor(Generic[Pixels]):
             own = [task for task in tasks if task.scan_id == news.scan_id]
             try:
                 if scan := self._updated_scan(news):
-                    jobs |= {task: self.jobs.get(task) or self._new_job(task, scan, news.parts) for task in own}
+                    jobs |= {task: self._job_for(task, scan, news.parts) for task in own}
                     scans[scan.id] = scan
             except Exception as error:
                 failed |= dict.fromkeys(own, error)
@@ -395,6 +395,19 @@ class Conveyor(Generic[Pixels]):
         scan.sketching_bytes_per_s = news.sketching_bytes_per_s
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
+
+    def _job_for(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
+        """Sectors of which nothing can come give way at once to a new job, which takes over their frames."""
+        old = self.jobs.get(task)
+        if old and (
+            old.settings is scan.settings or not old.in_sectors or scan.sweep or can_go_on(old.settings, scan.settings)
+        ):
+            return old
+        job = self._new_job(task, scan, parts)
+        if old and (frames := old.kept | old.staged):
+            frames.popitem()  # The check of a job's rows begins with its first fetch.
+            job.staged, job.unfetched = frames, sorted(scan.frames.keys() - frames.keys())
+        return job
 
     def _new_job(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes

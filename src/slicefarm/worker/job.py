@@ -68,6 +68,7 @@ class Job(Generic[Pixels]):
     """Rows that its sums have turned out not to give."""
     exact_rows: frozenset[int] = frozenset()
     """If there are any, it is summing only these, in the exact pass."""
+    has_strayed: bool = False
     has_begun_again: bool = False
     bundles: Sequence[range] = ()
     """If there are any, each of these runs of its rows is summed by itself, on one core."""
@@ -98,10 +99,11 @@ class Job(Generic[Pixels]):
     def begin_again(self) -> None:
         """For the unclosed rows. Those of an exact pass had been returned and were lost, and so need sectors.
 
-        Sums that followed measured angles are first made again as those of a scan that declares them.
+        Sums that could not follow measured angles are first made again as those of a scan that declares them.
         """
         self.started_rows -= self.unclosed_rows
-        is_exact, self.has_begun_again = not (self.exact_rows or self.settings.measured_angles), True
+        is_exact, self.has_begun_again = not (self.exact_rows or self.has_strayed), True
+        self.has_strayed = False
         self.exact_rows, self.unclosed_rows = frozenset(self.unclosed_rows if is_exact else ()), set()
         self.position, self.staged, self.kept = 0, self.kept, {}
         self.unfetched = sorted(self.scan.frames.keys() - self.staged.keys())

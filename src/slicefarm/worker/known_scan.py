@@ -2,6 +2,7 @@
 
 import array
 import functools
+import itertools
 import math
 from typing import Literal
 
@@ -12,7 +13,7 @@ from slicefarm.model.messages.workers import Placing, StandIns, Windows
 from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
-from slicefarm.model.sectors import late_flats, with_found_center
+from slicefarm.model.sectors import late_flats, searched_first, with_found_center
 from slicefarm.model.segments import frame_home
 
 
@@ -69,6 +70,14 @@ class KnownScan:
         end = self.settings.position("projections", 0)
         lacking = sum(position not in self.frames for position in range(end - late_flats(self.settings), end))
         return len(self.frames) + lacking == self.settings.frames
+
+    def settles_search(self, last_read: int) -> bool:
+        """Whether no frame to come can overturn a search that read no later projection, by turning out to be blank."""
+        first, count = self.settings.position("projections", 0), searched_first(self.settings)
+        if last_read < count < self.settings.angles:
+            needed = itertools.chain(range(first - late_flats(self.settings)), range(first, first + count + 1))
+            return all(map(self.frames.__contains__, needed))
+        return self.can_be_searched
 
     @functools.cached_property
     def inputs(self) -> str:

@@ -34,7 +34,7 @@ async def search(
 
     None if it was no longer wanted, if frames did not come, or if later ones have changed the settings.
     """
-    loop, running = asyncio.get_running_loop(), True
+    loop, running, read = asyncio.get_running_loop(), True, [0]
     # A re-run of a few rows searches them all, and so finds the centre that the original would.
     settings, began_with = scan.detector, scan.settings
 
@@ -57,6 +57,7 @@ async def search(
 
     def read_band(kind: FrameKind, indexes: Sequence[int], rows: range) -> NDArray[np.generic]:
         positions = [settings.position(kind, int(index)) for index in indexes]
+        read.extend(indexes[-1:] if kind == "projections" else ())
         frames = asyncio.run_coroutine_threadsafe(fetch_all(rows, positions), loop).result()
         return unpack_bands(frames, range(len(rows)), settings)
 
@@ -65,7 +66,7 @@ async def search(
             outcome: CenterSearch | str = await asyncio.to_thread(engine.find_centers, settings, read_band, scan.sweep)
         except Problem as problem:
             outcome = problem.detail
-        while goes_on() and not scan.can_be_searched:  # A frame that it did not read may yet turn out to be blank.
+        while goes_on() and not scan.settles_search(max(read)):
             await news.wait(_RETRY_S)
         return outcome if goes_on() else None
     except _AbandonedError:

@@ -42,8 +42,7 @@ class Mirroring:
     """
 
     def __init__(self, lines: np.ndarray, blur: int, first: int = 0) -> None:
-        slopes = _slopes(lines, blur)
-        slopes = np.rint(slopes * (LEVELS / max(1, int(np.abs(slopes).max(initial=0))))).astype(np.int64)
+        slopes = _in_levels(_slopes(lines, blur))
         self.blur, self._first, self._lost = blur, first, lines.shape[-1] - slopes.shape[-1]
         correlation, overlap = _correlations(slopes) if slopes.any() else (np.zeros(1), np.zeros(1, int))
         self._correlation: np.ndarray = correlation
@@ -103,10 +102,27 @@ def powers_about(lines: np.ndarray, center: float, blur: int) -> Powers:
     return Powers(*(math.fsum((some * some).ravel()) for some in (slopes, paired, front + back[..., ::-1])))
 
 
+def misfits(lines: np.ndarray, blur: int, pairings: np.ndarray) -> np.ndarray:
+    """The variance of a blurred line less its opposite's mirror image, about half of each of these columns."""
+    values = _blurred(np.rint(lines * FIXED_ONE).astype(np.int64), blur)
+    values = _in_levels(values - values.sum(axis=-1, keepdims=True) // values.shape[-1])
+    products, first, end = (some[pairings - 2 * (blur - 1)] for some in _products(values))
+    power, gaps = _totals((values * values).sum(axis=(0, 1))), _totals(values[0] - values[1])
+    levels = np.square(gaps[:, end] - gaps[:, first]).sum(axis=0) / (end - first)
+    return np.asarray((power[end] - power[first] - 2 * products - levels) / (end - first))
+
+
+def _in_levels(values: np.ndarray) -> np.ndarray:
+    return np.asarray(np.rint(values * (LEVELS / max(1, int(np.abs(values).max(initial=0))))), np.int64)
+
+
 def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:
     """Slopes ignore the level of the air. Blurring them costs the same number of columns at each end."""
     values = np.rint(lines * FIXED_ONE).astype(np.int64)
-    values = values[..., blur:] - values[..., :-blur]
+    return _blurred(values[..., blur:] - values[..., :-blur], blur)
+
+
+def _blurred(values: np.ndarray, blur: int) -> np.ndarray:
     for _ in range(2):
         totals = _totals(values)
         values = totals[..., blur:] - totals[..., :-blur]
@@ -115,14 +131,18 @@ def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:
 
 def _correlations(slopes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """For each sum of two columns' numbers: how alike the columns so paired are, up to 1, and how many there are."""
-    columns = slopes.shape[-1]
-    pairings = np.arange(2 * columns - 1)
-    first, end = np.maximum(pairings - columns + 1, 0), np.minimum(pairings + 1, columns)
+    products, first, end = _products(slopes)
     power = _totals((slopes * slopes).sum(axis=(0, 1)))
-    size = fft_size(len(pairings))
-    front, back = np.fft.rfft(slopes, size)
-    products = np.rint(np.fft.irfft((front * back).sum(axis=0), size)[: len(pairings)])
     return -2 * products / (power[end] - power[first] + FAINTEST * power[-1]), end - first
+
+
+def _products(values: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """For each sum of two columns' numbers: that of the two sides' products, and where those columns start and end."""
+    columns = values.shape[-1]
+    pairings = np.arange(2 * columns - 1)
+    front, back = np.fft.rfft(values, size := fft_size(len(pairings)))
+    products = np.rint(np.fft.irfft((front * back).sum(axis=0), size)[: len(pairings)])
+    return products, np.maximum(pairings - columns + 1, 0), np.minimum(pairings + 1, columns)
 
 
 def _totals(values: np.ndarray) -> np.ndarray:

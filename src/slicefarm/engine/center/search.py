@@ -1,6 +1,7 @@
 """Reads a few projections in blocks of rows over the detector's height, and matches their opposite views.
 
 A full turn whose halves may overlap only a little is searched again, from many more directions.
+A wide one is first searched in its first 225 degrees, so that a half acquisition can be summed while it runs.
 Where a half turn stops short, the views have to be extrapolated. The centre of mass then decides, if it can.
 Answers that the turning part of the views contradicts are dropped.
 """
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.engine.angles import cos_sin
@@ -19,6 +21,7 @@ from slicefarm.engine.center.looks import bad_frames, looks_of, probes
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
+from slicefarm.engine.center.outline import by_outline
 from slicefarm.engine.center.sharpness import MOST_PROJECTIONS, sharpest
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -28,10 +31,10 @@ from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_t
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
-from slicefarm.model.sectors import late_flats
+from slicefarm.model.sectors import CENTRED_WITHIN, late_flats, searched_first
 
-FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
-"""More blocks are read only if too few rows of the first show anything."""
+FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, (24, 18), 3
+"""More blocks are read only if too few rows of the first show anything. A full turn reads its first ones twice."""
 FEW_BLOCKS, AGREEING = 5, 0.3
 """So many of the first are enough, if each plainly shows the same centre, to within so many columns."""
 READERS = 3 * FEW_BLOCKS
@@ -60,6 +63,9 @@ class _Row(NamedTuple):
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
+    read_band = _reading_exposures_once(read_band)
+    if (count := searched_first(settings)) < settings.angles and (early := _off_middle(settings, read_band, count)):
+        return early
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
     search, lopsided, rival = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
@@ -80,37 +86,82 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     return search
 
 
+def _reading_exposures_once(read_band: ReadBand) -> ReadBand:
+    once = functools.cache(lambda kind, frames, rows: read_band(kind, list(frames), rows))
+    return lambda kind, frames, rows: (
+        read_band(kind, frames, rows) if kind == "projections" else once(kind, tuple(frames), rows)
+    )
+
+
+def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> CenterSearch | None:
+    """If the first projections leave no doubt of an axis that is off the middle. Later skips change nothing."""
+    skips = tuple(number for number in settings.skip_projections if number < count)
+    if (
+        4 * len(skips) > count
+        or not (settings := replace(settings, skip_projections=skips, blank_projections=UNSET)).is_full_turn
+    ):
+        return None
+    settings, read_band, count = settings.chosen, reading_chosen(settings, read_band), count - len(skips)
+    for directions in (FEW_DIRECTIONS, MANY_DIRECTIONS):
+        search, lopsided, rival = _search(settings, read_band, directions, count=count)
+        if not (lopsided or rival is not None or is_stitched(settings, search.center)):
+            break
+    is_off = abs(search.center - (settings.columns - 1) / 2) > CENTRED_WITHIN * settings.columns
+    if search.doubt or rival is not None or not (is_off and search.by_row):
+        return None
+    check_axis(settings, search.center)
+    return search
+
+
 def _search(
-    settings: ScanSettings, read_band: ReadBand, most_directions: int, restarts: int = 0, weigh: bool = False
+    settings: ScanSettings,
+    read_band: ReadBand,
+    most_directions: int,
+    restarts: int = 0,
+    weigh: bool = False,
+    count: int = 0,
 ) -> tuple[CenterSearch, int, float | None]:
-    """Also gives the side that the sample runs off, as `_lopsidedness` does, and a centre that may be right instead."""
-    directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
+    """Also gives the side that the sample runs off, as `_lopsidedness` does, and a centre that may be right instead.
+
+    With a `count`, it goes by only so many of the first projections.
+    """
+    angles_deg = settings.angles_deg[: count or None]
+    directions, gap_deg = meeting_directions(angles_deg, most_directions)
     match_of = Facing.best_match if most_directions == FEW_DIRECTIONS else Facing.clearest_match
     too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
         return too_short, 0, None
-    choices = view_choices(settings.angles_deg, directions, settings.columns)
+    choices = view_choices(angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
-    more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
+    more = _spread_over(
+        sorted(set(range(settings.blocks)) - set(first)), 0 if count else MORE_BLOCKS[settings.is_full_turn]
+    )
     seen, shifts = dict[int, _Row](), dict[int, float]()
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
-    weigh |= gap_deg > USUAL_GAP_STEPS * 180 / settings.angles
-    weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * weigh)
+    weigh |= (is_short := gap_deg > USUAL_GAP_STEPS * 180 / settings.angles)
+    weighed = _spread_over(range(len(angles_deg)), WEIGHED_FRAMES * weigh)
     looks, widely = list[np.ndarray](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
-    screened = sorted(probes(settings.angles, widely).union(*(choice.frames for choice in choices)))
+    screened = sorted(probes(len(angles_deg), widely).union(*(choice.frames for choice in choices)))
     frames = sorted({*screened, *weighed})
     by_block, by_row = dict[int, dict[int, _Row]](), dict[int, tuple[Match | None, Match | None]]()
 
     def read(blocks: list[int]) -> dict[int, _Row]:
         """Only the reading is shared out. Threads that computed would mostly wait for the interpreter."""
         while some := [block for block in blocks if block not in by_block][:FEW_BLOCKS]:
-            wanted: dict[FrameKind, list[int]] = {**_exposures(settings), "projections": frames}
-            bands = {(kind, _rows_of(settings, block)): wanted[kind] for block in some for kind in wanted}
-            coming = {key: readers.submit(read_band, key[0], numbers, key[1]) for key, numbers in bands.items()}
+            wanted: list[tuple[FrameKind, list[int]]] = [*_exposures(settings).items(), ("projections", frames)]
+            bands = {block: _rows_of(settings, block) for block in some}
+            coming = {
+                (kind, k): readers.submit(read_band, kind, numbers, bands[k]) for kind, numbers in wanted for k in some
+            }
+            fields = {  # All of them first, since the last projections may still be on their way.
+                k: _field_of(settings, {kind: coming.pop((kind, k)).result() for kind, _ in wanted[:-1]}, bands[k])
+                for k in some
+            }
             for block in some:
-                own = _rows_of(settings, block)
-                stacks = {kind: coming.pop((kind, own)).result() for kind in wanted}
-                by_block[block] = _averaged_rows(settings, stacks, choices, screened, weighed, own)
+                lines = fields[block].logarithms(coming.pop(("projections", block)).result())
+                by_block[block] = _averaged_rows(
+                    settings, fields[block], lines, choices, screened, weighed, bands[block]
+                )
         return {row: own for block in blocks for row, own in by_block[block].items()}
 
     def matches_of(row: int, own: _Row) -> tuple[Match | None, Match | None]:
@@ -135,10 +186,11 @@ def _search(
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
                     matches.update({row: match._replace(center=match.center - shift)} if match else {})
             looks += (own.looks for own in new.values())
-            bad = bad_frames(settings.angles, screened, looks, widely) * (not settings.keep_bad_frames)
+            bad = bad_frames(len(angles_deg), screened, looks, widely) * (not settings.keep_bad_frames)
             if bad and restarts < MOST_RESTARTS and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 fewer = replace(settings, skip_projections=bad)
-                return _search(fewer.chosen, reading_chosen(fewer, read_band), most_directions, restarts + 1, weigh)
+                how = most_directions, restarts + 1, weigh, count and max(2, count - len(bad))
+                return _search(fewer.chosen, reading_chosen(fewer, read_band), *how)
 
     together = Facing.joined([own.facing for own in seen.values()])
     if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
@@ -176,6 +228,9 @@ def _search(
         search = found(inner.center, reason)
     if not search.doubt and (reason := _drawn_aside(search.center, seen, shifts, turning)):
         search = found(search.center, reason, search.spread, search.by_row)
+    is_open = (search.doubt or rival is not None) and not (is_short or settings.is_full_turn)
+    if is_open and (center := by_outline(together, search.center)):
+        search = found(center, f"the sample's outline gives it, and its details also match about {search.center:.1f}")
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival
 
 
@@ -247,7 +302,8 @@ def view_choices(angles_deg: Sequence[float], directions: list[float], columns: 
 
 def _averaged_rows(
     settings: ScanSettings,
-    stacks: dict[FrameKind, np.ndarray],
+    field: FlatField,
+    lines: np.ndarray,
     choices: list[Opposites],
     screened: list[int],
     weighed: list[int],
@@ -255,8 +311,7 @@ def _averaged_rows(
 ) -> dict[int, _Row]:
     """By the middle row of each group."""
     viewed, frames = sorted({frame for choice in choices for frame in choice.frames}), sorted({*screened, *weighed})
-    field = _field_of(settings, stacks, rows)
-    lines, spans, beams = field.logarithms(stacks["projections"]), field.lit(), field.beams()
+    spans, beams = field.lit(), field.beams()
     groups = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
         group = group[beams[group] >= SHADED * beams[group].max()]

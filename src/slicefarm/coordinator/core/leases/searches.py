@@ -5,6 +5,7 @@ import math
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.sectors import searched_first
 
 _TIMEOUT_S = 3.0
 """Doubles with each searcher, since what holds up one may hold up all."""
@@ -29,7 +30,8 @@ def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
     if scan.settings.center is not None:
         return []
     is_near = scan.in_sectors and scan.saved_projections and scan.arrival.flowing and scan.arrival.left_s < _NOTICE_S
-    if not ((is_due := can_be_searched(scan)) or is_near):
+    may_be_off_middle = searched_first(scan.settings) <= scan.saved_projections < scan.settings.angles
+    if not ((is_due := can_be_searched(scan)) or is_near or may_be_off_middle):
         scan.searchers.clear()
         return []
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}

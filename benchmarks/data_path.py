@@ -1,6 +1,6 @@
 """Core-seconds for each GB of pixels, from a sender to the workers' input.
 
-The Python client sends one scan to three stores. Two stand-ins for workers fetch, check and unpack all of its rows with
+The Python client sends one scan to the stores. Two stand-ins for workers fetch, check and unpack all of its rows with
 the workers' own code, and compute nothing. Every process counts, with the kernel's time. The first frames only warm up.
 """
 
@@ -54,6 +54,7 @@ class Stream:
     warm_s: int = flag(5, "seconds that are not measured")
     seconds: int = flag(6, "seconds that are measured")
     plain: bool = flag(False, "go without TLS")
+    stores: int = flag(3, "in the tier")
     store_cores: int = flag(2, "of each store")
     data_in: Path | None = flag(None, "the folder for the cluster's data (default: a temporary one)", Path)
 
@@ -83,7 +84,7 @@ class _Run:
     def measure(self) -> Figures:
         stream, small = self._stream, WorkerSettings(reserve_mb=1, memory_mb=4000)
         plan = LocalPlan(
-            workers=1, worker_cores=1, store_cores=stream.store_cores, tls=not stream.plain, worker_settings=small
+            workers=1, worker_cores=1, stores=stream.stores, store_cores=stream.store_cores, tls=not stream.plain, worker_settings=small
         )
         with local_cluster(self._folder, plan) as file, contextlib.ExitStack() as stack:
 
@@ -114,7 +115,7 @@ class _Run:
         await feeding
         size_gb = len(waits_s) * self._settings.frame_bytes / 1e9
         costs = {role: (cpu_s - before_s[role]) / size_gb for role, cpu_s in self._cpu_s().items()}
-        return Figures(costs, {f"p{share}": 1e3 * float(np.percentile(waits_s, share)) for share in (50, 99)})
+        return Figures(costs, {f"p{share}": 1e3 * float(np.percentile(waits_s, share)) for share in (50, 90, 99)})
 
     def _cpu_s(self) -> dict[str, float]:
         def of(process: psutil.Process) -> float:

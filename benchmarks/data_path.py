@@ -84,7 +84,12 @@ class _Run:
     def measure(self) -> Figures:
         stream, small = self._stream, WorkerSettings(reserve_mb=1, memory_mb=4000)
         plan = LocalPlan(
-            workers=1, worker_cores=1, stores=stream.stores, store_cores=stream.store_cores, tls=not stream.plain, worker_settings=small
+            workers=1,
+            worker_cores=1,
+            stores=stream.stores,
+            store_cores=stream.store_cores,
+            tls=not stream.plain,
+            worker_settings=small,
         )
         with local_cluster(self._folder, plan) as file, contextlib.ExitStack() as stack:
 

@@ -28,6 +28,7 @@ from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import Priority
 from slicefarm.client import AsyncClient
 from slicefarm.model.config import load_config
+from slicefarm.net import wires
 from slicefarm.net.calls import node_session
 from slicefarm.net.hedging import Hedger
 from slicefarm.worker.fetching import Fetcher
@@ -61,13 +62,17 @@ def _shape(ports: list[int], links: Links) -> None:
 
 class _Shaped(_Run):
     def __init__(self, links: Links, folder: Path) -> None:
-        stream = Stream(rows=1056, fps=links.fps, band=66, chunk=24, warm_s=3, seconds=12, plain=True, stores=links.stores)
+        stream = Stream(
+            rows=1056, fps=links.fps, band=66, chunk=24, warm_s=5, seconds=15, plain=True, stores=links.stores
+        )
         super().__init__(stream, folder)
         self._links, self.return_lag_s = links, multiprocessing.Value("d")
 
     async def _send(self, pipe) -> None:
         async def put(index: int, due: float) -> None:
-            await clients[index % _SENDERS].put_frame(_SCAN, "projections", index, self._pixels[index % len(self._pixels)])
+            await clients[index % _SENDERS].put_frame(
+                _SCAN, "projections", index, self._pixels[index % len(self._pixels)]
+            )
             waits_s.extend([time.monotonic() - due] * (index >= self._warm))
 
         clients = [AsyncClient.from_file(self._folder / "cluster.json") for _ in range(_SENDERS)]
@@ -126,6 +131,7 @@ def _measure(links: Links) -> str:
     if any(interface.isup for interface in psutil.net_if_stats().values()):
         raise SystemExit("It shapes the loopback interface, so run it under `unshare --net`.")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    wires._stop_pacing_if_local = id
     os.environ["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")])
     with tempfile.TemporaryDirectory() as folder:
         figures = (shaped := _Shaped(links, Path(folder))).measure()

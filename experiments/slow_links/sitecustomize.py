@@ -14,6 +14,6 @@ async def _connected(host: str, port: int) -> socket.socket:
 
 
 if "store" in sys.orig_argv:
-    from slicefarm.net import pool
+    from slicefarm.net import pool, wires
 
-    pool._connected = _connected
+    pool._connected, wires._stop_pacing_if_local = _connected, id

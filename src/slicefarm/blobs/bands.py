@@ -19,8 +19,8 @@ Place = tuple[str, int, int]
 """A blob's name, and its offset and size in a file."""
 
 _ROWS_IN_AN_OLD_BLOCK = 8
-_CACHED_BYTES = 1 << 19
-"""So many pixels stay in a core's own cache between being unpacked and hashed."""
+_CACHED_BYTES = 2 << 20
+"""So many pixels are unpacked and then hashed. Each step waits for the interpreter's lock, so they are few."""
 
 
 def row_shape(settings: ScanSettings) -> RowShape:

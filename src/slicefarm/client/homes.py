@@ -9,7 +9,7 @@ from slicefarm.model.api import Accepted
 from slicefarm.model.errors import Problem
 
 _RUN_BYTES, _RUN_REQUESTS = 32 << 20, 8
-"""So much goes to one store before the next has its turn. A worker then fetches those frames in one request."""
+"""So much goes to a store that keeps up, before the next has its turn. A worker fetches that in one request."""
 _FRESH_S, _FRESH_BESIDE_SILENCE_S = 30.0, 3.0
 
 
@@ -20,9 +20,9 @@ class IngestUrls(list[str]):
         self._ask_again, self._run, self._left_bytes, self._asked_at = ask_again, "", 0, time.monotonic()
         self._take(accepted)
 
-    def next_among(self, sound: list[str], size_bytes: int) -> str:
+    def next_among(self, sound: list[str], size_bytes: int, keeps_up: Callable[[str], bool]) -> str:
         """`sound` are in the order of their turns. The others stand in only while no home is among them."""
-        if self._left_bytes <= 0 or self._run not in sound or self._run not in self._homes:
+        if self._left_bytes <= 0 or self._run not in sound or self._run not in self._homes or not keeps_up(self._run):
             self._run, self._left_bytes = next(filter(self._homes.__contains__, sound), sound[0]), _RUN_BYTES
         self._left_bytes -= max(size_bytes, _RUN_BYTES // _RUN_REQUESTS)
         return self._run

@@ -1,20 +1,22 @@
 """Getting a frame to some store, whichever of them are dead, paused or slow.
 
-A store says four times a second that it is still at work on a request. So a frame is sent again only after a refusal or
-silence, and never because it has to wait.
+A store says four times a second that it is still at work on a request. So a frame is sent again after a refusal or
+silence, and only a few stragglers are because they have to wait.
 """
 
 import asyncio
 import contextlib
+import functools
 import math
 import os
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from slicefarm.blobs.format import RowShape
+from slicefarm.blobs.format import HUGE_BYTES, RowShape
 from slicefarm.blobs.sending import (
     AS_STORED,
     DIGESTS_HEADER,
@@ -25,6 +27,7 @@ from slicefarm.blobs.sending import (
 )
 from slicefarm.client.homes import IngestUrls
 from slicefarm.client.retries import Retrier
+from slicefarm.client.stragglers import Stragglers
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.net.connections import Body, Bytes, size_of
@@ -81,6 +84,8 @@ class Ingest:
         self._pool, self._retrier = pool, retrier
         self._gathering: dict[tuple[str, str], _Batch] = {}
         self._rotation = Rotation()
+        self._stragglers = defaultdict[int, Stragglers](Stragglers)
+        """By the rough size of a request."""
         self._packers = Threads(len(os.sched_getaffinity(0)))
         self._waiters = self._most_waiters = 0
         self._quick: set[str] = set()
@@ -192,19 +197,26 @@ class Ingest:
     ) -> None:
         size_bytes = size_of(body)
         silence_s, timeout_s = _FIRST_SILENCE_S, _ATTEMPT_TIMEOUT_S + size_bytes / _SLOWEST_BYTES_PER_S
+        at_work, may_straggle = list[str](), len(urls) > 1 and _UNASKED_BYTES < size_bytes <= HUGE_BYTES
 
         async def attempt() -> None:
             nonlocal silence_s
-            url, began = self._choose(urls, size_bytes), time.monotonic()
-            is_welcome = url in self._quick and self._rotation.under_way[url] < _MOST_UNASKED
-            waits = silence_s == _FIRST_SILENCE_S and ((is_large and not is_welcome) or began < self._wary_until)
+            url, began = self._choose(urls, size_bytes, at_work), time.monotonic()
+            waits = silence_s == _FIRST_SILENCE_S and (
+                (is_large and not self._is_welcome(url)) or began < self._wary_until
+            )
             self._rotation.begin(url)
+            at_work.append(url)
             limits = {"timeout_s": timeout_s, "silence_s": silence_s, "may_trickle": True}
             try:
                 await self._pool.request("PUT", url, path, body, headers, awaits_turn=waits, **limits)
                 self._silent.discard(url)
                 self._rotation.learn(url, size_bytes, took_s := time.monotonic() - began)
                 (self._quick.add if took_s < _QUICK_S else self._quick.discard)(url)
+            except asyncio.CancelledError:  # It was outrun.
+                self._rotation.learn(url, size_bytes, time.monotonic() - began)
+                self._quick.discard(url)
+                raise
             except Problem as problem:
                 self._quick.discard(url)
                 if isinstance(problem.__cause__, TimeoutError):
@@ -217,22 +229,29 @@ class Ingest:
                 raise
             finally:
                 self._rotation.end(url)
+                at_work.remove(url)
                 if time.monotonic() - began > _SLOW_S:
                     self._wary_until = time.monotonic() + _WARY_S
 
-        await self._retrier.persist(attempt)
+        outrun = functools.partial(self._stragglers[size_bytes.bit_length() // 2].outrun, attempt)
+        await self._retrier.persist(outrun if may_straggle else attempt)
 
-    def _choose(self, urls: Sequence[str], size_bytes: int) -> str:
-        """Whose turn it is, unless it is silent or has just refused."""
+    def _is_welcome(self, url: str) -> bool:
+        return url in self._quick and self._rotation.under_way[url] < _MOST_UNASKED
+
+    def _choose(self, urls: Sequence[str], size_bytes: int, at_work: list[str]) -> str:
+        """Whose turn it is, unless it is silent, has just refused, or is `at_work` on this request."""
         lately, ranked = time.monotonic() - _AVOID_S, self._rotation.order(urls)
-        faults = {url: (url in self._silent, self._refused_at.get(url, lately) > lately) for url in ranked}
+        faults = {
+            url: (url in at_work, url in self._silent, self._refused_at.get(url, lately) > lately) for url in ranked
+        }
         fewest = min(faults.values())
         sound = [url for url in ranked if faults[url] == fewest]
         if not isinstance(urls, IngestUrls):
             return sound[0]
         if urls.begin_renewal(some_are_silent=not self._silent.isdisjoint(urls)):
             self._start(urls.renew())
-        return urls.next_among(sound, size_bytes)
+        return urls.next_among(sound, size_bytes, self._is_welcome)
 
     def _greet(self, url: str) -> None:
         """Until the store answers, so that no frame is spent on finding out whether it is back."""

@@ -19,7 +19,7 @@ from slicefarm.net.rotation import Rotation
 
 T = TypeVar("T")
 
-_AVOID_S = 3.0
+_AVOID_S, _AVOID_AGAIN_S = 3.0, 10.0
 _LOOK_AGAIN_S = 0.1
 _SPARE_ATTEMPTS = 2
 _FIRST_GUESS_BYTES_PER_S = 5e6
@@ -54,9 +54,14 @@ class Hedger:
         crowding: Callable[[str], float] = lambda _: 1,
         machine_of: Callable[[str], str] = lambda peer: peer,
         shares_a_link: bool = False,
+        is_eager: bool = False,
     ) -> None:
-        """If the ways to all peers share a link, a moving upload is left alone until another proves much quicker."""
+        """If the ways to all peers share a link, a moving upload is left alone until another proves much quicker.
+
+        One that `is_eager` is for requests that many others wait for. It asks again sooner, and more often.
+        """
         self._shares_a_link = shares_a_link
+        self._usual_share, self._hedges_an_answer = (0.75, 0.025) if is_eager else (0.9, _HEDGES_AN_ANSWER)
         self._latest: dict[str, tuple[float, float]] = {}
         """By peer, when its last answered attempt began, and its bytes a second."""
         self._least_delay_s, self._is_down, self._rotation = least_delay_s, is_down, Rotation(crowding)
@@ -73,10 +78,11 @@ class Hedger:
         return sorted(self._rotation.order(peers), key=self.suspects)
 
     def delay_s(self, size_bytes: int) -> float:
-        """How long to wait before asking another peer: twice what nine in ten requests of about this size took."""
+        """How long to wait before asking another peer: twice what most requests of about this size took."""
         for doublings in (0, 1, -1, 2):
             if len(durations := sorted(self._durations_by_size[size_bytes.bit_length() + doublings])) >= 4:
-                return max(self._least_delay_s, 2 * durations[len(durations) * 9 // 10] * 2 ** max(0, -doublings))
+                usual_s = durations[int(len(durations) * self._usual_share)]
+                return max(self._least_delay_s, 2 * usual_s * 2 ** max(0, -doublings))
         return 2 * self._least_delay_s + size_bytes / self._first_guess_bytes_per_s
 
     async def ask(
@@ -123,7 +129,7 @@ class Hedger:
                             raise
                         failure, refused_at = problem, time.monotonic()
                         refused.append(peer)
-                        self._avoid(peer)
+                        self._avoid(peer, _AVOID_S)
                     else:
                         if ended.machine not in answered and len(answers) < need:
                             answers[peer] = answer
@@ -132,7 +138,9 @@ class Hedger:
                         answered_attempt_began = max(answered_attempt_began, ended.began_s)
             for each in running.values():
                 if each.began_s < answered_attempt_began:
-                    self._avoid(each.peer)
+                    answered_s = self._latest.get(each.peer, (0, 0))[0]
+                    had_its_chance = answered_s < self._avoided_until.get(each.peer, 0) < each.began_s
+                    self._avoid(each.peer, _AVOID_AGAIN_S if had_its_chance else _AVOID_S)
             return answers
         finally:
             for task, each in running.items():
@@ -186,9 +194,9 @@ class Hedger:
     def _learn(self, peer: str, size_bytes: int, began_s: float) -> None:
         took_s = time.monotonic() - began_s
         self._latest[peer] = began_s, size_bytes / (took_s or math.inf)
-        self._hedges_left = min(_MOST_HEDGES, self._hedges_left + _HEDGES_AN_ANSWER)
+        self._hedges_left = min(_MOST_HEDGES, self._hedges_left + self._hedges_an_answer)
         self._durations_by_size[size_bytes.bit_length()].append(took_s)
         self._rotation.learn(peer, size_bytes, took_s)
 
-    def _avoid(self, peer: str) -> None:
-        self._avoided_until[peer] = time.monotonic() + _AVOID_S
+    def _avoid(self, peer: str, for_s: float) -> None:
+        self._avoided_until[peer] = time.monotonic() + for_s

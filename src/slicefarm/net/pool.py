@@ -140,7 +140,7 @@ class Pool:
                 flow.timer.cancel()
             if connection:
                 connection.on_upload = None
-                connection.transport.abort()
+                connection.transport.reset()
         return Answer(answer.status, found, content, began_at)
 
     async def aclose(self) -> None:

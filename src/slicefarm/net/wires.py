@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import functools
 import socket
+import struct
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -130,6 +131,12 @@ class Wire:
         if not self._is_closing:
             self._is_closing, self._is_reading = True, False
             self._flush()
+
+    def reset(self) -> None:
+        """Like `abort`, and the kernel drops the megabytes that it has yet to send."""
+        if not self._is_lost:
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            self.abort()
 
     def abort(self) -> None:
         if not self._is_lost:

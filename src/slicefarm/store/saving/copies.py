@@ -35,7 +35,7 @@ class CopyWriter:
         self._disk, self._pool, self.recent = disk, pool, RecentFrames()
         self.disk_bytes, self.disk_busy = 0, Stopwatch()
         pool.on_busy = self.disk_busy.set_running
-        hedger = functools.partial(Hedger, is_down=stores.is_down, crowding=stores.crowding)
+        hedger = functools.partial(Hedger, is_down=stores.is_down, crowding=stores.crowding, is_eager=True)
         self._within_a_rack = hedger(machine_of=stores.members.machine_of)
         self._hedger = hedger(machine_of=self._domain_of) if node.rack else self._within_a_rack
         self._domains_without = functools.lru_cache(1)(

@@ -27,7 +27,8 @@ from slicefarm.blobs.forms import FORMS
 from slicefarm.blobs.parts import BASE_HEADER, KIND, is_part
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link, Priority
-from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS, npy_image
+from slicefarm.blobs.slices import unpack_slice
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
@@ -201,8 +202,8 @@ class ReaderService:
         link, _, read_at = copy
 
         def reduce() -> bytes:
-            whole, small = b"".join(blob_format.unpack(link.blob, read_at, index)), io.BytesIO()
-            np.save(small, reduced(npy_image(whole), link.size or 0))
+            whole, small = unpack_slice(link.blob, read_at(index.offsets[-1], 0)), io.BytesIO()
+            np.save(small, reduced(whole, link.size or 0))
             return small.getvalue()
 
         key = link.scan_id, f"{link.blob} {link.size}"
@@ -246,7 +247,7 @@ class ReaderService:
 
 
 def _is_reduced(link: Link, index: Index) -> bool:
-    return link.size is not None and index.payload_bytes > NPY_HEADER_BYTES + 4 * link.size**2
+    return link.size is not None and index.magic in FORMS and index.payload_bytes > NPY_HEADER_BYTES + 4 * link.size**2
 
 
 async def _stream(request: web.Request, response: Streamed, run: _Run, content: Content) -> None:

@@ -25,6 +25,9 @@ def pack(
 ) -> int:
     """Fills `ends` with where each row ends, as uint32, and returns the last of them."""
 
+def pack_frames(shape: _Shape, frames: list[tuple[str, _Bytes]], rows: int, blobs: memoryview, /) -> None:
+    """Each is a name and its pixels. It lays their blobs end to end. Of each index, it fills in only the ends."""
+
 def is_sound(name: str, shape: _Shape, first_row: int, rows: int, band: _Bytes, /) -> bool: ...
 def unpack(
     shape: _Shape, bands: list[_Bytes], skipped_rows: int, rows: int, pixels: NDArray[Any] | bytearray, /

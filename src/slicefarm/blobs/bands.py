@@ -28,12 +28,21 @@ def row_shape(settings: ScanSettings) -> RowShape:
 
 
 def pack_frame(name: str, pixels: Bytes, shape: RowShape) -> memoryview:
-    rows = (size_bytes := memoryview(pixels).nbytes) // (shape[0] * shape[1])
-    ends, first = bytearray(4 * rows), blob_format.index_bytes(rows)
-    blob = np.empty(packed_room(rows, shape), np.uint8).data
-    end = first + _native.pack(name, shape, 0, pixels, ends, blob[first:])
-    blob[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, bytes(ends))
-    return blob[:end]
+    return pack_frames([name], [pixels], shape)[0]
+
+
+def pack_frames(names: Sequence[str], pixels: Sequence[Bytes], shape: RowShape) -> list[memoryview]:
+    """They have one size. It leaves Python only once, and the blobs share a buffer."""
+    rows = (size_bytes := memoryview(pixels[0]).nbytes) // (shape[0] * shape[1])
+    rest, first = np.empty(len(names) * packed_room(rows, shape), np.uint8).data, blob_format.index_bytes(rows)
+    _native.pack_frames(shape, list(zip(names, pixels, strict=True)), rows, rest)
+    blobs = []
+    for name in names:
+        ends = bytes(rest[blob_format.HEADER.size : first - blob_format.CHECKSUM_BYTES])
+        rest[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, ends)
+        blobs.append(rest[: (end := first + int.from_bytes(ends[-4:], "little"))])
+        rest = rest[end:]
+    return blobs
 
 
 def packed_room(rows: int, shape: RowShape) -> int:

@@ -34,7 +34,7 @@ RECEIVING_HEADER = "Slicefarm-Receiving"
 
 _UNREAD_BYTES = 1 << 16
 """The most that a head may have. Once this much is unread, the rest waits in the kernel."""
-_PIECE_BYTES = 1 << 20
+_SCRATCH_BYTES, _PIECE_BYTES = 255 << 10, 1 << 20
 _MOVING_THREADS = 32
 _CLOSING_S = 60
 IDLE_S, _SWEEP_S = 3600, 15
@@ -50,7 +50,7 @@ class Connections:
         """It ticks while a connection is watched, or `on_tick` returns something true."""
         self.open: set[Connection] = set()
         self.watched: set[Connection] = set()
-        self.scratch = memoryview(bytearray(_UNREAD_BYTES))
+        self.scratch = memoryview(bytearray(_SCRATCH_BYTES))
         self.threads = Threads(_MOVING_THREADS)
         self._on_tick, self._on_sweep = on_tick, on_sweep
         self._ticking: asyncio.TimerHandle | None = None
@@ -101,6 +101,7 @@ class Connection:
         self.silent_s, self.timeout_s = 0.0, math.inf
         self.is_lost = self.is_overdue = self._is_reading_paused = self._is_sending = False
         self._among, self._loop = among, asyncio.get_running_loop()
+        self._scratch = among.scratch[:_UNREAD_BYTES]
         self._room: memoryview | None = None
         """The part of a body that has yet to come."""
         self._waiter: asyncio.Future[None] | None = None
@@ -125,15 +126,20 @@ class Connection:
         self.wake()
 
     def room(self) -> memoryview:
-        return self._room or self._among.scratch
+        return self._room or self._scratch
+
+    def expect(self, size_bytes: int) -> None:
+        """From now on, a message of that size is taken from the kernel in one call."""
+        if len(self._scratch) <= size_bytes < _SCRATCH_BYTES:
+            self._scratch = self._among.scratch[: size_bytes + 1]
 
     def received(self, room: memoryview, count: int) -> None:
         self.silent_s = 0
         if room is self._room:
             self._room = room[count:] or None
-        elif room is self._among.scratch:  # Otherwise that body was given up while a thread was filling it.
-            self.unread += self._among.scratch[:count]
-            if len(self.unread) >= _UNREAD_BYTES and not self._is_reading_paused:
+        elif room is self._scratch:  # Otherwise that body was given up while a thread was filling it.
+            self.unread += room[:count]
+            if len(self.unread) >= len(room) and not self._is_reading_paused:
                 self._is_reading_paused = True
                 self.transport.pause_reading()
         if not self._room:

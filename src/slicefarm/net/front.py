@@ -31,17 +31,21 @@ from slicefarm.net.connections import (
     Bytes,
     Connection,
     Connections,
+    pieces_of,
     size_of,
 )
-from slicefarm.net.crowd import Caller, Crowd
-from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, answer_handshake, own_fault, problem_response
+from slicefarm.net.convoys import Convoys, Member
+from slicefarm.net.crowd import STRANGERS, Caller, Crowd
+from slicefarm.net.server import CALLER, CALLER_LEFT, STATUSES, Wrapper, answer_handshake, own_fault, problem_response
 
 log = logging.getLogger(__name__)
 
 _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 20, 30, 10
+_STOPPED = "The body stopped arriving."
 _MAX_MESSAGE_BYTES = 16_000_000
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
+_LAST_LENGTH = re.compile(rb"\r\nContent-Length: ([1-9][0-9]*)\r\n\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 _STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
 _INTERIMS = [f"{_STATUS_LINES[102]}{field}\r\n".encode() for field in ("", f"{RECEIVING_HEADER}: true\r\n")]
@@ -96,18 +100,22 @@ class Request(_Base):
     total_bytes, is_answered, ticks = 0, False, 0
     must_finish = False
     """Otherwise the handler is cancelled if the caller leaves."""
+    may_share = False
+    """Its handler says that requests like it may form convoys, and answers those with `answer_each`."""
 
-    def __init__(self, connection: Connection, head: bytearray) -> None:
+    def __init__(self, connection: Connection, head: Bytes) -> None:
         if not (line := _REQUEST_LINE.match(head)):
             raise invalid("This is no HTTP/1 request.")
-        rest = bytes(head[line.end() :])
+        rest, length = bytes(head[line.end() :]), None
+        if last := _LAST_LENGTH.search(rest, len(rest) - 40):  # Between nodes, nothing else differs.
+            rest, length = rest[: last.start(1)] + b"1\r\n\r\n", int(last[1])
         fields = _remembered_fields(rest) if len(rest) < _REMEMBERED_BYTES else _Fields(rest)
         self.connection, self.transport, self.headers = connection, connection.transport, fields.headers
         try:
             self.method, self.target = line[1].decode(), line[2].decode()
         except UnicodeError as error:
             raise invalid("The URL is not UTF-8.") from error
-        self.content_length, self.is_chunked = fields.content_length, fields.content_length is None
+        self.content_length, self.is_chunked = length or fields.content_length, fields.content_length is None
         self.body_exists = self.has_unread_body = fields.content_length != 0
         self.awaits_continue, self.wants_interims = fields.awaits_continue, fields.wants_interims
         self.keep_alive = fields.keep_alive and line[3] == b"1"
@@ -152,7 +160,7 @@ class Request(_Base):
             else:
                 body = await connection.read_exactly(self.content_length)
         except TimeoutError as error:
-            raise unavailable("The body stopped arriving.") from error
+            raise unavailable(_STOPPED) from error
         self.keep_alive = keep_alive
         self.has_unread_body, self.total_bytes = False, len(body)
         return body
@@ -166,6 +174,36 @@ class Request(_Base):
         response.headers["Content-Length"] = str(response.content_length or 0)
         lines = [f"{name}: {value}\r\n" for name, value in response.headers.items()]
         return "".join([_STATUS_LINES[response.status], *lines, "\r\n"]).encode()
+
+
+class _Callers(list[Member]):
+    """Stands in for a convoy's transport."""
+
+    def is_closing(self) -> bool:
+        return all(member.connection.is_lost for member in self)
+
+
+class Convoy(Request):
+    """The joint request of several callers."""
+
+    has_arrived = True
+
+    def __init__(self, head: bytes, members: list[Member]) -> None:
+        super().__init__(members[0].connection, head)
+        self.content_length *= len(members)
+        self.transport, self.handling = _Callers(members), asyncio.current_task()
+        self._members, self.statuses = members, list[int]()
+        self[STATUSES] = self.statuses
+
+    def answer_each(self, statuses: list[int], bodies: list[Bytes]) -> "Pieces":
+        """The bodies are JSON, and all of one length."""
+        self.statuses += statuses
+        return Pieces(bodies, content_type="application/json")
+
+    async def read_body(self, size_bytes: int, exactly: bool = False) -> Any:
+        """A list of the callers' own."""
+        self.total_bytes = self.content_length
+        return [member.body for member in self._members]
 
 
 class Streamed(web.StreamResponse):
@@ -228,7 +266,9 @@ class Front:
         for wrapper in reversed(wrappers):
             self._handle = functools.partial(wrapper, handler=self._handle)  # type: ignore[call-arg]
         self._connections = Connections(self._send_interims)
-        self._handled: dict[Connection, Request] = {}
+        self._handled: dict[Connection, Request | None] = {}
+        """None while a convoy gathers."""
+        self._convoys = Convoys(self._answer_together)
         self._tasks: set[asyncio.Task[None]] = set()
 
     def adopt(self, accepted: socket.socket, context: "Context | None") -> None:
@@ -239,9 +279,9 @@ class Front:
             self._crowd.add(caller)
 
     async def aclose(self) -> None:
-        for task in self._tasks:
+        for task in (tasks := [*self._tasks, *self._convoys.tasks]):
             task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(*tasks, return_exceptions=True)
         await self._connections.aclose()
 
     async def _serve(self, caller: Caller, context: "Context | None") -> None:
@@ -258,7 +298,19 @@ class Front:
         """Returns whether another request may follow, or raises if the connection can be closed at once."""
         connection.allow(IDLE_S)
         try:
-            request = Request(connection, await connection.read_head())
+            head, self._handled[connection] = bytes(await connection.read_head()), None
+            caller.begin()
+            try:
+                shared = caller.owner is not STRANGERS and await self._convoys.answer(connection, head, _BODY_SILENCE_S)
+            except TimeoutError as error:
+                raise unavailable(_STOPPED) from error
+            finally:
+                del self._handled[connection]
+                caller.end()
+            if shared:
+                await connection.send(b"", shared)
+                return True
+            request = Request(connection, head)
             self._find_route(request)
         except Problem as problem:
             request = Request(connection, bytearray(b"GET / HTTP/1.0\r\n\r\n"))
@@ -266,6 +318,7 @@ class Front:
             return False
         self._handled[connection], request[CALLER] = request, caller
         caller.begin()
+        is_plain = request.keep_alive and not (request.awaits_continue or request.wants_interims or request.is_chunked)
         if request.wants_interims:
             self._connections.keep_ticking()
         try:
@@ -278,6 +331,8 @@ class Front:
         finally:
             del self._handled[connection]
             caller.end()
+        if request.may_share and is_plain:
+            self._convoys.welcome(head, request.content_length)
         if response.prepared:
             if response.keep_alive is False:  # It is None unless a close was forced.
                 raise ConnectionAbortedError
@@ -291,6 +346,25 @@ class Front:
         if not (request.keep_alive or request.has_unread_body):
             raise ConnectionAbortedError
         return bool(request.keep_alive)
+
+    async def _answer_together(self, head: bytes, members: list[Member]) -> None:
+        """A refusal may be due to any one of them, so then each is handled alone. Only a 503 holds for all."""
+        if not (waiting := [member for member in members if member.connection in self._handled]):
+            return
+        self._find_route(convoy := Convoy(head, members))
+        self._handled.update(dict.fromkeys([member.connection for member in waiting], convoy))
+        try:
+            response = await self._handle(convoy)
+        except Exception:
+            log.exception("Cannot answer %s %s", convoy.method, convoy.path)
+            return
+        bodies, kind = pieces_of(response.body), response.headers.get("Content-Type")
+        if response.status == 503:
+            convoy.statuses, bodies = [503] * len(members), bodies * len(members)
+        heads = {status: convoy.head_of(Pieces(bodies[0], status, kind)) for status in set(convoy.statuses)}
+        for member, status, body in zip(members, convoy.statuses, bodies, strict=False):
+            if not member.answer.done():
+                member.answer.set_result([heads[status], body])
 
     def _find_route(self, request: Request) -> None:
         request.path = path = request.target.partition("?")[0]
@@ -316,7 +390,7 @@ class Front:
 
     def _send_interims(self) -> bool:
         """They tell a caller that waiting is not in vain, so it need not send its bytes elsewhere."""
-        for request in self._handled.values():
+        for request in filter(None, self._handled.values()):
             request.ticks += 1
             is_due = request.wants_interims and request.ticks > 1 and not request.is_answered
             if is_due and not request.transport.is_closing():
@@ -325,14 +399,17 @@ class Front:
 
 
 class _Served(Connection):
-    def __init__(self, among: Connections, handled: Mapping[Connection, Request]) -> None:
+    def __init__(self, among: Connections, handled: Mapping[Connection, Request | None]) -> None:
         super().__init__(among)
         self._handled, self._task = handled, asyncio.current_task()
 
     def lost(self) -> None:
         super().lost()
-        if self._task and self in self._handled and not self._handled[self].must_finish:
+        request = self._handled.get(self)
+        if self._task and self in self._handled and not (request and request.must_finish):
             self._task.cancel()
+            if isinstance(request, Convoy) and request.handling and request.transport.is_closing():
+                request.handling.cancel()
         self._task = None
 
 

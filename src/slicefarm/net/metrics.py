@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from slicefarm.net.server import CALLER_LEFT
+from slicefarm.net.server import CALLER_LEFT, STATUSES
 
 _BUCKETS_S = (0.001, 0.005, 0.025, 0.1, 0.25, 1.0, 2.5, 10.0, 60.0)
 
@@ -49,11 +49,12 @@ class Meter(Collector):
         finally:
             totals = self.totals[f"{request.method} {resource.canonical}" if resource else "unknown"]
             bucket = bisect.bisect_left(_BUCKETS_S, took_s := time.monotonic() - began)
-            totals.statuses[status] = totals.statuses.get(status, 0) + 1
-            totals.buckets[bucket] = totals.buckets.get(bucket, 0) + 1
+            for each in (statuses := request.get(STATUSES) or [status]):
+                totals.statuses[each] = totals.statuses.get(each, 0) + 1
+            totals.buckets[bucket] = totals.buckets.get(bucket, 0) + len(statuses)
             totals.received_bytes += request.content.total_bytes if request.body_exists else 0
             totals.sent_bytes += sent_bytes
-            totals.seconds += took_s
+            totals.seconds += len(statuses) * took_s
 
     def collect(self) -> Iterator[Metric]:
         def counter(name: str, text: str, *labels: str) -> CounterMetricFamily:

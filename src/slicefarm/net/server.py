@@ -41,6 +41,8 @@ ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
 CALLER = web.RequestKey[Caller]("caller")
 """The connection, as its node's bound on connections knows it."""
+STATUSES = web.RequestKey[list[int]]("statuses")
+"""Of the requests for which a convoy stands, once it has succeeded."""
 BODY = web.RequestKey[bytearray]("body")
 """Of a client's request to a coordinator, if it has one."""
 

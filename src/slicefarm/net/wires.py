@@ -26,6 +26,7 @@ _LENT_BYTES = 1 << 18
 """Less is moved sooner than a thread wakes."""
 _LOAN_MS = 100
 """Then the loop sees what has moved, and the other direction has a turn."""
+_NO_ROOM = memoryview(b"")
 
 
 class Owner(Protocol):
@@ -83,11 +84,8 @@ class Wire:
         self._sealed, self._pieces, self._unsealed_bytes = b"", list[Bytes](), 0
         """What waits for room in the socket: first encrypted bytes, and then the last so many of the pieces."""
         self._is_reading = self._is_watched = self._awaits_room = self._is_lent = False
-        self._is_closing = self._is_lost = self._says_no_more = False
-
-    @property
-    def is_writing(self) -> bool:
-        return bool(self._unsealed_bytes or self._sealed)
+        self._is_closing = self._is_lost = self._says_no_more = self.is_writing = False
+        self._room = _NO_ROOM
 
     def is_closing(self) -> bool:
         return self._is_closing
@@ -119,6 +117,7 @@ class Wire:
         if not self._is_closing:
             self._pieces += (pieces := list(pieces))
             self._unsealed_bytes += _native.size_of(pieces)
+            self.is_writing |= self._unsealed_bytes > 0
             if not self._awaits_room:
                 self._flush()
 
@@ -170,14 +169,12 @@ class Wire:
             self._watch(False)
         else:
             self._room = room = self._owner.room()
-            receive = functools.partial(_native.receive, self._addresses, self._number, room)
             if is_long := len(room) >= _LENT_BYTES and not is_calm():
                 self.sleep_until(1)
-            self._move(receive, is_long, self._took)
+            self._move(_native.receive, (room,), is_long, self._took)
 
     def _took(self, count: int, outcome: int) -> None:
-        room = self._room
-        del self._room
+        room, self._room = self._room, _NO_ROOM
         if count:
             self._owner.received(room, count)
         if self._waking_bytes > 1 or len(room) >= _LENT_BYTES:
@@ -186,7 +183,7 @@ class Wire:
             self.close()
         elif self._is_reading and outcome == _native.FULL:
             self._loop.call_soon(self._read)
-        elif self._is_reading:
+        elif self._is_reading and not self._is_watched:
             self._watch(True)
 
     def _flush(self) -> None:
@@ -194,8 +191,7 @@ class Wire:
             self._await_room(False)
         elif self.is_writing:
             unsent = self._sealed, self._pieces.copy(), self._unsealed_bytes
-            send = functools.partial(_native.send, self._addresses, self._number, *unsent)
-            self._move(send, self._unsealed_bytes >= _LENT_BYTES and not is_calm(), self._gave)
+            self._move(_native.send, unsent, self._unsealed_bytes >= _LENT_BYTES and not is_calm(), self._gave)
         else:
             self._gave(0, b"")
 
@@ -204,6 +200,7 @@ class Wire:
         self._sealed, self._unsealed_bytes = sealed, self._unsealed_bytes - count
         if not self._unsealed_bytes:
             self._pieces = []
+        self.is_writing = bool(self._unsealed_bytes or sealed)
         self._await_room(self.is_writing)
         if has_moved:
             self._owner.sent()
@@ -215,14 +212,17 @@ class Wire:
             with contextlib.suppress(OSError):
                 self.socket.shutdown(socket.SHUT_WR)
 
-    def _move(self, work: Callable[[int], Any], is_long: bool, then: Callable[[int, Any], None]) -> None:
-        """`work` takes how many milliseconds it may wait. If every thread is taken, the loop does it in turns."""
+    def _move(
+        self, work: Callable[..., Any], what: tuple[Any, ...], is_long: bool, then: Callable[[int, Any], None]
+    ) -> None:
+        """If every thread is taken, the loop does it in turns."""
         if is_long and self._threads.has_room:
-            self._threads.start(functools.partial(work, _LOAN_MS), functools.partial(self._take_back, then))
+            loan = functools.partial(work, self._addresses, self._number, *what, _LOAN_MS)
+            self._threads.start(loan, functools.partial(self._take_back, then))
             self._is_lent = True
             return
         try:
-            moved = work(0)
+            moved = work(self._addresses, self._number, *what, 0)
         except OSError:
             self.abort()
         else:

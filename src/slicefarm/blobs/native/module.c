@@ -51,6 +51,16 @@ static PyObject *room(PyObject *module, PyObject *pair) {
     return to_shape(pair, &shape) ? PyLong_FromSize_t(row_room(shape)) : NULL;
 }
 
+static uint32_t pack_rows(Shape shape, uint32_t seed, uint32_t first, size_t rows, const uint8_t *pixels, uint8_t *ends,
+                          uint8_t *packed) {
+    uint32_t end = 0;
+    for (size_t row = 0; row < rows; row++, pixels += shape.columns * shape.pixel_bytes) {
+        end += pack_row(shape, seed, first + row, pixels, packed + end);
+        memcpy(ends + row * sizeof end, &end, sizeof end);
+    }
+    return end;
+}
+
 static PyObject *pack(PyObject *module, PyObject *arguments) {
     uint32_t seed, first, end = 0;
     Shape shape;
@@ -61,13 +71,37 @@ static PyObject *pack(PyObject *module, PyObject *arguments) {
     const bool fits = require((size_t)pixels.len == rows * row_bytes, "The pixels are not whole rows") &&
                       require((size_t)packed.len >= rows * row_room(shape) && packed.len <= UINT32_MAX, "Wrong room");
     PyThreadState *state = leave_python(pixels.len);
-    for (size_t row = 0; fits && row < rows; row++) {
-        end += pack_row(shape, seed, first + row, (uint8_t *)pixels.buf + row * row_bytes, (uint8_t *)packed.buf + end);
-        memcpy((uint8_t *)ends.buf + row * sizeof end, &end, sizeof end);
-    }
+    if (fits) end = pack_rows(shape, seed, first, rows, pixels.buf, ends.buf, packed.buf);
     enter_python(state);
     PyBuffer_Release(&pixels), PyBuffer_Release(&ends), PyBuffer_Release(&packed);
     return fits ? PyLong_FromUnsignedLong(end) : NULL;
+}
+
+static PyObject *pack_frames(PyObject *module, PyObject *arguments) {
+    Shape shape;
+    PyObject *list;
+    uint32_t rows;
+    Py_buffer blobs;
+    if (!PyArg_ParseTuple(arguments, "O&O!Iw*", to_shape, &shape, &PyList_Type, &list, &rows, &blobs)) return NULL;
+    const size_t count = PyList_Size(list), index_bytes = HEADER_BYTES + END_BYTES * (size_t)rows + INDEX_CHECKSUM_BYTES;
+    struct {
+        uint32_t seed;
+        Py_buffer pixels;
+    } *frames = PyMem_Calloc(count, sizeof *frames), *held = frames;
+    bool fine = (frames || PyErr_NoMemory()) &&
+                require(rows <= MOST_ROWS && (size_t)blobs.len >= count * (index_bytes + rows * row_room(shape)), "Wrong room");
+    while (fine && held < frames + count &&
+           (fine = PyArg_Parse(PyList_GetItem(list, held - frames), "(O&y*)", to_seed, &held->seed, &held->pixels)))
+        fine = require((size_t)held++->pixels.len == rows * shape.columns * shape.pixel_bytes, "The pixels are not whole rows");
+    PyThreadState *state = leave_python(blobs.len);
+    uint8_t *blob = blobs.buf;
+    for (size_t i = 0; fine && i < count; i++, blob += index_bytes)
+        blob += pack_rows(shape, frames[i].seed, 0, rows, frames[i].pixels.buf, blob + HEADER_BYTES, blob + index_bytes);
+    enter_python(state);
+    while (held > frames) PyBuffer_Release(&(--held)->pixels);
+    PyMem_Free(frames);
+    PyBuffer_Release(&blobs);
+    return fine ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *is_sound(PyObject *module, PyObject *arguments) {
@@ -287,6 +321,7 @@ static PyMethodDef methods[] = {
     {"use", use, METH_O},
     {"room", room, METH_O},
     {"pack", pack, METH_VARARGS},
+    {"pack_frames", pack_frames, METH_VARARGS},
     {"is_sound", is_sound, METH_VARARGS},
     {"unpack", unpack, METH_VARARGS},
     {"unpack_checked", unpack_checked, METH_VARARGS},

@@ -83,9 +83,6 @@ void unpack_row(Shape shape, const uint8_t *packed, const uint8_t *end, uint8_t 
     kernels->unpack(shape, packed + CHECKSUM_BYTES, end, pixels);
 }
 
-/* As blobs/format.py lays out a blob's start. */
-enum { COUNT_AT = 4, HEADER_BYTES = 16, END_BYTES = 4, INDEX_CHECKSUM_BYTES = 8 };
-
 size_t read_band(int file, Place blob, Shape shape, uint32_t first, uint32_t count, uint8_t *band) {
     uint8_t index[HEADER_BYTES + END_BYTES * MOST_ROWS];
     const ssize_t needed = HEADER_BYTES + END_BYTES * (first + count);

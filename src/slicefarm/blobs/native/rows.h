@@ -18,6 +18,8 @@
 #endif
 
 enum { MOST_ROWS = 16384, MOST_COLUMNS = 16384, CHECKSUM_BYTES = 4 };
+/* As blobs/format.py lays out a blob's start. */
+enum { COUNT_AT = 4, HEADER_BYTES = 16, END_BYTES = 4, INDEX_CHECKSUM_BYTES = 8 };
 
 typedef struct {
     size_t columns, pixel_bytes;

@@ -1,9 +1,10 @@
 """From a request's body to packed frames. It holds one or several, plain or packed by their sender."""
 
+import functools
 import itertools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
-from slicefarm.blobs.bands import digest_of_packed, packed_room, row_shape
+from slicefarm.blobs.bands import digest_of_packed, pack_frames, packed_room, row_shape
 from slicefarm.blobs.chunks import unpack_chunk
 from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.sending import (
@@ -16,9 +17,13 @@ from slicefarm.blobs.sending import (
     Frame,
 )
 from slicefarm.model.errors import invalid
-from slicefarm.model.records import blob_name
+from slicefarm.model.records import blob_name, digest_of
 from slicefarm.model.scan import ScanSettings
+from slicefarm.net.connections import Body
 from slicefarm.net.server import parse
+from slicefarm.net.threads import Threads
+
+_PACKED, _SMALL_BYTES = ("bslz4", AS_STORED), 1 << 18
 
 
 class Layout:
@@ -35,7 +40,7 @@ class Layout:
         if self._encoding == AS_STORED and len(self._digests) != count:
             raise invalid(f"{DIGESTS_HEADER} must give {count} digests.")
         self.takes_s = self.pixel_bytes / PACKED_BYTES_PER_S * (3 if self._encoding == "bslz4" else 1)
-        is_packed = self._encoding in ("bslz4", AS_STORED)
+        is_packed = self._encoding in _PACKED
         self.is_exact = not is_packed or count > 1
         if is_packed:
             chunk_room = self._frame_bytes * 9 // 8 + 1024  # Packing makes pure noise a little larger.
@@ -47,9 +52,17 @@ class Layout:
                 self._sizes = sizes
             self.most_bytes = sum(self._sizes)
 
-    def packed(self, slots: list[str], body: Bytes) -> list[Frame]:
+    async def frames(self, slots: list[str], body: Body, threads: Threads) -> list[Frame]:
+        """Small frames are hashed here, since a thread would wait for the interpreter's lock after each."""
         ends = itertools.pairwise(itertools.accumulate(self._sizes, initial=0))
-        pieces = [memoryview(body)[start:end] for start, end in ends]
+        pieces = body if isinstance(body, list) else [memoryview(body)[start:end] for start, end in ends]
+        if self._encoding in _PACKED or self._frame_bytes > _SMALL_BYTES:
+            return await threads.run_briefly(lambda: self._packed(slots, pieces), self.takes_s)
+        digests = list(map(digest_of, pieces))
+        pack = functools.partial(pack_frames, list(map(blob_name, slots, digests)), pieces, self._shape)
+        return list(map(Frame, slots, digests, await threads.run_briefly(pack, self.takes_s)))
+
+    def _packed(self, slots: list[str], pieces: Sequence[Bytes]) -> list[Frame]:
         if self._encoding == AS_STORED:
             return [self._checked(Frame(*each)) for each in zip(slots, self._digests, pieces, strict=True)]
         unpacked = map(self._unpacked, pieces) if self._encoding == "bslz4" else pieces
@@ -64,7 +77,7 @@ class Layout:
             raise invalid(f"The body is not this scan's {frame.slot} in {AS_STORED}: {error}.") from error
         return frame
 
-    def _unpacked(self, chunk: memoryview) -> Bytes:
+    def _unpacked(self, chunk: Bytes) -> Bytes:
         try:
             return unpack_chunk(chunk, self._frame_bytes, self._shape[1])
         except ValueError as error:

@@ -24,7 +24,7 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
-from slicefarm.net.front import Pieces, Request, route
+from slicefarm.net.front import Convoy, Pieces, Request, route
 from slicefarm.net.server import SCAN_PATH, parse, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
@@ -120,13 +120,18 @@ class Ingest:
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = gate.patience_s(turn.group) == math.inf
-            saved = await self._save_at_home(header, frames, leave if is_patient else frames.clear)
+            written = leave if is_patient else frames.clear
+            saved = await self._save_at_home(header, frames, written, isinstance(request, Convoy))
         finally:
             leave()
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
         if phase not in ("active", "stalled"):
             self._scans.pop(name, None)
         _compare(name, slots, digests, angles, records, phase)
+        if isinstance(request, Convoy):
+            statuses = [201 if saved.claim([slot]) else 200 for slot in slots]
+            return request.answer_each(statuses, [msgspec.json.encode({"digest": digest}) for digest in digests])
+        request.may_share = layout is scan.plain and angles == [None]
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return Pieces(msgspec.json.encode(answer), 201 if saved.claim(slots) else 200, "application/json")
 
@@ -142,16 +147,18 @@ class Ingest:
         await require_still_in_force(request)
         self._tally.frames += len(slots)
         self._tally.frame_bytes += layout.pixel_bytes
-        return await self._packers.run_briefly(lambda: layout.packed(slots, body), layout.takes_s)
+        return await layout.frames(slots, body, self._packers)
 
-    async def _save_at_home(self, header: Header, frames: list[Frame], written: Callable[[], object]) -> Saved:
+    async def _save_at_home(
+        self, header: Header, frames: list[Frame], written: Callable[[], object], may_wait: bool
+    ) -> Saved:
         """A series' projections go to their segments."""
         by_home = defaultdict[str, list[Frame]](list)
         for frame in frames if header.is_series else ():
             by_home[frame_home(header.id, frame.slot)].append(frame)
         if len(by_home) < 2:
             home = by_home.popitem()[0] if by_home else header.id
-            return await self._saver.save(home, frames, written)
+            return await self._saver.save(home, frames, written, may_wait)
         each = await asyncio.gather(*itertools.starmap(self._saver.save, by_home.items()))
         parts = [saved.part([frame.slot for frame in frames]) for saved in each]
         records = {slot: record for part in parts for slot, record in part.records.items()}

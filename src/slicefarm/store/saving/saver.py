@@ -48,15 +48,20 @@ class Saver:
         self._unrecorded_frames, self._recorded, self._in_turn = 0, Bell(), asyncio.Lock()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
 
-    async def save(self, scan_id: str, frames: list[Frame], written: Callable[[], object] = lambda: None) -> Saved:
-        """The answer may cover other frames too. Once they have two copies, it calls `written` and drops them."""
+    async def save(
+        self, scan_id: str, frames: list[Frame], written: Callable[[], object] = lambda: None, may_wait: bool = False
+    ) -> Saved:
+        """The answer may cover other frames too. Once they have two copies, it calls `written` and drops them.
+
+        Unless they `may_wait` for more, a large frame goes at once, and so do several that their sender has gathered.
+        """
         if (batch := self._gathering.get(scan_id)) and len(batch.frames) + len(frames) > MOST_BLOBS:
             self._send_off(scan_id)
         batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _PendingBatch())
         batch.frames += frames
         batch.on_written.append(written)
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
-        if size_bytes >= SMALL_BYTES or len(frames) > 1 or batch.size_bytes >= _BATCH_BYTES:  # Or its sender gathered.
+        if batch.size_bytes >= _BATCH_BYTES or (not may_wait and (size_bytes >= SMALL_BYTES or len(frames) > 1)):
             self._send_off(scan_id)
         else:
             self._wanted.set()

@@ -1,0 +1,113 @@
+import asyncio
+import contextlib
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from slicefarm.model.config import Node
+from slicefarm.model.errors import Problem
+from slicefarm.net.accepting import accepting
+from slicefarm.net.front import Convoy, Front, Pieces, route
+from slicefarm.net.metrics import Meter
+from slicefarm.net.server import checks, unauthorized
+
+CALLERS = 8
+
+
+def sent(number, word, size, token="t"):
+    head = f"PUT /frames/{number} HTTP/1.1\r\nAuthorization: {token}\r\nContent-Length: {size}\r\n\r\n"
+    return (head + word.rjust(size)).encode()
+
+
+async def answer(reader):
+    head = await reader.readuntil(b"\r\n\r\n")
+    body = await reader.readexactly(int(head.partition(b"Content-Length:")[2].split()[0]))
+    return (status := int(head.split()[1])), json.loads(body) if status < 300 else None
+
+
+@pytest.fixture(params=[10, 100_000, 400_000])
+async def store(request, unused_tcp_port):
+    """It saves the first word of each number. Its callers have each put one frame already."""
+
+    async def guard(request, handler):
+        if request.headers["Authorization"] not in store.tokens:
+            raise unauthorized()
+        return await handler(request)
+
+    async def save(request):
+        store.requests.append(numbers := request.match_info["numbers"].split(","))
+        try:
+            await store.has_turn.wait()
+        except asyncio.CancelledError:
+            store.cancelled += numbers
+            raise
+        body, statuses = await request.read_body(size * len(numbers)), []
+        words = [bytes(each).decode().strip() for each in (body if isinstance(request, Convoy) else [body])]
+        for number, word in zip(numbers, words, strict=True):
+            statuses.append(200 if number in store.saved else 201)
+            if word == "busy" or store.saved.setdefault(number, word) != word:
+                raise Problem(503 if word == "busy" else 409, "no", "No.")
+        bodies, request.may_share = [json.dumps(word).ljust(20).encode() for word in words], True
+        return request.answer_each(statuses, bodies) if isinstance(request, Convoy) else Pieces(bodies, *statuses)
+
+    async def put(*frames, token="t"):
+        for (_, writer), frame in zip(store.streams, frames, strict=False):
+            writer.write(sent(*frame, size, token))
+        return [await answer(reader) for reader, _ in store.streams[: len(frames)]]
+
+    size, node, meter = request.param, Node(name="n", port=unused_tcp_port, data_dir=""), Meter()
+    store = SimpleNamespace(put=put, size=size, meter=meter, tokens={"t"}, saved={}, requests=[], cancelled=[])
+    store.has_turn = asyncio.Event()
+    store.has_turn.set()
+    front = Front([route("PUT", "/frames/{numbers}", save)], [meter.measure, *checks(guard)])
+    async with contextlib.aclosing(front):
+        with accepting(node, lambda accepted: front.adopt(accepted, None)), contextlib.ExitStack() as stack:
+            store.streams = [await asyncio.open_connection(node.host, node.port) for _ in range(CALLERS)]
+            for _, writer in store.streams:
+                stack.callback(writer.close)
+            await put(*[(0, "zero")] * CALLERS)
+            store.requests.clear()
+            yield store
+
+
+async def test_requests_are_handled_together_and_each_gets_its_own_answer(store):
+    frames = [(number, f"w{number}") for number in range(1, CALLERS)]
+    assert await store.put((0, "zero"), *frames) == [(200, "zero"), *((201, word) for _, word in frames)]
+    assert len(store.requests) < CALLERS
+    assert store.meter.totals["PUT /frames/{numbers}"].statuses == {200: CALLERS, 201: CALLERS}
+
+
+async def test_one_bad_frame_costs_the_others_nothing(store):
+    answers = await store.put((1, "a"), (0, "other"), (2, "b"))
+    assert [word for _, word in answers] == ["a", None, "b"] and answers[1][0] == 409
+    assert await store.put((3, "busy"), (4, "busy")) == [(503, None)] * 2
+    assert await store.put((3, "c"), (4, "d")) == [(201, "c"), (201, "d")]
+
+
+async def test_no_request_gets_in_on_an_earlier_or_another_token(store):
+    assert await store.put((1, "a"), (2, "b"), token="u") == [(401, None)] * 2
+    store.tokens.clear()
+    assert await store.put((1, "a"), (2, "b")) == [(401, None)] * 2
+    assert store.saved == {"0": "zero"}
+
+
+async def test_pipelined_requests_keep_their_bodies_and_their_order(store):
+    reader, writer = store.streams[0]
+    writer.write(b"".join(sent(*frame, store.size) for frame in [(1, "a"), (1, "other"), (2, "b"), (3, "c")]))
+    assert [await answer(reader) for _ in range(4)] == [(201, "a"), (409, None), (201, "b"), (201, "c")]
+
+
+@pytest.mark.parametrize("store", [10], indirect=True)
+@pytest.mark.parametrize("leaving", [1, 2])
+async def test_a_convoy_is_given_up_only_if_all_its_callers_leave(store, leaving):
+    store.has_turn.clear()
+    for number, (_, writer) in enumerate(store.streams[:2], 1):
+        writer.write(sent(number, "a", store.size))
+    while sum(map(len, store.requests)) < 2:
+        await asyncio.sleep(0.01)
+    for _, writer in store.streams[:leaving]:
+        writer.close()
+    await asyncio.sleep(0.1)
+    store.has_turn.set()
+    assert await answer(store.streams[1][0]) == (201, "a") if leaving == 1 else sorted(store.cancelled) == ["1", "2"]

@@ -4,10 +4,12 @@ import contextlib
 import os
 import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 
 from checker.lab.system import why_impossible
+from slicefarm.ledger.etcd.disk import Disk
 from tests.ledger.rig import eventually, everything, running_rig, write_records
 
 
@@ -51,3 +53,16 @@ async def test_the_ledger_writes_and_deletes_on_full_disks_and_restarts_on_them(
         records |= await write_records(ledger, "after", 3)
         await rig.serving()
         assert await everything(ledger) == records
+
+
+async def test_a_young_log_grows_into_room_that_was_held_back_for_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=10**12, free=10**12))
+    (disk := Disk(tmp_path)).log.mkdir(parents=True)
+    disk.database.parent.mkdir()
+    disk.database.touch()
+    pieces = []
+    for number in range(3):
+        (disk.log / f"{number}.wal").touch()
+        await disk.keep_room(serving=True)
+        pieces.append(len(list((tmp_path / "reserve").iterdir())))
+    assert pieces == [9, 5, 5]

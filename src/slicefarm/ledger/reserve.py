@@ -45,6 +45,12 @@ class Reserve:
                 if _unallocated(piece, PIECE_BYTES):
                     _allocate(piece, PIECE_BYTES)
 
+    def trim(self, wanted_bytes: int) -> None:
+        with self._lock:
+            for piece in filter(_is_piece, self._folder.glob("*")):
+                if int(piece.name) >= wanted_bytes // PIECE_BYTES:
+                    piece.unlink()
+
     async def tend(self, work: Callable[[], None]) -> None:
         """Runs upkeep in a thread. The ledger goes on if it fails."""
         with self._complaints.noting(f"Cannot hold back room for the ledger in {self._data_dir}", OSError):

@@ -27,7 +27,7 @@ from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 
-SEGMENT_BYTES = 64 << 20
+SEGMENT_BYTES, KEPT_SEGMENTS = 64 << 20, 2
 """etcd allocates its log in such pieces, always one ahead."""
 _NEW_ETCD_BYTES = 2 * SEGMENT_BYTES + 2 * PIECE_BYTES
 _SMALL_FILES_BYTES = 1 << 20
@@ -71,13 +71,18 @@ class Disk:
             raise invalid(f"{self.etcd_dir} is not slicefarm's. Give this node a folder of its own.")
 
     async def keep_room(self, serving: bool) -> None:
-        """Holds back what a salvage and a new etcd would need, and keeps a running one from meeting a full disk."""
+        """Holds back what a salvage and a new etcd would need, and keeps a running one from meeting a full disk.
+
+        That includes the room that a young log will grow into.
+        """
 
         def keep() -> None:
             most = max(shutil.disk_usage(self._data_dir).total // 32, 2 * PIECE_BYTES)
             wanted = min(SEGMENT_BYTES + 2 * self.copy_bytes() + PIECE_BYTES, most)
             if serving:
                 self._reserve.make_room(_SMALL_FILES_BYTES, keeping_bytes=wanted - PIECE_BYTES)
+                to_come = max(0, KEPT_SEGMENTS - len(list(self.log.glob("*.wal"))))
+                self._reserve.trim(wanted := min(wanted + to_come * SEGMENT_BYTES, most))
                 self._reserve.keep(wanted, growing=self.database)
             else:
                 self._reserve.keep(wanted + _NEW_ETCD_BYTES)

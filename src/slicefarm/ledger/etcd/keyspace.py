@@ -42,6 +42,8 @@ from slicefarm.net.loops import Bell
 
 _READING_LANES, _WRITING_LANES = 8, 2
 """Most of the work is in etcd's JSON, which takes one core for each request."""
+_AUDITED_BYTES = 1 << 17
+"""At a time. etcd and this process need several times a page's size, and do not give that memory back."""
 _LOOKS, _LOOK_AGAIN_S = 20, 0.05
 
 
@@ -114,7 +116,10 @@ class Keyspace:
             unsealed(page.kvs)
             await compare(Probe(span, page.header.revision), Listing.of(page))
 
-        await self._read_all(check, _READING_LANES if hurry else 1, persist=hurry)
+        if hurry:
+            await self._read_all(check, _READING_LANES, persist=True)
+        else:
+            await self._read_all(check, 1, page_bytes=_AUDITED_BYTES)
 
     async def count_keys(self) -> tuple[Probe, Listing]:
         """All of them, as a page of one."""
@@ -213,6 +218,7 @@ class Keyspace:
         lanes: int,
         revision: int = 0,
         persist: bool = False,
+        page_bytes: int = MAX_BYTES,
     ) -> None:
         unread, reading, progress = [Unread()], 0, Bell()
 
@@ -226,7 +232,7 @@ class Keyspace:
                 try:
                     page = await self._gateway.read_own_copy((span.start, span.end), span.limit, revision)
                     await take(span, page)
-                    unread.extend(span.after(page))
+                    unread.extend(span.after(page, page_bytes))
                 except Problem:
                     if span.limit == 1:
                         if not persist:

@@ -23,7 +23,7 @@ class Unread:
     end: bytes = b"\xff"
     limit: int = 16
 
-    def after(self, page: Range) -> "list[Unread]":
+    def after(self, page: Range, most_bytes: int = MAX_BYTES) -> "list[Unread]":
         """What is left once its first page is read.
 
         It is always cut at the end of a folder, so that a limit which grew on small values is not used on the next
@@ -32,7 +32,7 @@ class Unread:
         if not page.more:
             return []
         largest = max(len(record.key) + len(record.value) for record in page.kvs)
-        limit = max(1, min(2 * self.limit, MAX_KEYS, MAX_BYTES // largest))
+        limit = max(1, min(2 * self.limit, MAX_KEYS, most_bytes // largest))
         first, last = page.kvs[0].key, page.kvs[-1].key
         prefixes = [last[:length] for length in range(len(last), 0, -1) if first.startswith(last[:length])]
         cuts = [each + b"\xff" for each in prefixes if each.endswith(b"/") or page.count > _QUICK_TO_WALK]

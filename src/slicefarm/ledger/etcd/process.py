@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from slicefarm.ledger.etcd.disk import KEPT_SEGMENTS
 from slicefarm.ledger.etcd.gateway import Gateway, only
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Version
 from slicefarm.model.config import LedgerNode
@@ -38,7 +39,7 @@ _COMMON_FLAGS = (
     f"--max-txn-ops={2 * MAX_KEYS + 100}",
     f"--max-request-bytes={2 * MAX_BYTES}",
     "--quota-backend-bytes=-1",  # Over a quota, etcd would refuse the very deletions that make room.
-    "--max-wals=2",
+    f"--max-wals={KEPT_SEGMENTS}",
     "--snapshot-count=2000",  # The log stays in memory, with 5,000 entries more for members that lag.
     "--logger=zap",
     "--log-level=error",

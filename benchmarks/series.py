@@ -1,7 +1,7 @@
 """A series on a local cluster with etcd: its rates, each volume's tail, and whether memory and the ledger stay level.
 
 python -m benchmarks.series --seconds 300 --fps 3200 --kill leader
-python -m benchmarks.series --rows 500 --columns 1000 --window 300 --stride 900 --fps 1000 --batch 1 --worker-cores 4
+python -m benchmarks.series --rows 500 --columns 1000 --window 300 --stride 900 --fps 1000 --batch 1 --workers 22
 """
 
 import argparse
@@ -14,7 +14,7 @@ import random
 import signal
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -42,8 +42,8 @@ from slicefarm.sources.synthetic import SyntheticScan, as_series, synthetic_sett
 
 _NAME = "bench/series"
 _TIMED_A_SECOND, _CHECKED_ROWS, _LANES = 20, 8, 128
-_MOST_TURNS, _TURNS_BYTES = 37, 1e7
-"""The frames repeat after some turns."""
+_MOST_TURNS, _TURNS_BYTES, _MOST_ROWS = 37, 1e7, 19
+"""The frames repeat after some turns, and a frame's rows repeat too. Rows are packed one by one, so that saves none."""
 
 
 @dataclass(frozen=True)
@@ -55,6 +55,7 @@ class Trial:
     fps: float = flag(3200.0, "projections a second")
     declared_fps: float | None = flag(None, "what the series declares, if it is to outrun that", float)
     seconds: float = flag(20.0, "of the series")
+    deadline_s: float = flag(60.0, "that the series asks for")
     batch: int = flag(64, "frames in a request. With 1, the Python client packs and sends them")
     senders: int = flag(1, "processes")
     workers: int = flag(4, "processes")
@@ -68,7 +69,13 @@ class Trial:
     @functools.cached_property
     def settings(self) -> ScanSettings:
         one = synthetic_settings(
-            self.rows, self.columns, self.window, flats=4, darks=2, fps=self.declared_fps or self.fps
+            self.rows,
+            self.columns,
+            self.window,
+            flats=4,
+            darks=2,
+            fps=self.declared_fps or self.fps,
+            deadline_s=self.deadline_s,
         )
         return as_series(one, int(self.fps * self.seconds), self.window, self.stride)
 
@@ -101,20 +108,25 @@ def _frames(folder: Path) -> _Frames:
 
 
 def make_frames(trial: Trial, folder: Path) -> None:
-    settings, turn = trial.settings, 2 * trial.window
+    settings, turn = msgspec.structs.replace(trial.settings, rows=min(trial.rows, _MOST_ROWS)), 2 * trial.window
     most = turn * max(1, min(_MOST_TURNS, int(_TURNS_BYTES / turn / settings.frame_bytes)))
     for kind in FRAME_KINDS:
         band = SyntheticScan(settings).read_band(kind, range(min(most, settings.count(kind))), range(settings.rows))
         np.save(folder / f"{kind}.npy", band)
 
 
+def _band(made: NDArray[Any], indexes: Sequence[int], rows: range) -> NDArray[Any]:
+    return made[np.mod(indexes, len(made))].take(np.arange(rows.start, rows.stop) % made.shape[1], 1)
+
+
 def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, share: int) -> list[tuple[float, float]]:
     """When each request was due, and when it was acknowledged."""
     settings, frames, times = trial.settings, _frames(frames_in), list[tuple[float, float]]()
     access, path, projections = load_access(cluster), scan_path(_NAME), frames["projections"]
+    rows = range(trial.rows)
 
     async def put_batch(pool: Pool, urls: list[str], indexes: range) -> None:
-        body, turn = projections.take(indexes, 0, mode="wrap").tobytes(), indexes.start // trial.batch
+        body, turn = _band(projections, indexes, rows).tobytes(), indexes.start // trial.batch
         while True:
             try:
                 url = urls[turn % len(urls)]
@@ -131,7 +143,7 @@ def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, sh
             indexes = range(start, min(start + trial.batch, settings.angles))
             await asyncio.sleep((due_at := start_at + indexes[-1] / trial.fps) - time.time())
             if trial.batch == 1:
-                await client.put_frame(_NAME, "projections", start, projections[start % len(projections)])
+                await client.put_frame(_NAME, "projections", start, _band(projections, indexes, rows)[0])
             else:
                 await put_batch(pool, urls, indexes)
             times.append((due_at, time.time()))
@@ -145,7 +157,8 @@ def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, sh
             accepted = await pool.request("PUT", access.endpoints[0], path, msgspec.json.encode(settings))
             urls = msgspec.json.decode(accepted, type=Accepted).ingest
             for kind in FRAME_KINDS[:2]:
-                await all_of(client.put_frame(_NAME, kind, *each) for each in enumerate(frames[kind]))
+                references = _band(frames[kind], range(settings.count(kind)), rows)
+                await all_of(client.put_frame(_NAME, kind, *each) for each in enumerate(references))
             starts = iter(range(share * trial.batch, settings.angles, trial.senders * trial.batch))
             await all_of(lane(client, pool, urls, starts) for _ in range(_LANES))
 
@@ -211,9 +224,7 @@ async def _wrong_slices(client: AsyncClient, trial: Trial, frames: _Frames) -> l
 
     def read(number: int, kind: FrameKind, indexes: Any, rows: range) -> NDArray[Any]:
         first = settings.windowing.projections_of(number).start * (kind == "projections")
-        return np.ascontiguousarray(
-            frames[kind][(first + np.array(indexes)) % len(frames[kind]), rows.start : rows.stop]
-        )
+        return _band(frames[kind], [first + index for index in indexes], rows)
 
     with engine.Threads(1) as threads:
         for number in random.sample(range(count := settings.windowing.count), min(count, trial.checked)):
@@ -236,6 +247,15 @@ async def _until_measured(cluster: Path) -> None:
             await asyncio.sleep(0.2)
 
 
+def figures_of(trial: Trial, seen: dict[str, Any], sent: list[Any]) -> Figures:
+    times = np.concatenate(sent)
+    return Figures(
+        frames_per_s=round(trial.settings.angles / (times.max() - times.min() + trial.batch / trial.fps)),
+        acknowledgement_p99_s=round(float(np.percentile(np.diff(times), 99)), 3),
+        **seen,
+    )
+
+
 def measure(flags: argparse.Namespace) -> Figures:
     trial = chosen(Trial, flags)
     capacities = Capacities(link_mb_s=10_000, disk_mb_s=2000, core_megapixels_s=200) if trial.stated else None
@@ -250,15 +270,10 @@ def measure(flags: argparse.Namespace) -> Figures:
         make_frames(trial, folder := Path(name))
         with local_cluster(folder / "cluster", plan) as cluster:
             run_loop(_until_measured(cluster))
-            shared = trial, cluster, folder, (start_at := time.time() + 4)
+            shared = trial, cluster, folder, time.time() + 4
             jobs: list[Any] = [functools.partial(send_share, *shared, share) for share in range(trial.senders)]
             seen, *sent = run_in_children([functools.partial(watch_alone, *shared), *jobs])
-    times = np.concatenate(sent)
-    return Figures(
-        frames_per_s=round(trial.settings.angles / (times.max() - start_at)),
-        acknowledgement_p99_s=round(float(np.percentile(np.diff(times), 99)), 3),
-        **seen,
-    )
+    return figures_of(trial, seen, sent)
 
 
 if __name__ == "__main__":

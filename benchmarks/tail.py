@@ -23,6 +23,7 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.machines.faults import Fault
 from benchmarks.observer import Observation, Watching, observe
 from benchmarks.sender import Sending, memory_for_frames, merged, send
+from benchmarks.series import Figures as SeriesFigures
 from benchmarks.verifier import Verdict, verify
 from benchmarks.workload import Workload
 from slicefarm.detector.children import run_in_children
@@ -113,16 +114,17 @@ class Figures(msgspec.Struct, frozen=True):
     verdict: Verdict
     timings: dict[str, list[hops.Timing]] = {}
     """By worker."""
+    series: SeriesFigures | None = None
 
     @property
     def wrong_slices(self) -> list[str]:
-        return self.verdict.wrong_slices
+        return self.verdict.wrong_slices + (self.series.wrong_slices if self.series else [])
 
     def __str__(self) -> str:
         worst = max(self.observed.scans, key=lambda scan: scan.tail_s)
         steps = hops.summary(self.timings, worst.last_due_at, worst.tail_s)
         parts = f"Scans: {self.workload}", f"Cluster: {self.cluster}", self.sent, steps, self.observed, self.verdict
-        return "\n".join(filter(None, map(str, parts)))
+        return "\n".join(filter(None, map(str, (*parts, f"Series: {self.series}" if self.series else ""))))
 
 
 def _measure(flags: argparse.Namespace) -> Figures:

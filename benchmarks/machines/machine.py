@@ -6,7 +6,7 @@ import math
 import os
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import uvloop
@@ -17,6 +17,7 @@ from benchmarks.machines import meters
 from benchmarks.machines.faults import Fault
 from benchmarks.machines.layout import Layout
 from benchmarks.machines.meeting import Meeting
+from benchmarks.machines.series import Series
 from benchmarks.observer import Observation, Watching, observe
 from benchmarks.readers import read_slices
 from benchmarks.sender import Sent, memory_for_frames, merged, send
@@ -41,13 +42,14 @@ class Part(msgspec.Struct):
     observed: Observation | None = None
     verdict: Verdict | None = None
     timings: dict[str, list[hops.Timing]] = {}
+    series: list[Any] = []
 
 
 class _Machine:
     def __init__(self, layout: Layout, flags: argparse.Namespace) -> None:
         self._layout, self._workload = layout, chosen(Workload, flags)
         self._watching, self._fault, self._record_to = chosen(Watching, flags), chosen(Fault, flags), flags.record
-        self._meeting = Meeting(layout, self._workload.seed)
+        self._meeting, self._series = Meeting(layout, self._workload.seed), chosen(Series, flags)
         self._part, self._cores = Part(), len(os.sched_getaffinity(0))
         self._timeline: list[Moment] = []
 
@@ -72,7 +74,8 @@ class _Machine:
 
     async def _stream(self, programs: list[Program]) -> None:
         layout, workload, loop = self._layout, self._workload, asyncio.get_running_loop()
-        background: list[asyncio.Task[None]] = []
+        background, series = list[asyncio.Task[None]](), list[asyncio.Task[list[Any]]]()
+        await asyncio.to_thread(self._series.prepare, layout)
 
         async def agree_start() -> float:
             start_at = await self._meeting.meet("ready") + 2 * OPENING_LEAD_S
@@ -82,6 +85,7 @@ class _Machine:
             if layout.me == layout.observer:
                 jobs += [keep_recording(layout.cluster_file, last_due_at, self._timeline)]
             background.extend(map(asyncio.create_task, jobs))
+            series.append(asyncio.create_task(asyncio.to_thread(self._series.play, layout, start_at)))
             return start_at
 
         async def play(role: Callable[..., T], *arguments: object) -> T:
@@ -96,6 +100,7 @@ class _Machine:
             self._part.sent = await play(send, self._share(layout.senders), self._cores, memory_for_frames(None))
         else:
             await agree_start()
+        self._part.series = await series[0]
         await self._meeting.meet("streamed")
         for task in background:
             if not task.cancel():
@@ -134,6 +139,7 @@ class _Machine:
             self._part.observed,
             Verdict(sum(verdict.checked_slices for verdict in verdicts), wrong, compared),
             {host + name.removeprefix("worker"): own for host in parts for name, own in parts[host].timings.items()},
+            self._series.figures(layout, lambda host: parts[host].series),
         )
         if self._record_to:
             record = {"figures": figures, "timeline": self._timeline, "machines": samples}
@@ -143,6 +149,6 @@ class _Machine:
 
 def play_part(description: str | None, layout_type: type[Layout]) -> None:
     """The whole command. An experiment may bring a layout with other programs."""
-    parser = parser_for(description, layout_type, Workload, Watching, Fault)
+    parser = parser_for(description, layout_type, Workload, Watching, Fault, Series)
     parser.add_argument("--record", type=Path, help="the observer saves everything here, for benchmarks.timeline")
     run(parser, lambda flags: uvloop.run(_Machine(chosen(layout_type, flags), flags).run()))

@@ -7,6 +7,7 @@ case's own, so they can scale it down. Each run's logs and record go into a fold
 import argparse
 import itertools
 import json
+import shlex
 import shutil
 import subprocess
 import sys
@@ -24,6 +25,7 @@ _FAULTS = {
     for victim in ("worker", "store", "coordinator")
 } | {"slow-worker": "--fault slow --fault-at-s -3"}
 _SERIES = "--scans 10 --period-s 35 --readers 16 --delete --read-every 8"
+_FAST_SERIES = "--rows 1024 --columns 2016 --fps 1865 --seconds 30 --window 1500 --stride 6000 --batch 1 --checked 3"
 _ORDINARY = "--ordinary --off-middle 20"
 _ORDINARY_VARIANTS = {
     "": "",
@@ -49,6 +51,7 @@ def _cases() -> dict[str, str]:
         "plain": f"{_OURS} --plain",
         "series": f"{_OURS} {_SERIES}",
         "beamlines": f"{_OURS} --beamlines 1 --deadline-s 600",
+        "fast-series": f"{_OURS.replace(' --link-mb-s 1000', '')} --series='{_FAST_SERIES}'",
         "lost-share": f"{_OURS} --gups 10 --scans 12 --period-s 39 --delete",
     }
     cases |= {f"ordinary{suffix}": f"{_OURS} {_ORDINARY} {flags}" for suffix, flags in _ORDINARY_VARIANTS.items()}
@@ -93,7 +96,7 @@ def _run_all(flags: argparse.Namespace, passed_on: list[str]) -> bool:
         print(f"\n== {case}, seed {seed}", flush=True)
         own = ["--seed", str(seed), "--data-dir", str(data), "--log-dir", str(logs), "--record", str(record)]
         try:
-            status = subprocess.call([sys.executable, "-m", *CASES[case].split(), *passed_on, *own])
+            status = subprocess.call([sys.executable, "-m", *shlex.split(CASES[case]), *passed_on, *own])
         finally:
             shutil.rmtree(data, ignore_errors=True)
         if status:

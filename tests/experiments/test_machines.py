@@ -9,6 +9,7 @@ from benchmarks.flags import parser_for
 from benchmarks.machines.faults import Fault
 from benchmarks.machines.layout import Layout
 from benchmarks.machines.machine import _Machine
+from benchmarks.machines.series import Series
 from benchmarks.observer import Watching
 from benchmarks.workload import Workload
 from slicefarm.local.processes import Program
@@ -42,7 +43,7 @@ class IdleMachine(_Machine):
 async def test_no_machine_goes_on_to_the_next_run_while_a_node_of_the_last_could_answer_it(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1] - 4
-    flags = parser_for("", Workload, Watching, Fault).parse_args([], argparse.Namespace(record=None))
+    flags = parser_for("", Workload, Watching, Fault, Series).parse_args([], argparse.Namespace(record=None))
     programs, hosts = (
         [],
         {"observer": "127.0.0.1", "workers": ("127.0.0.2",), "control": (), "stores": (), "senders": ()},

@@ -10,6 +10,7 @@ import errno
 import logging
 import math
 import os
+import statistics
 import tempfile
 import time
 from collections import deque
@@ -28,6 +29,8 @@ log = logging.getLogger(__name__)
 _EVERY_S, _HUNG_S = 1.0, 5.0
 _READ_EVERY_S, _READS_ALONE_HUNG_S = 5.0, 30.0
 """On a busy disk a read may wait long behind writes."""
+_SUSPECT_S = 0.05
+"""After so slow a trial write, even a busy store tries one every second. Health then soon knows whether it lasts."""
 _SAMPLE_FILE = "pulse"
 """A page of noise. Btrfs keeps a smaller file among its metadata, and so reads it from memory."""
 
@@ -36,7 +39,7 @@ class Pulse:
     def __init__(self, folder: Path, clock: Callable[[], float] = time.monotonic) -> None:
         self._folder, self._clock, self._complaints = folder, clock, Complaints(log)
         self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
-        self._reading_since, self._tried_at, self._trials_s = math.inf, -math.inf, deque[float](maxlen=2)
+        self._reading_since, self._tried_at, self._trials_s = math.inf, -math.inf, deque[float](maxlen=3)
         self._unwritten_sample: Path | None = None
         self._old_file: Path | None = None
         self.is_unreadable = False
@@ -61,7 +64,7 @@ class Pulse:
 
     @property
     def write_s(self) -> float:
-        return min(self._trials_s, default=0)
+        return statistics.median_low(self._trials_s or [0])
 
     def note_written(self) -> None:
         """Any thread may call it."""
@@ -76,7 +79,7 @@ class Pulse:
         while True:
             await next_beat(_EVERY_S)
             is_due = self._clock() - self._written_at > _EVERY_S or self._clock() - self._tried_at > _READ_EVERY_S
-            if is_due or self._unwritten_sample:
+            if is_due or self._unwritten_sample or max(self._trials_s, default=0) > _SUSPECT_S:
                 await self._attend(threads.submit(self.try_a_write))
 
     async def _keep_reading(self, threads: Executor, old_file: Path) -> None:

@@ -72,3 +72,17 @@ Playwright's own Firefox is a download from outside the registries. Its `moz-fir
 so one set of tests serves both browsers. 1.63 and 1.64 work with ESR 153, while 1.65 sends a command that it lacks.
 Its `fill` appends to a number field there. That made a re-run keep its tolerance, and the wrong bytes were first blamed on the engine.
 The page itself needed no change.
+
+## How soon slowness shows
+
+`python -m tests.system.measure_slowness` throttles real disks and links. The aim is 30 s. These are single runs on three crowded cores.
+
+| Seconds until health names it | Idle | With scans |
+|---|---|---|
+| All ledger disks at 40 writes a second | 17 | 19 |
+| One of them | 13 | 14 |
+| A store's link at 20 Mbit/s | 24 | 23 |
+| A store's disk at 10 writes a second, by the quicker of two trial writes, which are 5 s apart in a busy store | Not in 60 | 48 |
+| The same, by the median of three, which are 1 s apart once one is slow | Not run | 24, 29, 17 |
+
+An idle store makes one small write a second, so it probably never meets such a cap.

@@ -7,7 +7,14 @@ And after a power cut, one member that did not return kept the whole cluster dow
 
 ## Rebuilding
 
-A backup alone forgets every scan since it was made, and brings back those that were deleted since. So the stores and the archive must hold enough by themselves:
+| Option | Ended scans that return | Deleted scans that return | Cost for 100 small scans |
+|---|---|---|---|
+| Accept the loss, as in 0.8.0 | 0 of 5 | None | |
+| A backup alone | Those from before it | All that were deleted since | 1.0 s and 142 kB for each backup |
+| **A rebuild from the stores and the archive** | 5 of 5, and 100 of 100 | None | 4.6 s, once |
+
+The costs are from one run of `python -m tests.system.measure_recovery 100`, with etcd, on three cores that two other clusters shared. They include the command's own start.
+Both were built, since only a backup has the scans that had not ended. For a rebuild, the stores and the archive must hold enough by themselves:
 
 - Each manifest carries a label with its scan's header. Audits add it to older manifests.
 - Each store lists the scans that it has erased, so a copy on a store that was away does not bring one back.

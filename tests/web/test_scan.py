@@ -100,6 +100,20 @@ def test_a_wide_slice_comes_reduced_until_one_zooms_in(farm, visitor):
     expect(page.get_by_label("Zoom level")).to_have_text(f"{side / 1501:.0%}")
 
 
+def test_of_a_huge_slice_only_the_part_in_view_comes_with_every_pixel(farm, visitor):
+    farm.run(scan := random_scan(rows=1, columns=4100, angles=4))
+    page = visitor.open(farm, scan.name)
+    expect(visitor.part("resolution")).to_contain_text("reduced")
+    slice_view(visitor).press("1")
+    expect(visitor.part("resolution")).to_have_text("full resolution")
+    slice_view(visitor).hover(position={"x": 100, "y": 200})
+    x, y, value = re.fullmatch(r"x (\d+), y (\d+): (.+)", visitor.part("probe").inner_text()).groups()
+    assert float(value) == pytest.approx(scan.reference[0][int(y), int(x)], rel=1e-3)
+    assert all("size=" in url for url in visitor.urls if "/slices/" in url)
+    page.get_by_role("button", name="Fit").click()
+    expect(visitor.part("resolution")).to_contain_text("reduced")
+
+
 def test_a_reduced_value_is_named_as_the_mean_of_its_pixels(farm, visitor):
     farm.run(scan := random_scan(rows=1, columns=1501, angles=8))
     visitor.open(farm, scan.name)

@@ -3,7 +3,7 @@
 import { parseNpy } from "./picture.js";
 
 const ANSWER_MS = 4000;
-const PICTURE_ANSWER_MS = 8000;
+export const PICTURE_ANSWER_MS = 8000;
 const SILENT_MS = 5000;
 const TAKEOVER_MS = 5000;
 const RETRY_MS = 250;

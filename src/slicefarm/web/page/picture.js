@@ -9,7 +9,7 @@ export function parseNpy(buffer) {
   const header = new TextDecoder().decode(buffer.slice(10, start));
   const [height, ...across] = header.match(/\(([\d, ]+)\)/)[1].split(",").map(Number);
   const width = Math.max(...across);
-  return { width, height, values: new Float32Array(buffer, start, width * height) };
+  return { width, height, values: new Float32Array(buffer, start) };
 }
 
 /** Values from all over the pictures, in order. The zeros outside a slice's circle are no measurement. */
@@ -56,3 +56,6 @@ export function blockAt(place, picture, columns) {
   const [first, last] = [index * reduction, Math.min((index + 1) * reduction, columns) - 1];
   return { index, span: first === last ? `${first}` : `${first}–${last}` };
 }
+
+/** Whether one part of a slice holds all of another. */
+export const covers = (outer, inner) => outer && ["x", "y"].every((axis) => outer[axis][0] <= inner[axis][0] && inner[axis][1] <= outer[axis][1]);

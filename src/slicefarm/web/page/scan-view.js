@@ -101,7 +101,7 @@ function stateNote(status) {
 
 function facts(status, { settings, search, origin, software }, volume) {
   const angles = settings.angles_deg;
-  const [least, most] = [Math.min(...angles), Math.max(...angles)].map((angle) => significant(angle, volume === null ? 4 : 8));
+  const [least, most] = [Math.min, Math.max].map((pick) => significant(angles.reduce((a, b) => pick(a, b), pick()), volume === null ? 4 : 8));
   const { row_range: range, sweep } = origin?.asked ?? {};
   const firstRow = range && range[0] - (range[0] % settings.bin);
   const spread = search?.spread ? ` ± ${significant(search.spread, 2)}` : "";

@@ -5,12 +5,14 @@ import { scanLink } from "./api.js";
 import { setMessage, setText } from "./dom.js";
 import { Loop } from "./loop.js";
 import { clamp, column, count, sentence } from "./numbers.js";
-import { automaticRange, paint, reductionOf, sortedSample } from "./picture.js";
+import { automaticRange, covers, paint, reductionOf, sortedSample } from "./picture.js";
 import { isRunning } from "./progress.js";
 import { Viewport } from "./viewport.js";
 
 export const COARSE_SIZE = 256;
 const BUSY_PREVIEW_SIZE = 512;
+const MOST_SIZE = 4096; // Of a larger slice, only the part in view comes with every pixel.
+const [MOST_DETAIL, DETAIL_GRID] = [2048, 256];
 const LEAST_REST_MS = 50;
 const SETTLE_MS = 200;
 const NEW_PREVIEW_HASTE = 3;
@@ -24,6 +26,7 @@ export class SlicePanel extends EventTarget {
   #loop;
   #sweep;
   #shown = null;
+  #detail = null;
   #lastPreview = { at: -Infinity, size: 0 };
   #turnedAt = -Infinity;
   #isScrubbing = false;
@@ -60,8 +63,8 @@ export class SlicePanel extends EventTarget {
       event.preventDefault();
       this.turnTo(this.row + step);
     });
-    this.viewport.addEventListener("zoom", () => this.#loop.nudge());
-    contrast.addEventListener("change", () => this.viewport.show(this.#shown, contrast.range));
+    this.viewport.addEventListener("move", () => this.#loop.nudge());
+    contrast.addEventListener("change", () => this.viewport.show(this.#shown, contrast.range, this.#detail));
     signal.addEventListener("abort", () => clearTimeout(this.#addressTimer));
   }
 
@@ -118,7 +121,7 @@ export class SlicePanel extends EventTarget {
   /** The size to ask for. Reductions are powers of two, so that pages share what a store has already made. */
   #size(round) {
     const columns = this.#watch.side;
-    return Math.ceil(columns / 2 ** Math.max(0, round(Math.log2(columns / this.viewport.spanPx))));
+    return Math.ceil(columns / 2 ** Math.max(0, Math.ceil(Math.log2(columns / MOST_SIZE)), round(Math.log2(columns / this.viewport.spanPx))));
   }
 
   async #load() {
@@ -138,7 +141,18 @@ export class SlicePanel extends EventTarget {
     const size = Math.min(this.#size(Math.floor), hurried ? COARSE_SIZE : Infinity);
     const shown = this.#shown;
     if (!this.#isShown(row) || shown.partial || shown.size < size) this.#show(await this.#watch.final(row, size));
-    return hurried ? SETTLE_MS : Infinity;
+    if (hurried) return SETTLE_MS;
+    if (this.#watch.side > MOST_SIZE) await this.#loadDetail();
+    return Infinity;
+  }
+
+  async #loadDetail() {
+    const [{ inView }, shown] = [this.viewport, this.#shown];
+    if (covers(this.#detail, inView)) return;
+    if (this.#detail) this.#show(shown);
+    if (inView.x[1] - inView.x[0] > MOST_DETAIL) return;
+    const widened = ([first, stop]) => [first - (first % DETAIL_GRID), Math.min(DETAIL_GRID * Math.ceil(stop / DETAIL_GRID), this.#watch.side)];
+    this.#show(shown, shown.row, await this.#watch.detail(shown, widened(inView.x), widened(inView.y)));
   }
 
   async #loadPreview(row) {
@@ -188,12 +202,12 @@ export class SlicePanel extends EventTarget {
     setMessage(this.#ui.absent, reason);
   }
 
-  #show(picture, row = picture.row) {
+  #show(picture, row = picture.row, detail = null) {
     const ui = this.#ui;
     const { status, recipe } = this.#watch;
-    this.#shown = picture;
+    [this.#shown, this.#detail] = [picture, detail];
     if (picture) this.#contrast.measure(picture);
-    this.viewport.show(picture, this.#contrast.range);
+    this.viewport.show(picture, this.#contrast.range, detail);
     ui.absent.hidden = true;
     if (picture || isRunning(status)) ui.framePanel.hidden = true;
     ui.stage.ariaBusy = row !== this.row;
@@ -205,7 +219,7 @@ export class SlicePanel extends EventTarget {
     setText(ui.sliceTitle, title + (picture ? (picture.partial ? ", partial" : ", final") : ""));
     if (!picture) return setText(ui.resolution, "");
     const reduction = reductionOf(picture, this.#watch.side);
-    setText(ui.resolution, reduction > 1 ? `reduced ${reduction}×` : "full resolution");
+    setText(ui.resolution, reduction > 1 && !detail ? `reduced ${reduction}×` : "full resolution");
     setText(ui.partialDetail, `${count(picture.projections)} of ${count(recipe.settings.angles_deg.length)} projections`);
   }
 }

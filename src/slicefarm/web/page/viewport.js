@@ -2,7 +2,7 @@
 
 import { setMessage, setText } from "./dom.js";
 import { clamp, counted, percent, significant } from "./numbers.js";
-import { blockAt, paint, reductionOf } from "./picture.js";
+import { blockAt, covers, paint, reductionOf } from "./picture.js";
 
 const MOST_SCALE = 16;
 const BUTTON_ZOOM = 2;
@@ -13,14 +13,16 @@ const CUT_COLOURS = { x: "#5cc8ff", y: "#ff8fd0" };
 /** The zoom and position outlast the view, for the next that has the same frames: they are what one compares. */
 let kept = {};
 
-/** Sends "zoom" when the scale changes, and "pick", with the place, on a click. */
+/** Sends "move" when the scale or the position changes, and "pick", with the place, on a click. */
 export class Viewport extends EventTarget {
   #ui;
   #columns;
   #pixelUm;
   #source;
   #greys = document.createElement("canvas");
+  #detailGreys = document.createElement("canvas");
   #picture = null;
+  #detail = null;
   #cross = null;
   #zoom = 1;
   #middle;
@@ -51,8 +53,17 @@ export class Viewport extends EventTarget {
     return this.#scale * this.#columns;
   }
 
-  show(picture, range) {
-    this.#picture = picture;
+  /** The first pixel in view and the one after the last, along x and y. */
+  get inView() {
+    const half = this.#columns / this.#zoom / 2;
+    const ends = (middle) => [Math.floor(middle - half), Math.ceil(middle + half)].map((end) => clamp(end, 0, this.#columns));
+    return { x: ends(this.#middle.x), y: ends(this.#middle.y) };
+  }
+
+  /** A `detail` has every pixel of a part of the slice, with its ends along `x` and `y`. */
+  show(picture, range, detail) {
+    [this.#picture, this.#detail] = [picture, detail];
+    if (detail) paint(this.#detailGreys, detail, range);
     if (picture) paint(this.#greys, picture, range);
     this.#draw();
   }
@@ -83,7 +94,6 @@ export class Viewport extends EventTarget {
     this.#moveBy(pull * (x - this.#middle.x), pull * (y - this.#middle.y));
     setText(this.#ui.zoom, percent(this.#scale));
     this.#ui.canvas.classList.toggle("zoomed", this.#zoom > 1);
-    this.dispatchEvent(new Event("zoom"));
   }
 
   #moveBy(dx, dy) {
@@ -92,6 +102,7 @@ export class Viewport extends EventTarget {
     this.#middle = { x: inside(this.#middle.x + dx), y: inside(this.#middle.y + dy) };
     kept = { source: this.#source, zoom: this.#zoom, x: this.#middle.x / this.#columns, y: this.#middle.y / this.#columns };
     this.#draw();
+    this.dispatchEvent(new Event("move"));
   }
 
   #keyPressed(event) {
@@ -147,6 +158,11 @@ export class Viewport extends EventTarget {
   #probe() {
     const place = this.#picture && this.#pointer && Object.values(this.#placeOf(this.#pointer)).map(Math.floor);
     if (!place?.every((at) => at >= 0 && at < this.#columns)) return setText(this.#ui.probe, "");
+    const [detail, [column, line]] = [this.#detail, place];
+    if (covers(detail, { x: [column, column + 1], y: [line, line + 1] })) {
+      const value = detail.values[(line - detail.y[0]) * detail.width + column - detail.x[0]];
+      return setText(this.#ui.probe, `x ${column}, y ${line}: ${significant(value, 4)}`);
+    }
     const { values, width, partial } = this.#picture;
     const [x, y] = place.map((at) => blockAt(at, this.#picture, this.#columns));
     const value = `${width < this.#columns ? "mean " : ""}${significant(values[y.index * width + x.index], 4)}`;
@@ -168,6 +184,11 @@ export class Viewport extends EventTarget {
     pen.imageSmoothingEnabled = reduction > 1 || this.#scale < 3; // Only real pixels are drawn as squares.
     pen.imageSmoothingQuality = "high";
     pen.drawImage(this.#greys, onScreen("x", 0), onScreen("y", 0), span, span);
+    if (this.#detail) {
+      const { x, y, width, height } = this.#detail;
+      pen.imageSmoothingEnabled = this.#scale < 3;
+      pen.drawImage(this.#detailGreys, onScreen("x", x[0]), onScreen("y", y[0]), width * this.#scale, height * this.#scale);
+    }
     if (this.#cross) drawTicks(pen, side, onScreen("x", this.#cross.x + 0.5), onScreen("y", this.#cross.y + 0.5));
   }
 

@@ -4,7 +4,7 @@
 // are spaced out, and more so when the scan is about to end or its workers are behind. The page never sends `wait`
 // for a slice, which would reorder the work.
 
-import { scanPath } from "./api.js";
+import { PICTURE_ANSWER_MS, scanPath } from "./api.js";
 import { Loop } from "./loop.js";
 import { isRunning } from "./progress.js";
 
@@ -18,6 +18,7 @@ const ENDING_S = 2;
 const BEHIND_S = 3;
 const BEHIND_FRAMES = 128;
 const CACHE_BYTES = 200e6;
+const UNPACKED_PIXELS_PER_MS = 4000; // At a busy store.
 const CUT_ANSWER_MS = 120_000; // The first needs every slice decoded.
 const REPORT_MS = 1000;
 const PIXELS = { uint8: Uint8Array, uint16: Uint16Array, uint32: Uint32Array, float32: Float32Array };
@@ -151,6 +152,13 @@ export class Watch extends EventTarget {
     return { ...(await this.#api.picture(path, this.#signal, CUT_ANSWER_MS)), place, volume };
   }
 
+  /** Every pixel of a part of a final slice. */
+  async detail({ row, volume }, x, y) {
+    const path = `${this.#path(volume)}/region?z=${row}:${row + 1}&y=${y.join(":")}&x=${x.join(":")}`;
+    const { values } = await this.#api.picture(path, this.#signal, CUT_ANSWER_MS);
+    return { values, width: x[1] - x[0], height: y[1] - y[0], x, y };
+  }
+
   link(expires_s) {
     return this.#api.change("POST", `${scanPath(this.scan)}/links`, this.#signal, { expires_s });
   }
@@ -163,7 +171,8 @@ export class Watch extends EventTarget {
   async #picture(kind, row, size) {
     const query = size < this.side ? `?size=${size}` : "";
     const { volume } = this;
-    const picture = await this.#api.picture(`${this.#path(volume)}/${kind}/${row}${query}`, this.#signal);
+    const answerMs = Math.max(PICTURE_ANSWER_MS, this.side ** 2 / UNPACKED_PIXELS_PER_MS);
+    const picture = await this.#api.picture(`${this.#path(volume)}/${kind}/${row}${query}`, this.#signal, answerMs);
     return { ...picture, row, size, volume };
   }
 

@@ -93,7 +93,7 @@ class Sums:
             self._references = []
             self._exact_sum = functools.partial(RunningSum, settings, len(slices), threads, slices.start)
 
-    @property
+    @functools.cached_property
     def _parts(self) -> list[RunningSum | SectorSum]:
         return list(dict.fromkeys(part for part, _ in self._places.values()))
 
@@ -118,7 +118,7 @@ class Sums:
             exact = self._exact_sum()
             for kind, frames in references:
                 self._feed(exact, kind, frames)
-            self._places = {row: (exact, row) for row in rows}
+            self._places, self._parts = {row: (exact, row) for row in rows}, [exact]
 
     def take_angles(self, angles_deg: Sequence[float]) -> None:
         """With `measured_angles`: those that are known so far, from the first on. They come before their frames."""

@@ -15,6 +15,7 @@ from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.model.selection import Run
 
 _SEEN, _UNSEEN = re.compile(b"\1+"), re.compile(b"\0+")
+_NONE = Flaws()
 
 
 class _Union:
@@ -50,6 +51,8 @@ class FlawTally:
 
     def add(self, flaws: Flaws) -> Flaws:
         """Returns them without the frames that were named before. Adding those instead gives the same total."""
+        if flaws == _NONE:
+            return flaws
         counts, self._total = self._counts, None
         self._counts = Flaws(
             counts.bad_pixels + flaws.bad_pixels,

@@ -243,6 +243,8 @@ class Conveyor(Generic[Pixels]):
         choices = list[tuple[tuple[bool, int, bool, int], Job[Pixels], int]]()
         for job in (job for job in self.jobs.values() if job.summed):
             place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.slices
+            if choices and choices[0][0][1] < place and not awaited:
+                continue
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
                 if row in awaited or (has_room and (row not in job.cutting or not self.returns)):

@@ -258,17 +258,20 @@ class _Worker:
 
     async def _pack(self, batch: Return[Pixels]) -> None:
         def pack(row: int) -> tuple[Packed, tuple[str, ...]] | None:
+            if not (closed := self._computer.final_slice(batch.job, row)):
+                return None
+            job, final = batch.job, closed.final
+            last = self._courier.last_part(job, row, closed, link_keeps_up)
+            self._computer.let_go(job, row)
+            last = last or self._layering.last_layer(job, row, final)
+            return last or (pack_slice(job.scan.slice_slot(row), *final), ())
+
+        def pack_all() -> dict[int, tuple[Packed, tuple[str, ...]] | None]:
             with self._computer.witness.busy_with(batch.job.scan.work):
-                if not (closed := self._computer.final_slice(batch.job, row)):
-                    return None
-                job, final = batch.job, closed.final
-                last = self._courier.last_part(job, row, closed, link_keeps_up)
-                self._computer.let_go(job, row)
-                last = last or self._layering.last_layer(job, row, final)
-                return last or (pack_slice(job.scan.slice_slot(row), *final), ())
+                return {row: pack(row) for row in batch.rows}
 
         link_keeps_up = self._conveyor.link_keeps_up(batch.job)
-        packed = await asyncio.wrap_future(self._packers.submit(lambda: {row: pack(row) for row in batch.rows}))
+        packed = await asyncio.wrap_future(self._packers.submit(pack_all))
         self._hops.passed(batch.job.scan, "awaited packed" if batch.is_awaited else "packed")
         self._conveyor.cannot_close(batch, [row for row, each in packed.items() if not each])
         self._conveyor.packed(batch, {row: each for row, each in packed.items() if each})

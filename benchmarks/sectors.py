@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from benchmarks.phantoms import SAMPLES, Phantom
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.pictures import reduced
-from slicefarm.blobs.slices import pack_sectors, pack_slice, unpack_slice
+from slicefarm.blobs.slices import pack_sectors, pack_slice, slice_digest, unpack_slice
 from slicefarm.engine import RunningSum, Threads, instruction_sets
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.sweeps import Sums
@@ -128,7 +128,7 @@ def _timed(sums: Sums, frames: Frames, rows: int, closing_flats: int) -> str:
             return "it needs the exact pass"
         image, slot = closed.final.image, f"slices/{row}"
         if closed.chunks:
-            packed = pack_sectors(slot, closed.chunks, len(image), "", image)
+            packed = pack_sectors(slot, closed.chunks, len(image), "", slice_digest(image))
         else:
             packed = timed("pixels", pack_slice, slot, *closed.final)
     spent_ms["all"] = sum(spent_ms.values())

@@ -40,7 +40,9 @@ class LocalNodes:
         largest: defaultdict[str, int] = defaultdict(int)
         for process, role in self._roles.items():
             with contextlib.suppress(psutil.Error):
-                largest[role] = max(largest[role], round(process.memory_info().rss / 1e6))
+                own, children = process.memory_info(), (child.memory_info() for child in process.children())
+                size_bytes = own.rss + sum(child.rss - child.shared for child in children) * (role == "worker")
+                largest[role] = max(largest[role], round(size_bytes / 1e6))
         return dict(largest)
 
 

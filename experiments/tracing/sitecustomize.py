@@ -19,6 +19,8 @@ from pathlib import Path
 
 def _trace(node: str) -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The command line would set it too late, after these imports.
+    from slicefarm.worker.forks import thread_time
+
     file = (Path(os.environ["TRACES"]) / f"{node}.{os.getpid()}").open("a", buffering=1)
 
     def watch(owner, name, about=lambda *_: "") -> None:
@@ -36,11 +38,11 @@ def _trace(node: str) -> None:
                 note(began_s, 0, arguments)
 
         def blocking(*arguments, **named):
-            began_s, cpu_s = time.time(), time.thread_time()
+            began_s, cpu_s = time.time(), thread_time()
             try:
                 return inner(*arguments, **named)
             finally:
-                note(began_s, time.thread_time() - cpu_s, arguments)
+                note(began_s, thread_time() - cpu_s, arguments)
 
         setattr(owner, name, functools.wraps(inner)(waiting if inspect.iscoroutinefunction(inner) else blocking))
 

@@ -280,15 +280,20 @@ def wide_conveyor(cores, *tasks, **recipe):
 
 @pytest.mark.parametrize(
     ("cores", "recipe", "bundles"),
-    [(2, {}, [range(3, 19), range(19, 30)]), (3, {}, []), (2, {"tilt_deg": 0.1}, []), (2, {"tolerance": 0}, [])],
+    [(2, {}, [range(3, 19), range(19, 30)]), (4, {}, []), (2, {"tilt_deg": 0.1}, []), (2, {"tolerance": 0}, [])],
 )
-def test_a_job_is_split_only_if_every_core_gets_a_bundle_and_no_margin_is_repeated(cores, recipe, bundles):
+def test_a_job_is_split_only_if_most_cores_get_a_bundle_and_no_margin_is_repeated(cores, recipe, bundles):
     assert wide_conveyor(cores, (3, 30), **recipe).next_compute(Speed(1e12)).job.bundles == bundles
 
 
 def test_a_job_of_one_bundle_leaves_the_other_cores_to_later_jobs():
     conveyor = wide_conveyor(2, (0, 16), (16, 32))
     assert [chunk.job.task.start for chunk in iter(lambda: conveyor.next_compute(Speed(1e12)), None)] == [0, 0, 16, 16]
+
+
+@pytest.mark.parametrize(("cores", "seats"), [(1, [0] * 4), (2, [0, 1, 0, 1]), (3, [0, 1, 2, 3]), (6, [0, 1, 2, 3])])
+def test_no_seat_has_more_than_a_cores_share_of_the_bundles(cores, seats):
+    assert wide_conveyor(cores, (0, 64)).next_compute(Speed(1e12)).job.seats == seats
 
 
 def test_cores_close_different_bundles():

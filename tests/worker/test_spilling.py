@@ -2,7 +2,7 @@ import numpy as np
 import psutil
 
 from slicefarm.engine.sums_memory import SumsMemory
-from slicefarm.worker.spilling import SpilledMemory, scratch_bytes
+from slicefarm.worker.spilling import FiledMemory, SectorFile, scratch_bytes
 
 
 def resident_bytes(folder):
@@ -10,7 +10,8 @@ def resident_bytes(folder):
 
 
 def test_what_is_let_go_leaves_the_memory_comes_back_unchanged_and_goes_with_its_arrays(tmp_path):
-    memory, sectors = SpilledMemory(str(tmp_path), SumsMemory()), [b"", b"a" * 700_000, b"b" * 3_000_000, b"c"]
+    memory = FiledMemory(SectorFile.new(str(tmp_path)), str(tmp_path), SumsMemory())
+    sectors = [b"", b"a" * 700_000, b"b" * 3_000_000, b"c"]
     sums, kept = memory.zeros(10**6), list(map(memory.keep, sectors))
     sums += np.arange(10**6, dtype=np.float32)
     memory.let_go()

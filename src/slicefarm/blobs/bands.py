@@ -93,9 +93,11 @@ def is_sound(name: str, shape: RowShape, rows: range, band: Band) -> bool:
     return _native.is_sound(name, shape, rows.start, len(rows), band)
 
 
-def unpack_bands(bands: Sequence[Band], rows: range, settings: ScanSettings) -> NDArray[np.generic]:
+def unpack_bands(
+    bands: Sequence[Band], rows: range, settings: ScanSettings, room: memoryview | None = None
+) -> NDArray[np.generic]:
     """(frame, row, column), with rows counted from the start of each band. Only for bands that were checked."""
-    pixels = np.empty((len(bands), len(rows), settings.columns), settings.dtype)
+    pixels: NDArray[np.generic] = np.ndarray((len(bands), len(rows), settings.columns), settings.dtype, room)
     _native.unpack(row_shape(settings), list(bands), rows.start, len(rows), pixels)
     return pixels
 

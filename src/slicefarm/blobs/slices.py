@@ -21,11 +21,16 @@ class Packed:
     blob: bytes
 
 
+def slice_digest(image: Image) -> str:
+    """What the publication of this slice must say."""
+    return digest_of(npy_header(image.shape), np.ascontiguousarray(image).reshape(-1).data)
+
+
 def pack_slice(slot: str, image: Image, step: float = 0, base: Estimate | None = None) -> Packed:
     """Nothing is lost. Give the step to which the image was rounded, if it was. With a base, it packs only a layer."""
     image = np.ascontiguousarray(image, "<f4")
     header, pixels = npy_header(image.shape), image.reshape(-1)
-    name = blob_name(slot, digest := digest_of(header, pixels.data))
+    name = blob_name(slot, digest := slice_digest(image))
     if step:
         magic, chunks = STRIPS_MAGIC, list(pack_strips(image, step, base))
     else:
@@ -35,13 +40,13 @@ def pack_slice(slot: str, image: Image, step: float = 0, base: Estimate | None =
     return Packed(name, digest, blob_format.join_blocks(name, magic, len(header) + image.nbytes, chunks))
 
 
-def pack_sectors(slot: str, chunks: Sequence[bytes], columns: int, base: str, image: Image | None = None) -> Packed:
-    """One part, to follow that whose digest is `base`. With the slice's `image`, the chunks are its last."""
+def pack_sectors(slot: str, chunks: Sequence[bytes], columns: int, base: str, digest: str = "") -> Packed:
+    """One part, to follow that whose digest is `base`. With the slice's `digest`, the chunks are its last."""
     blocks = []
     for chunk in chunks:
         blocks.append(bytes.fromhex(base).ljust(BASE_BYTES, b"\0") + chunk)
         base = digest_of(blocks[-1])
-    name = blob_name(slot, digest := base if image is None else digest_of(npy_header(image.shape), image.data))
+    name = blob_name(slot, digest := digest or base)
     return Packed(name, digest, blob_format.join_blocks(name, SECTORS_MAGIC, NPY_HEADER_BYTES + 4 * columns**2, blocks))
 
 

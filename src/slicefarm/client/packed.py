@@ -10,16 +10,15 @@ from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-import numpy as np
-
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
 from slicefarm.blobs.format import HUGE_BYTES, Bytes, DamagedError
 from slicefarm.blobs.parts import BASE_HEADER, KIND
+from slicefarm.blobs.slices import slice_digest as slice_digest
 from slicefarm.blobs.slices import unpack_slice
-from slicefarm.blobs.strips import Image, npy_header
+from slicefarm.blobs.strips import Image
 from slicefarm.model.api import FIRST_SLICE_HEADER
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import blob_slot, digest_of
+from slicefarm.model.records import blob_slot
 from slicefarm.net.memory_limit import free_bytes
 from slicefarm.net.pool import Answer
 from slicefarm.net.tasks import all_of
@@ -107,8 +106,3 @@ def checked_slice(name: str, blob: Bytes, out: Image | None = None, digest: str 
     if slice_digest(image) != (digest or name.rpartition(".")[2]):
         raise DamagedError(f"{name} is not the published slice")
     return image
-
-
-def slice_digest(image: Image) -> str:
-    """What the publication of this slice must say."""
-    return digest_of(npy_header(image.shape), np.ascontiguousarray(image).reshape(-1).data)

@@ -6,7 +6,7 @@ import copy
 import hashlib
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -19,8 +19,6 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
-from slicefarm.engine.sectors.sector_sum import Closed
-from slicefarm.engine.sweeps import Sums
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.recipe import Flaws, detector_of
@@ -28,8 +26,10 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk
 from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.forks import ROOM_BYTES, Fork, ForkedSums
 from slicefarm.worker.job import LEAST_CHUNK_ANGLES, Job
-from slicefarm.worker.spilling import SpilledMemory
+from slicefarm.worker.pieces import Finished, LocalSums, Order
+from slicefarm.worker.spilling import FiledMemory, SectorFile
 from slicefarm.worker.witness import Witness
 
 _SPEED_MEMORY_S = 1.5
@@ -72,33 +72,47 @@ class _Piece:
     """Rows of a job that are summed together."""
 
     rows: range
-    threads: Threads
     turns: _Turns
-    sums: Sums | None = None
+    is_bundle: bool = False
+    fork: Fork | None = None
+    sums: LocalSums | ForkedSums | None = None
 
 
 class Computer:
-    """A job's bundles are each added by one core. Any other job takes turns on a team of all cores."""
+    """A job's bundles are each added by one core, in `forks` if there are any. Other jobs take turns on all cores."""
 
     def __init__(
-        self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack, scratch_dir: str | None = None
+        self,
+        cores: int,
+        gups: float | None,
+        usage: Usage,
+        stack: contextlib.ExitStack,
+        scratch_dir: str | None = None,
+        forks: Sequence[Fork] = (),
     ) -> None:
-        self.witness, self._scratch_dir = Witness(), scratch_dir
+        self.witness, self._scratch_dir, self._forks = Witness(), scratch_dir, forks
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._pool = stack.enter_context(ThreadPoolExecutor(cores))
-        self._team_turns = _Turns(self._pool)
+        self._team_turns, self._seats = _Turns(self._pool), [_Turns(self._pool) for _ in range(2 * cores)]
         self._pieces: WeakKeyDictionary[Job[Pixels], list[_Piece]] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
+
+    @property
+    def cpu_s(self) -> float:
+        """Of the whole worker."""
+        return time.process_time() + sum(fork.cpu_s for fork in self._forks)
 
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         """Chunks are added in the order of these calls."""
         if chunk.is_first or chunk.job not in self._pieces:
             self._pieces[chunk.job] = self._new_pieces(chunk.job)
         pieces = sorted(self._pieces[chunk.job], key=lambda piece: chunk.job.scan.awaited.isdisjoint(piece.rows))
-        steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
-        job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) * pieces[0].threads.count / self._cores
+        steps = [
+            piece.turns.submit(partial(self._add, chunk, piece, *self._unpacked(chunk, piece))) for piece in pieces
+        ]
+        job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) / (self._cores if pieces[0].is_bundle else 1)
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.as_summed.updates(*work)
         self._usage.updates += updates
@@ -111,33 +125,37 @@ class Computer:
 
     def sectors(self, job: Job[Pixels], row: int) -> list[bytes]:
         """Those that are finished so far."""
-        return Sums.sectors(*self._place(job, row)) if job.in_sectors and job.position else []
-
-    def final_slice(self, job: Job[Pixels], row: int) -> Closed | None:
-        """Any thread may call this, once the job is summed. None if the row needs another pass."""
+        if not (job.in_sectors and job.position):
+            return []
         sums, index = self._place(job, row)
-        sums.take_center(job.scan.settings.known_center)
+        return sums.sectors(index)
+
+    def closing(self, job: Job[Pixels], row: int) -> contextlib.AbstractContextManager[object]:
+        """For a thread that calls `final_slice`, until it has packed that."""
+        return fork.closing if (fork := self._piece(job, row).fork) else contextlib.nullcontext()
+
+    def final_slice(self, job: Job[Pixels], row: int) -> Finished | None:
+        """Once the job is summed. None if the row needs another pass."""
+        sums, index = self._place(job, row)
+        finished = sums.close(index, job.scan.settings.known_center)
         if sums.has_strayed:
             job.has_strayed = True
-        return sums.close(index)
-
-    def let_go(self, job: Job[Pixels], row: int) -> None:
-        """Of whatever was read back from a file for that row."""
-        for piece in self._pieces[job]:
-            if row in piece.rows:
-                piece.threads.memory.let_go()
+        return finished
 
     def estimate(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
-        return Sums.estimate(*self._place(job, row))
+        sums, index = self._place(job, row)
+        assert isinstance(sums, LocalSums), "Bundles have no layers."
+        return sums.estimate(index)
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
-        return Sums.flaws(*self._place(job, row))
+        sums, index = self._place(job, row)
+        return sums.flaws(index)
 
     def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
-        """Any thread may call this. It waits for a chunk that is being added to this sum, but for no other."""
-        center, stand_ins = job.scan.settings.center, job.scan.stand_ins
-        return Sums.preview(*self._place(job, row), stand_ins.center if center is None and stand_ins else center)
+        """Any thread may call this. It waits for a chunk that is being added to this sum."""
+        (sums, index), center, stand_ins = self._place(job, row), job.scan.settings.center, job.scan.stand_ins
+        return sums.preview(index, stand_ins.center if center is None and stand_ins else center)
 
     async def reserve(self, size_bytes: int) -> None:
         """Makes this much memory ready for sums, and half as much for buffers. Adding goes on meanwhile."""
@@ -151,49 +169,63 @@ class Computer:
         latest, before = await self._team_turns.submit(self._probe_samples_per_s), self.speed.samples_per_s
         self.speed = Speed(latest if before == math.inf else before + _MOST_WEIGHT * (latest - before), self._cap)
 
-    def _place(self, job: Job[Pixels], row: int) -> tuple[Sums, int]:
-        (piece,) = (piece for piece in self._pieces[job] if row in piece.rows)
+    def _piece(self, job: Job[Pixels], row: int) -> _Piece:
+        return next(piece for piece in self._pieces[job] if row in piece.rows)
+
+    def _place(self, job: Job[Pixels], row: int) -> tuple[LocalSums | ForkedSums, int]:
+        piece = self._piece(job, row)
         assert piece.sums
         return piece.sums, row - piece.rows.start
 
     def _new_pieces(self, job: Job[Pixels]) -> list[_Piece]:
-        own, memory = [_Piece(rows, Threads(1), _Turns(self._pool)) for rows in job.bundles], self._threads.memory
-        pieces = own or [_Piece(job.task.rows, copy.copy(self._threads), self._team_turns)]
-        for piece in pieces:
-            spills_to = job.scan.spills and self._scratch_dir
-            piece.threads.memory = SpilledMemory(spills_to, memory) if spills_to else memory
-        return pieces
+        if job.bundles and self._forks:
+            self._threads.memory.lend()
+        own = [
+            _Piece(rows, self._seats[seat], True, self._forks[seat] if self._forks else None)
+            for rows, seat in zip(job.bundles, job.seats, strict=True)
+        ]
+        return own or [_Piece(job.task.rows, self._team_turns)]
 
-    def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
-        """One core unpacks what stays in its cache, as it goes. A team would wait for that, so it is done ahead."""
+    def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> tuple[Iterator[NDArray[np.generic]], int]:
+        """With their number. One core unpacks what stays in its cache, as it goes. For a team it is done ahead."""
         job, band = chunk.job, chunk.job.scan.band(_task_of(chunk.job, piece))
         rows = range(band.start - job.band.start, band.stop - job.band.start)
-        unpack = partial(unpack_bands, rows=rows, settings=job.scan.settings)
-        if piece.threads.count > 1:
-            return self._pool.map(unpack, [chunk.frames])
-        step = max(LEAST_CHUNK_ANGLES, _CACHED_BYTES // (len(rows) * job.scan.settings.row_bytes))
-        return (unpack(chunk.frames[start : start + step]) for start in range(0, len(chunk.frames), step))
+        unpack = partial(
+            unpack_bands, rows=rows, settings=job.scan.settings, room=piece.fork.room if piece.fork else None
+        )
+        if self._cores > 1 and not piece.is_bundle:
+            return self._pool.map(unpack, [chunk.frames]), 1
+        frame_bytes = len(rows) * job.scan.settings.row_bytes
+        step = max(1, min(LEAST_CHUNK_ANGLES, ROOM_BYTES // frame_bytes), _CACHED_BYTES // frame_bytes)
+        starts = range(0, len(chunk.frames), step)
+        return (unpack(chunk.frames[start : start + step]) for start in starts), len(starts)
 
-    def _new_sum(self, job: Job[Pixels], piece: _Piece) -> Sums:
-        slices = piece.rows if job.scan.sweep else job.scan.whole_slices(_task_of(job, piece))
+    def _new_sum(self, job: Job[Pixels], piece: _Piece) -> LocalSums | ForkedSums:
+        scan, memory = job.scan, self._threads.memory
+        slices = piece.rows if scan.sweep else scan.whole_slices(_task_of(job, piece))
         exact = [row - job.task.start for row in job.exact_rows]
-        settings = detector_of(job.settings, job.scan.origin)
-        sums = Sums(settings, slices, piece.threads, job.scan.sweep, job.scan.centers_by_value, exact)
-        if job.scan.settings.margin_rows:  # Its margins were planned into the memory that earlier sums have left.
-            self._threads.memory.lend()
+        order = Order(detector_of(job.settings, scan.origin), slices, scan.sweep, scan.centers_by_value, exact)
+        folder = self._scratch_dir if scan.spills else None
+        if piece.fork:
+            return ForkedSums(order, piece.fork, folder)
+        threads = Threads(1) if piece.is_bundle else copy.copy(self._threads)
+        threads.memory = FiledMemory(SectorFile.new(folder), folder, memory) if folder else memory
+        sums = LocalSums(order, threads)
+        if scan.settings.margin_rows:  # Its margins were planned into the memory that earlier sums have left.
+            memory.lend()
         return sums
 
-    def _add(self, chunk: ComputeChunk[Pixels], piece: _Piece, unpacked: Iterator[NDArray[np.generic]]) -> float:
+    def _add(
+        self, chunk: ComputeChunk[Pixels], piece: _Piece, steps: Iterator[NDArray[np.generic]], count: int
+    ) -> float:
         """Returns how long it took."""
         job = chunk.job
         with self.witness.busy_with(job.scan.work):
             piece.sums = piece.sums or self._new_sum(job, piece)
             began = time.monotonic()
-            if job.settings.measured_angles:
-                piece.sums.take_angles(job.scan.angles_so_far[:])
-            for frames in unpacked:
-                piece.sums.add(chunk.kind, frames)
-            piece.threads.memory.let_go()
+            measured_deg = job.scan.angles_so_far[:] if job.settings.measured_angles else None
+            for number, frames in enumerate(steps, 1):
+                piece.sums.add(chunk.kind, frames, measured_deg, number == count)
         if self._cap < math.inf and chunk.kind == "projections":
             updates = job.as_summed.updates(len(job.exact_rows or piece.rows), len(chunk.frames))
             others = self._burners.map(_burn_until, [began + updates / self._cap] * (self._cores - 1))

@@ -7,6 +7,7 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 import heapq
 import itertools
 import math
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
@@ -178,7 +179,8 @@ class Conveyor(Generic[Pixels]):
             if job.bundles and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
                 continue
             if coming and coming[0][1] in job.staged and job.computable:
-                job.bundles = job.bundles if start else job.possible_bundles * self._has_a_bundle_for_each_core()
+                if not start:
+                    self._seat_bundles(job)
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
                 if not job.bundles:
                     affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
@@ -239,7 +241,7 @@ class Conveyor(Generic[Pixels]):
         Packing runs only a little ahead of sending, so that a row which becomes urgent has little in its way.
         """
         unsent = [self._place(each.job) for each in self.returns if not each.is_sending]
-        closing = {(each.job, each.job.bundle_of(each.rows[0])) for each in self.returns if not each.slices}
+        closing = {each.job.seat_of(each.rows[0]) for each in self.returns if not each.slices}
         choices = list[tuple[tuple[bool, int, bool, int], Job[Pixels], int]]()
         for job in (job for job in self.jobs.values() if job.summed):
             place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.slices
@@ -248,7 +250,7 @@ class Conveyor(Generic[Pixels]):
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
                 if row in awaited or (has_room and (row not in job.cutting or not self.returns)):
-                    may_wait = job.in_sectors and (job, job.bundle_of(row)) in closing  # For its late corrections.
+                    may_wait = job.in_sectors and job.seat_of(row) in closing
                     choices.append(((row not in awaited, place, may_wait, abs(2 * row - middle)), job, row))
         if not choices:
             return None
@@ -347,10 +349,20 @@ class Conveyor(Generic[Pixels]):
         packing = (each for each in self.returns if each.job is job and not each.slices)
         return job.scan.to_search or bool(awaited) or any(each.is_awaited for each in packing)
 
-    def _has_a_bundle_for_each_core(self) -> bool:
-        """A cap on updates holds for the cores together, so it keeps them in a team."""
-        bundles = sum(len(job.possible_bundles) for job in self.jobs.values() if not job.summed)
-        return (cores := self._settings.cores or 1) == 1 or (bundles >= cores and not self._settings.gups)
+    def _seat_bundles(self, job: Job[Pixels]) -> None:
+        """If there are bundles for most cores. A cap on updates holds for all cores, so it keeps them in a team.
+
+        Each core has a seat, and a spare one for what does not divide evenly. So no seat has more than a core's share.
+        """
+        cores, others = self._settings.cores or 1, [each for each in self.jobs.values() if each is not job]
+        bundles = sum(len(each.possible_bundles) for each in self.jobs.values() if not each.summed)
+        job.bundles = job.possible_bundles * (cores == 1 or (2 * bundles > cores and not self._settings.gups))
+        taken, seats = Counter(seat for each in others if not each.summed for seat in each.seats), list[int]()
+        for _ in job.bundles:
+            spare = cores > 1 and min(taken[seat] for seat in range(cores)) >= max(1, bundles // cores)
+            seats.append(min(range(cores * (1 + spare)), key=taken.__getitem__))
+            taken[seats[-1]] += 1
+        job.seats = seats
 
     def _room_bytes(self) -> float:
         return self._settings.staging_mb * 1e6 - sum(

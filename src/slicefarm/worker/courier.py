@@ -14,7 +14,6 @@ from weakref import WeakKeyDictionary
 from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.slices import Packed, pack_sectors
-from slicefarm.engine.sectors.sector_sum import Closed
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import WINDOW_S, Part
 from slicefarm.model.sectors import SECTORS_FACTOR
@@ -22,6 +21,7 @@ from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.pairs import Pair, Pairs
+from slicefarm.worker.pieces import Finished
 
 _MOST_BYTES = 1 << 22
 """A parcel takes no further row once it has so many."""
@@ -134,7 +134,7 @@ class Courier:
         return saved
 
     def last_part(
-        self, job: Job[Pixels], number: int, closed: Closed, link_keeps_up: bool
+        self, job: Job[Pixels], number: int, closed: Finished, link_keeps_up: bool
     ) -> tuple[Packed, Pair] | None:
         """With the stores that have the earlier ones, which it then forgets. If None, the slice must go as pixels.
 
@@ -145,12 +145,12 @@ class Courier:
         row = replace(sending.rows.pop(number, _Row()))  # A parcel may still change the original.
         row.is_inherited |= job.has_begun_again
         row = row if self._is_of_use(job, number, row, closed.chunks) else _Row()
-        rest, image = closed.chunks[row.count :], closed.final.image
+        rest = closed.chunks[row.count :]
         is_smaller = SECTORS_FACTOR * sum(map(len, rest)) < sum(map(len, closed.chunks))
         if not (is_smaller or (link_keeps_up and sending.had_a_window)):
             return None
         slot = job.scan.slice_slot(number, KIND if row.saved else "slices")
-        return pack_sectors(slot, rest, len(image), row.base, image), row.pair
+        return pack_sectors(slot, rest, job.scan.settings.slice_columns, row.base, closed.digest), row.pair
 
     def _sending(self, job: Job[Pixels]) -> _Sending:
         if job not in self._jobs:

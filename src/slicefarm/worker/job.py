@@ -72,6 +72,8 @@ class Job(Generic[Pixels]):
     has_begun_again: bool = False
     bundles: Sequence[range] = ()
     """If there are any, each of these runs of its rows is summed by itself, on one core."""
+    seats: Sequence[int] = ()
+    """For each bundle. Those with the same seat share a process, and so take turns."""
 
     def __post_init__(self) -> None:
         self.choose_method()
@@ -89,8 +91,10 @@ class Job(Generic[Pixels]):
         rows = self.task.rows if self.in_sectors and not (self.scan.sweep or self.settings.margin_rows) else range(0)
         return [rows[start : start + BUNDLE] for start in range(0, len(rows), BUNDLE)]
 
-    def bundle_of(self, row: int) -> int:
-        return (row - self.task.start) // BUNDLE
+    def seat_of(self, row: int) -> object:
+        """Rows with the same one may have to wait for each other when they are closed."""
+        bundle = (row - self.task.start) // BUNDLE
+        return self.seats[bundle] if self.bundles else (self, bundle)
 
     def coming(self, count: int) -> list[int]:
         """The positions of the next frames to be added."""

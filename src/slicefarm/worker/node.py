@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.protocol import Priority
-from slicefarm.blobs.slices import Packed, pack_slice
+from slicefarm.blobs.slices import Packed
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import LinkProbe
@@ -44,6 +44,7 @@ from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, Cut, FetchChunk, Return
 from slicefarm.worker.courier import MOST_PARCELS, Courier, Parcel
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.forks import Fork, forks_for
 from slicefarm.worker.hops import Hops
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
@@ -70,6 +71,7 @@ _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _CALIBRATION_BYTES = 100e6
 """Beside a scan's sums, it takes this from what is set aside for returning."""
 _MOST_ERROR_LENGTH = 300
+_FORKS_RESERVE = 1 / 3
 
 
 class _Stored(NamedTuple):
@@ -79,20 +81,25 @@ class _Stored(NamedTuple):
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool = True) -> None:
-    """Only a worker that is `alone` in its process has a witness."""
+    """Only a worker that is `alone` in its process has forks and a witness."""
     keep_freed_memory()
-    while True:
-        await _run_one_boot(config, name, settings, alone)
-        gc.collect()  # The last boot's sums.
+    cores, allowed = settings.cores or len(os.sched_getaffinity(0)), allowed_bytes(share=settings.limit_share)
+    reserve_bytes = int(_FORKS_RESERVE * MemoryBudget.of(settings, allowed).reserve_bytes(settings, cores))
+    with forks_for(cores if alone else 1, reserve_bytes, allowed) as forks:
+        while True:
+            await _run_one_boot(config, name, replace(settings, cores=cores), alone, forks)
+            gc.collect()  # The last boot's sums.
 
 
-async def _run_one_boot(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool) -> None:
+async def _run_one_boot(
+    config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool, forks: list[Fork]
+) -> None:
     async with (
         node_session(config, behind_link=settings.zone == "nodes") as session,
         contextlib.aclosing(LeaderClient(session, config, settings.zone)) as leader,
     ):
         with contextlib.ExitStack() as stack:
-            worker = _Worker(config, name, settings, Stores(session, config, settings.zone), leader, stack)
+            worker = _Worker(config, name, settings, Stores(session, config, settings.zone), leader, stack, forks)
             await worker.own_test.start()
             if alone:
                 stack.enter_context(worker.watched(config, settings.zone))
@@ -111,12 +118,15 @@ class _Worker:
         stores: Stores,
         leader: LeaderClient,
         stack: contextlib.ExitStack,
+        forks: list[Fork],
     ) -> None:
         self._name, self._boot = name, secrets.token_hex(8)
-        self._cores = settings.cores or len(os.sched_getaffinity(0))
+        self._cores = settings.cores or 1
         self._behind_link, self._rack = settings.zone == "nodes", settings.rack
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
-        self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
+        self._reserve_bytes = int(
+            self._memory.reserve_bytes(settings, self._cores) * (1 - _FORKS_RESERVE * bool(forks))
+        )
         settings = replace(settings, cores=self._cores, staging_mb=self._memory.staging_bytes / 1e6)
         self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
         self._usage, self._news, self._orders = Usage(), Bell(), Bell()
@@ -125,7 +135,7 @@ class _Worker:
         self._measure_scratch = partial(scratch_bytes, scratch_dir := scratch_folder(), settings.limit_share)
         self._scratch_bytes = self._measure_scratch()
         self._computer = Computer(
-            self._cores, settings.gups, self._usage, stack, scratch_dir if self._scratch_bytes else None
+            self._cores, settings.gups, self._usage, stack, scratch_dir if self._scratch_bytes else None, forks
         )
         self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
@@ -258,13 +268,13 @@ class _Worker:
 
     async def _pack(self, batch: Return[Pixels]) -> None:
         def pack(row: int) -> tuple[Packed, tuple[str, ...]] | None:
-            if not (closed := self._computer.final_slice(batch.job, row)):
-                return None
-            job, final = batch.job, closed.final
-            last = self._courier.last_part(job, row, closed, link_keeps_up)
-            self._computer.let_go(job, row)
-            last = last or self._layering.last_layer(job, row, final)
-            return last or (pack_slice(job.scan.slice_slot(row), *final), ())
+            with self._computer.closing(job := batch.job, row):
+                if not (closed := self._computer.final_slice(job, row)):
+                    return None
+                last = self._courier.last_part(job, row, closed, link_keeps_up)
+                if not last and closed.pixels:
+                    last = self._layering.last_layer(job, row, closed.pixels)
+                return last or (closed.whole(job.scan.slice_slot(row)), ())
 
         def pack_all() -> dict[int, tuple[Packed, tuple[str, ...]] | None]:
             with self._computer.witness.busy_with(batch.job.scan.work):
@@ -433,7 +443,7 @@ class _Worker:
             staging_bytes=self._memory.staging_bytes,
             scratch_bytes=self._scratch_bytes,
             speed=self._computer.speed,
-            cpu_s=time.process_time(),
+            cpu_s=self._computer.cpu_s,
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),

@@ -38,6 +38,7 @@ from slicefarm.net.loops import Bell
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.forks import thread_time
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.memory import Room
@@ -199,9 +200,10 @@ class Previewer:
     async def _compute(self, order: _Order, make: _Work | None) -> tuple[Packed, int] | None:
         def pack(make: _Work) -> tuple[Packed, int, float]:
             with self._computer.witness.busy_with(None):
-                began, (image, projections) = time.thread_time(), make()
+                began, (image, projections) = thread_time(), make()
                 picture = rounded(reduced(image, order.size), order.scan.settings.tolerance)
-                return pack_slice(slot("previews", order.row), *picture), projections, time.thread_time() - began
+                packed = pack_slice(slot("previews", order.row), *picture)
+                return packed, projections, thread_time() - began
 
         if not make:
             return None

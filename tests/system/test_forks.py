@@ -7,7 +7,6 @@ import signal
 import msgspec
 import numpy as np
 import psutil
-import pytest
 
 from benchmarks.phantoms import Phantom
 from tests.system.farm import scan_path
@@ -16,8 +15,8 @@ from tests.system.test_sectors import CLOSING, ORDINARY, Searched
 from tests.waiting import eventually
 
 
-def begun(farm, off_middle):
-    phantom = Phantom(rows=20, angles_deg=np.arange(400) * 0.45, off_middle=off_middle, photons=3000)
+def begun(farm):
+    phantom = Phantom(rows=20, angles_deg=np.arange(400) * 0.45, off_middle=5.3, photons=3000)
     farm.open(scan := Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**ORDINARY)), phantom.frames()))
     farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
     eventually(lambda: farm.total("updates") >= scan.updates)
@@ -38,7 +37,7 @@ def has_ended(process):
 
 
 def test_forks_give_previews_and_the_bytes_of_reconstruct_and_then_let_the_sums_go(start_farm):
-    scan = begun(farm := start_farm(workers=1, worker_cores=2), 5.3)
+    scan = begun(farm := start_farm(workers=1, worker_cores=2))
     assert len(summing(farm)) >= 2
     reply = eventually(lambda: farm.ask("GET", f"{scan_path(scan.name)}/previews/17"))
     assert np.isfinite(np.load(io.BytesIO(reply.content))).all()
@@ -48,7 +47,7 @@ def test_forks_give_previews_and_the_bytes_of_reconstruct_and_then_let_the_sums_
 
 
 def test_a_worker_and_its_forks_end_together_and_another_takes_their_rows(start_farm):
-    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4), 30)  # That needs the exact pass.
+    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4))
     fork = summing(farm)[0]
     family = [fork.parent(), *fork.parent().children()]
     os.kill(fork.pid, signal.SIGKILL)

@@ -65,7 +65,8 @@ def test_an_ordinary_scan_is_summed_previewed_and_searched_before_its_closing_fl
 
 
 def test_a_centre_far_from_the_guess_takes_the_exact_pass(farm):
-    farm.run(scan_of(off_middle=30, **ORDINARY))
+    farm.run(scan := scan_of(off_middle=30, **ORDINARY))
+    assert farm.get(f"{scan_path(scan.name)}/report").json()["center"] == pytest.approx(285.5, abs=1)
 
 
 @pytest.mark.parametrize(("off_middle", "step_deg"), [(5.3, 1.2), (190, 1.2), (5.3, 111.246)])

@@ -93,6 +93,12 @@ class Checker:
         self._watches: WeakKeyDictionary[Job[Pixels], _Watch] = WeakKeyDictionary()
         self.rest_s = _LEAST_REST_S
 
+    def take_over(self, jobs: Iterable[Job[Pixels]], now_s: float) -> None:
+        """A new job may have frames from the one that it replaces."""
+        for job in jobs:
+            if job.staged and job not in self._watches:
+                self.staged(job, job.staged, now_s)
+
     def staged(self, job: Job[Pixels], frames: Mapping[int, Pixels], now_s: float) -> None:
         if job not in self._watches:
             self._watches[job] = _Watch(job)

@@ -419,7 +419,6 @@ class Conveyor(Generic[Pixels]):
             return old
         job = self._new_job(task, scan, parts)
         if old and (frames := old.kept | old.staged):
-            frames.popitem()  # The check of a job's rows begins with its first fetch.
             job.staged, job.unfetched = frames, sorted(scan.frames.keys() - frames.keys())
         return job
 

@@ -233,6 +233,7 @@ class _Worker:
             ended = {scan.id for scan in self._conveyor.scans.values() if not scan.left_s}
             for task, error in self._conveyor.orders_received(orders).items():
                 self._drop(task, error)
+            self._checker.take_over(self._conveyor.jobs.values(), time.monotonic())
             for scan in (scan for scan in self._conveyor.scans.values() if scan.id not in ended):
                 self._hops.passed(scan, "heard")
             for scan in uncentred:

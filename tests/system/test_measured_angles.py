@@ -113,3 +113,14 @@ def test_a_volume_that_cannot_be_made_holds_up_only_itself(farm):
             client.wait(series.name)
     assert farm.status(series)["final_volumes"] == 3
     farm.check(declaring(volume(series, 3), angles[36:]))
+
+
+def test_a_sender_that_has_lost_a_frame_gets_the_incomplete_rerun_before_its_scan_stalls(start_farm):
+    farm, scan = start_farm(stall_after_s=600, stores=2, workers=1), random_scan()
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-1])
+    with Client.from_file(farm.file) as client:
+        client.rerun(scan.name, f"{scan.name}-2", Rerun(incomplete=True, at_once=True))
+        status = client.wait(f"{scan.name}-2")
+    assert status.incomplete and "without 1 of 12 projections" in status.warnings[0]
+    assert farm.status(scan)["state"] == "acquiring"

@@ -313,3 +313,22 @@ def test_a_rerun_whose_volume_0_cannot_give_the_centre_says_so(farm):
         client.rerun(series.name, f"{series.name}-2", Rerun())
         with pytest.raises(Problem, match="Give a center"):
             client.wait(f"{series.name}-2")
+
+
+@pytest.mark.parametrize(
+    "recipe",
+    [{"center": None}, {"paganin": 50, "energy_kev": 20, "distance_mm": 5, "pixel_size_um": 3}],
+    ids=["searched", "phase"],
+)
+def test_wide_volumes_that_are_corrected_late_equal_ordinary_scans(farm, recipe):
+    phantom = Phantom(rows=4, angles_deg=7 + np.arange(560) * 0.6, drift=0)
+    series = random_series(560, rows=4, columns=512, window=300, stride=130, max_projections=560, remove_rings=True)
+    series.frames = phantom.frames()
+    series.settings |= {"flats": 10, "darks": 3, "center": phantom.center} | recipe
+    begin(farm, series)
+    send(farm, series, range(560))
+    with Client.from_file(farm.file) as client:
+        series.settings["center"] = client.wait(series.name).center
+        assert series.settings["center"] == pytest.approx(phantom.center, abs=0.5)
+        expected = np.stack([volume(series, number).reference for number in range(3)])
+        assert client.volumes(series.name).tobytes() == expected.tobytes()

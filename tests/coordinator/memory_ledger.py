@@ -24,7 +24,7 @@ class MemoryLedger:
         self.served.update(read)
         return Outcome(succeeded, {key: self.values[key] for key in read if key in self.values})
 
-    async def add(self, entries, expect, at=None):
+    async def add(self, entries, expect, at=None, may_wait_s=0):
         is_expected = all(self.values.get(key) == value for key, value in expect.items())
         taken = add_to_blocks(self.values, entries, at) if is_expected else None
         await self.transact()

@@ -134,7 +134,8 @@ async def test_a_flood_is_gathered_for_longer_and_only_then_do_other_writes_wait
     running, beat = asyncio.create_task((member := Merger(apply, 0, 0.01)).run()), {"leader": Block().encode()}
     assert (await member.apply(adding({0: b""}))).gathers_s == 0.01
     assert await wait_s(put=beat) == 0
-    gathers_s = (await member.apply(adding(dict.fromkeys(range(64), b"")))).gathers_s
+    gathers_s = (await member.apply(adding(dict.fromkeys(range(64), b""), may_wait_s=1))).gathers_s
+    assert waits_s[-1] == 0
     assert 0.01 < gathers_s < await wait_s(put=beat) < 0.1
     assert await wait_s(read=["leader"]) == 0
     await asyncio.sleep(0.1)

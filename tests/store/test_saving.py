@@ -164,7 +164,7 @@ async def test_a_scan_whose_records_are_not_in_blocks_yet_takes_no_frame_and_is_
 
 async def test_frames_from_more_blocks_than_a_transaction_holds_are_all_recorded(store):
     add, sizes = store.ledger.add, []
-    store.ledger.add = lambda entries, expect, _: sizes.append(len(entries) + len(expect)) or add(entries, expect)
+    store.ledger.add = lambda entries, expect, *_: sizes.append(len(entries) + len(expect)) or add(entries, expect)
     commits = [Commit("5c", {f"projections/{64 * n}": Record("aa", ())}) for n in range(1200)]
     assert all(saved.created for saved in await asyncio.gather(*map(store.committer.commit, commits)))
     assert len(await store.records("5c")) == 1200 and max(sizes) <= MAX_ADDING_KEYS

@@ -137,13 +137,18 @@ class Ledger:
         return Outcome(applied.succeeded, applied.values, applied.at)
 
     async def add(
-        self, entries: dict[str, Entries], expect: Mapping[str, bytes | None], at: Mapping[str, float] = {}
+        self,
+        entries: dict[str, Entries],
+        expect: Mapping[str, bytes | None],
+        at: Mapping[str, float] = {},
+        may_wait_s: float = 0,
     ) -> dict[str, Entries] | None:
         """Adds entries to blocks, and returns those that it found in their place. None if an expectation is false.
 
         A retry may find the first attempt's own entries, and an attempt that was given up may still land.
+        Here `may_wait_s` counts towards the pause in which the ledger gathers the next additions.
         """
-        applied = await self._apply(Txn(expect=dict(expect), add=entries, at=dict(at)))
+        applied = await self._apply(Txn(expect=dict(expect), add=entries, at=dict(at)), may_wait_s)
         if applied.rival is not None and applied.rival < len(self._urls) and time.monotonic() > self._stays_until:
             self._member, self._stays_until = self._urls[applied.rival], time.monotonic() + _FOLLOW_EVERY_S
         self.gathers_s = applied.gathers_s
@@ -243,7 +248,9 @@ class Ledger:
                     txn=txn,
                 )
                 try:
-                    reply = await self._attempt(member, request, timeout_s + work_s + request.may_wait_s)
+                    reply = await self._attempt(
+                        member, request, timeout_s + work_s + request.may_wait_s * (not txn.add)
+                    )
                 except Problem as problem:
                     self._raise_if_final(problem)
                     await self._give_up(member, request)
@@ -300,7 +307,7 @@ class Ledger:
         began = time.monotonic()
         connection = self._connections[member]
         reply: Reply = await connection.call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
-        if not request.may_wait_s:
+        if request.txn.add or not request.may_wait_s:
             self._latency_s += (time.monotonic() - began - self._latency_s) / 4
         return reply
 

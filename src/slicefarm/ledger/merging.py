@@ -23,10 +23,8 @@ from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.errors import Problem, unavailable
 
 _REMEMBERED_BLOCKS = 4096
-_ENTRIES_A_GAP, _MOST_GAPS = 5, 3.5
-"""A write costs etcd about the same however large it is, so a flood is gathered for longer.
-
-A sender with few frames under way is not, since it waits for their answers."""
+_MOST_GAPS = 3.5
+"""A write costs etcd about the same however large it is, so a flood is gathered for longer."""
 _MOST_TRIES = 20
 """Each that fails is another member's success. The callers try again, unless they have left by then."""
 
@@ -69,9 +67,9 @@ class Merger:
                 replies |= dict.fromkeys(group.keys() - replies.keys(), problem)
         for key in list(self._blocks)[: -_REMEMBERED_BLOCKS // 2] if len(self._blocks) > _REMEMBERED_BLOCKS else ():
             del self._blocks[key]
-        entries = sum(len(block) for request in requests for block in request.txn.add.values())
-        gap_s = self._batcher.gather_s = self._gather_s * min(_MOST_GAPS, max(1, entries / _ENTRIES_A_GAP))
-        self._added_at, self._period_s = time.monotonic(), (gap_s + 2 * self._gather_s) * (entries > 1)
+        allowed_s = sum(request.may_wait_s for request in requests)
+        gap_s = self._batcher.gather_s = min(max(self._gather_s, allowed_s), _MOST_GAPS * self._gather_s)
+        self._added_at, self._period_s = time.monotonic(), (gap_s + 2 * self._gather_s) * (gap_s > self._gather_s)
         replies |= {at: replace(it, gathers_s=gap_s) for at, it in replies.items() if isinstance(it, Applied)}
         return [replies[place] for place in range(len(requests))]
 
@@ -97,7 +95,8 @@ class Merger:
             txn = replace(txn, read=list(txn.expect)) if attempt or self._had_to_read else txn
             carrier, *others = left
             carried, *stamped = await asyncio.gather(
-                self._back_end(replace(left[carrier], txn=txn)), *(self._stamp(left[place]) for place in others)
+                self._back_end(replace(left[carrier], txn=txn, may_wait_s=0)),
+                *(self._stamp(left[place]) for place in others),
             )
             replies |= {at: it for at, it in zip(others, stamped, strict=True) if not isinstance(it, Applied)}
             if not isinstance(carried, Applied):
@@ -146,6 +145,6 @@ class Merger:
 
     async def _stamp(self, request: Request) -> Reply | Problem:
         try:
-            return await self._back_end(replace(request, txn=Txn()))
+            return await self._back_end(replace(request, txn=Txn(), may_wait_s=0))
         except Problem as problem:
             return problem

@@ -33,6 +33,7 @@ from slicefarm.coordinator.core.publishing import Publishing
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.segments import Segments
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.statuses import Statuses
 from slicefarm.coordinator.core.tails import Tails
@@ -276,6 +277,9 @@ class Farm:
     def store_orders(self, members: str = "") -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
+        unhurried = unhurried.union(
+            *(scan.segments for scan in scans if isinstance(scan, Series) and scan.is_unhurried)
+        )
         order, drains = (
             [*dict.fromkeys([*(scan.id for scan in scans), *map(outer_id, self.catalog.previewed)])],
             (frozenset(fleet.draining), frozenset(self.catalog.sealed)),

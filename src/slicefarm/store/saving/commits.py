@@ -22,6 +22,8 @@ from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.drains import names_in
 
 _MOST_RECORDS = 8192
+_GATHERED_FRAMES_PER_S, _GATHERED_BYTES_PER_S = 500, 1e9
+"""The ledger's pauses leave at least this to a sender that waits for its answers."""
 _GATHERING = 0.7
 """Of the ledger's pause. If the next call set out at once, the frames that follow it would wait for two pauses."""
 
@@ -29,6 +31,11 @@ _GATHERING = 0.7
 class Commit(msgspec.Struct, frozen=True):
     scan_id: str
     records: dict[str, Record]
+    size_bytes: int = 0
+
+    @property
+    def may_wait_s(self) -> float:
+        return len(self.records) / _GATHERED_FRAMES_PER_S + self.size_bytes / _GATHERED_BYTES_PER_S
 
     def through(self, door: Door) -> dict[str, Record]:
         return self.records if door.end is None else {s: it for s, it in self.records.items() if door.admits(s)}
@@ -80,6 +87,7 @@ class Committer:
         whole_keys = {scan_id: whole_key(scan_id) for scan_id in door_keys if is_inner(scan_id)}
         known: dict[str, bytes | None] = {key: self._ends.get(key, OPEN) for key in door_keys.values()}
         known |= dict.fromkeys(whole_keys.values())
+        may_wait_s = sum(commit.may_wait_s for commit in commits)
         while True:
             sealed = names_in(self._sealed, SEALED_KEY)
             states = {
@@ -98,7 +106,7 @@ class Committer:
             is_large = len(expect) + len(entries) > MAX_ADDING_KEYS or sum(map(len, offered.values())) > _MOST_RECORDS
             if is_large and (half := len(commits) // 2):
                 return [*await self._commit_all(commits[:half]), *await self._commit_all(commits[half:])]
-            if (taken := await self._ledger.add(entries, expect, self._outbox.now())) is not None:
+            if (taken := await self._ledger.add(entries, expect, self._outbox.now(), may_wait_s)) is not None:
                 break
             values = (await self._ledger.transact(read=list(expect))).values
             self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}

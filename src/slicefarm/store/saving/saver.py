@@ -92,7 +92,8 @@ class Saver:
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         try:
             async with self._unrecorded(len(batch.frames)):
-                outcome: Saved | Problem = await self._commit(Commit(scan_id, await self._write(scan_id, batch)))
+                records = await self._write(scan_id, batch)
+                outcome: Saved | Problem = await self._commit(Commit(scan_id, records, batch.size_bytes))
         except Problem as problem:
             outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
         for waiter in batch.waiters:

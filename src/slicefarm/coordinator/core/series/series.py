@@ -22,6 +22,7 @@ from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.segments import SEGMENT_RECORDS, Kind, kind_and_number, volumes_a_segment
 
 _MOST_LISTED = 1000
+_HURRIED_S = 0.6
 _MOST_RECENT, _RECENT_RECORDS = 256, 20_000
 
 
@@ -158,6 +159,13 @@ class Series(Scan):
     def volumes_due(self) -> int:
         saved = (self.source or self).course.projections.done
         return max(0, self.declared.windowing.within(saved).count - self._course.volumes.done)
+
+    @property
+    def is_unhurried(self) -> bool:
+        """No window is about to get its last projection, so stores need not report each at once."""
+        windowing, first_gap = self.declared.windowing, self._course.projections.next_lacking(0)
+        end = windowing.projections_of(windowing.within(first_gap).count).stop
+        return end - self._course.projections.stop > _HURRIED_S * self.declared.fps
 
     @property
     def ready_angles(self) -> int:

@@ -30,6 +30,19 @@ The file format is the same, and a file with a final name has still always been 
 At first nothing waited for a draft, and the writers rested for 20 ms to gather small frames. Now the next message is not taken until the last one is written, so a kill finds at most one in the bridge's hands.
 Waiting for a slow disk would only leave messages in a queue, where a kill takes them too, and where pvAccess overwrites them. So it ends once the queue has not been empty for 0.1 s, or while an earlier draft is still under way.
 
+## Winning the CPU back
+
+Drafts doubled the bridge's CPU. Most of that was not the copy, but the kernel finding new pages for each file and freeing them 0.2 s later.
+So a large draft that is no longer needed is renamed, and the next frame is written over it. Such *spares* take at most 128 MB, and go when frames stop.
+
+These runs took turns on three busy cores, with `--fps 50 --frames 300`. The bridge now also packs and hashes each frame, which stores did in 0.8.0, so the table above does not compare.
+
+| Design | The bridge's cores | Frames lost, of 11 to 13 |
+|---|---|---|
+| A new file for each frame | 1.28, 1.30, 0.98 | 2, 2, 1 |
+| **Spares** | 0.75, 0.80, 0.82 | 0, 0, 1 |
+| Only late frames are written, once | 0.72 | 11 |
+
 ## The places
 
 The whole state gets a draft after each change, at most every 10 ms,

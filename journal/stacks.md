@@ -4,8 +4,18 @@ A stage's position gives an offset only roughly, and files do not say which moto
 
 | Test of a match | Verdict |
 |---|---|
-| A correlation above some number | Not built. Noise lowers it for right pairs, and a sample's outline raises it for wrong ones |
+| A correlation above some number | Noise lowers it for right pairs, and a sample's outline raises it for wrong ones |
 | **The two scans differ at most twice as much as neighbouring slices of one scan do** | Chosen. Neighbours differ by their own noise, their own rings and one slice of structure, as a right pair does at worst |
+
+`python -m experiments.file_rules` scores 10 right and 90 wrong pairs of the phantom's slices, 256 pixels wide. The noise is in units of the sample's own deviation.
+
+| Noise | Correlation, right | Wrong | Ratio, right | Wrong | Wrong pairs that pass |
+|---|---|---|---|---|---|
+| 0.1 | 1.00 | 0.28 to 0.98 | 0.1 to 0.3 | 6.0 to 175 | None |
+| 1 | 0.86 to 0.88 | 0.24 to 0.86 | 0.9 to 1.0 | 1.2 to 6.8 | 16% |
+| 3 | 0.41 to 0.45 | 0.11 to 0.43 | 1.0 | 1.0 to 1.7 | All |
+
+No one correlation suits even the first two rows. The ratio refuses no right pair, but it cannot refuse a wrong one that differs by less than the noise. Slices are binned to 256 pixels first, so at 2,048 that takes eight times this noise.
 
 Each reading of the heights is tried, and exactly one must match. A rod matches both ways, and is refused until `--offsets` says which.
 

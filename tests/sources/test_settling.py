@@ -7,9 +7,11 @@ import pytest
 import tifffile
 
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.further_axes import Selection
+from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.files.settling import SettledTiffs, Succession
-from tests.sources.scan_files import FLATS
+from tests.sources.scan_files import ANGLES, FLATS, PROJECTIONS
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -40,3 +42,12 @@ def test_a_tiff_that_has_its_full_size_but_ends_in_zeros_must_rest_first(tmp_pat
     clock.sleep(3)
     tiffs.refresh(tmp_path)
     assert all(tiffs.frames(sized))
+
+
+def test_a_folders_list_of_angles_stays_its_plan_once_the_frames_have_caught_up(tmp_path):
+    (tmp_path / "angles.txt").write_text("\n".join(map(str, ANGLES)))
+    tifffile.imwrite(tmp_path / "flat_0.tif", FLATS[0])
+    growing = GrowingScan(tmp_path, Choices(), {})
+    for index, frame in enumerate(PROJECTIONS):
+        tifffile.imwrite(tmp_path / f"proj_{index}.tif", frame)
+        assert index < 2 or growing.survey().plan.settings.angles == len(ANGLES)

@@ -49,10 +49,12 @@ async def export(
 ) -> None:
     """Write a scan's slices to disk, with its recipe. It follows a running scan. If it is interrupted, run it again."""
     gc.disable()  # Imports leave no garbage, and looking for it takes a fifth of their time.
+    from slicefarm.blobs.heap import keep_freed_memory
     from slicefarm.cli.progress import counter, progress_bars
     from slicefarm.export import Stack, export_frames_async, export_slices_async
 
     gc.enable()
+    keep_freed_memory()
     if frames and (bits != 32 or grey_range or crop or bin > 1 or unit != "1/pixel" or ngff or stack):
         raise invalid("Frames are written as they were saved. Leave out --bits, --crop and the other flags for slices.")
     if not stack and (len(scans) > 1 or heights_mm or offsets or as_given):

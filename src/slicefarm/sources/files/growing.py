@@ -91,6 +91,8 @@ class GrowingScan:
         self._tiffs = SettledTiffs(self._selection)
         self._awaited: dict[str, Awaited] = {}
         self._was_followable = False
+        self._folders_plan: int | None = None
+        """A list of angles that was seen ahead of the frames stays the plan once they have caught up."""
         self._wanted = set[Slot]()
         self._counting: Counting | None = None
         self.stamps: object = None
@@ -122,8 +124,10 @@ class GrowingScan:
                 count = self.planned.get("projections") or planned_projections(
                     look.contents, given, projections, self.choices
                 )
+                count = count or self._folders_plan
                 self._was_followable |= look.has_a_writer
                 if count and (look.has_a_writer or is_dir(self.path)) and (plan := self._plan(look, count)):
+                    self._folders_plan = count if is_dir(self.path) else None
                     return Survey(self.stamps, plan, projections)
                 is_open = look.has_a_writer or is_locked(self.path)
                 is_short = any(

@@ -88,6 +88,12 @@ class Return(Generic[Pixels]):
         return not self.job.scan.awaited.isdisjoint(self.rows)
 
     @property
+    def follows_a_part(self) -> bool:
+        """It is packed, and cannot be joined until that has landed."""
+        is_ahead = self.holders and self.job.in_sectors and not self.job.cutting.isdisjoint(self.rows)
+        return bool(is_ahead) and not self.is_awaited
+
+    @property
     def size_bytes(self) -> float:
         return sum(len(each.blob) for each in self.slices) or len(self.rows) * self.job.scan.settings.packed_slice_bytes
 
@@ -240,7 +246,7 @@ class Conveyor(Generic[Pixels]):
 
         Packing runs only a little ahead of sending, so that a row which becomes urgent has little in its way.
         """
-        unsent = [self._place(each.job) for each in self.returns if not each.is_sending]
+        unsent = [self._place(each.job) for each in self.returns if not (each.is_sending or each.follows_a_part)]
         closing = {each.job.seat_of(each.rows[0]) for each in self.returns if not each.slices}
         choices = list[tuple[tuple[bool, int, bool, int], Job[Pixels], int]]()
         for job in (job for job in self.jobs.values() if job.summed):
@@ -249,7 +255,7 @@ class Conveyor(Generic[Pixels]):
                 continue
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
-                if row in awaited or (has_room and (row not in job.cutting or not self.returns)):
+                if row in awaited or (has_room and (job.in_sectors or row not in job.cutting or not self.returns)):
                     may_wait = job.in_sectors and job.seat_of(row) in closing
                     choices.append(((row not in awaited, place, may_wait, abs(2 * row - middle)), job, row))
         if not choices:
@@ -269,10 +275,17 @@ class Conveyor(Generic[Pixels]):
             under_way_bytes = sum(size for other, size in sending.items() if other.job.scan is each.job.scan)
             goes_alone = awaited and not any(other.is_awaited for other in sending)
             has_room = under_way_bytes < each.job.scan.windows.returning
-            if each.slices and not each.is_sending and (goes_alone or has_room):
+            if each.slices and not (each.is_sending or each.follows_a_part) and (goes_alone or has_room):
                 each.sent_at_s = now_s
                 return each
         return None
+
+    def spare_bytes(self, job: Job[Pixels]) -> float:
+        """Of its window for returning, while most of its rows are still to be closed."""
+        if 2 * len(job.rows_to_return()) <= len(job.task.rows):
+            return 0
+        packed = (each for each in self.returns if each.slices and each.job.scan is job.scan)
+        return job.scan.windows.returning - sum(each.size_bytes for each in packed)
 
     def link_keeps_up(self, job: Job[Pixels]) -> bool:
         """Some of its slices are back, and none waits to be sent."""

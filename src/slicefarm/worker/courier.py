@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from weakref import WeakKeyDictionary
 
+import msgspec
+
 from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.slices import Packed, pack_sectors
@@ -41,6 +43,8 @@ class _Row:
     is_inherited: bool = False
     """Its last part is from other sums, and this worker has yet to see that its own sectors are the same."""
     tries_in_vain: int = 0
+    coming: Part | None = None
+    """On its way, to the stores that are named as its holders."""
 
     @property
     def count(self) -> int:
@@ -88,18 +92,20 @@ class Courier:
     def saved_parts(self) -> list[Part]:
         return [part for sending in self._jobs.values() for row in [*sending.rows.values()] for part in row.saved]
 
-    def next_parcel(self, jobs: Iterable[Job[Pixels]], now_s: float) -> Parcel | None:
-        """Within the scan's early window. It must be passed to `deliver`."""
+    def next_parcel(
+        self, jobs: Iterable[Job[Pixels]], now_s: float, spare_bytes: Callable[[Job[Pixels]], float]
+    ) -> Parcel | None:
+        """Within the scan's early window, or else what its last parts leave spare. It must be passed to `deliver`."""
         sendings = {job: self._sending(job) for job in jobs if job.in_sectors and not job.scan.sweep}
         for job, sending in sendings.items():
-            sending.had_a_window |= (window_bytes := job.scan.windows.early) > 0
-            if sending.idle_at == job.position:
+            sending.had_a_window |= job.scan.windows.early > 0
+            if sending.idle_at == job.position or not sending.had_a_window:
                 continue
+            window_bytes = max(job.scan.windows.early, spare_bytes(job))
             under_way_bytes = sum(each.under_way_bytes for other, each in sendings.items() if other.scan is job.scan)
-            if under_way_bytes < _MOST_WINDOWS * window_bytes and not (
-                under_way_bytes and now_s < self.due_s[job.scan]
-            ):
-                if parcel := self._fill(job, sending):
+            is_due = not under_way_bytes or now_s >= self.due_s[job.scan]
+            if is_due and under_way_bytes < _MOST_WINDOWS * window_bytes:
+                if parcel := self._fill(job, sending, window_bytes):
                     self.due_s[job.scan] = now_s + WINDOW_S * min(1, parcel.size_bytes / window_bytes)
                     sending.under_way_bytes += parcel.size_bytes
                     job.cutting.update(parcel.sectors)
@@ -112,6 +118,9 @@ class Courier:
         job, sending, saved = parcel.job, self._sending(parcel.job), list[Part]()
         rows = {number: sending.rows[number] for number in parcel.sectors}
         parts = [_pack(job, number, parcel.sectors[number], row.base) for number, row in rows.items()]
+        for (number, row), part in zip(rows.items(), parts, strict=True):
+            count = row.count + len(parcel.sectors[number])
+            row.coming = Part(job.scan.id, number, part.digest, row.base, parcel.pair, count)
         try:
             answers = await self._pairs.put(job.scan.home_id, parts, parcel.pair)
         except Problem:
@@ -121,14 +130,15 @@ class Courier:
         if not any(answers):
             sending.pairs.clear()
             await asyncio.sleep(_REST_S)
-        for (number, row), part, holders in zip(rows.items(), parts, answers, strict=False):
-            count = row.count + len(parcel.sectors[number])
-            if holders:
-                saved.append(Part(job.scan.id, number, part.digest, row.base, holders, count))
+        for (number, row), holders in zip(rows.items(), answers, strict=False):
+            if holders and row.coming:
+                saved.append(msgspec.structs.replace(row.coming, holders=holders))
                 row.saved, row.pair, row.tries_in_vain = [*row.saved, saved[-1]], parcel.pair, 0
                 job.cut_rows.add(number)
             else:
                 self._begin_again(job, number)
+        for row in rows.values():
+            row.coming = None
         sending.under_way_bytes, sending.idle_at = sending.under_way_bytes - parcel.size_bytes, -1
         job.cutting.difference_update(rows)
         return saved
@@ -139,10 +149,15 @@ class Courier:
         """With the stores that have the earlier ones, which it then forgets. If None, the slice must go as pixels.
 
         Those are fewer bytes than most of its sectors, but take a core's time to pack. Any thread may call this.
+        Unless the row is awaited, it counts on a part that is still on its way, and forgets the others only next time.
         """
         if not (closed.chunks and (sending := self._jobs.get(job))):
             return None
-        row = replace(sending.rows.pop(number, _Row()))  # A parcel may still change the original.
+        row = replace(sending.rows.get(number, _Row()))  # A parcel may still change the original.
+        if row.coming and number not in job.scan.awaited:
+            row.saved, row.pair = [row.coming], row.coming.holders
+        else:
+            sending.rows.pop(number, None)
         row.is_inherited |= job.has_begun_again
         row = row if self._is_of_use(job, number, row, closed.chunks) else _Row()
         rest = closed.chunks[row.count :]
@@ -159,13 +174,13 @@ class Courier:
             job.cut_rows.update(rows)
         return self._jobs[job]
 
-    def _fill(self, job: Job[Pixels], sending: _Sending) -> Parcel | None:
+    def _fill(self, job: Job[Pixels], sending: _Sending, window_bytes: float) -> Parcel | None:
         """Of the rows that have begun, those that readers wait for go first, and then those furthest behind.
 
         Pixels are fewer bytes. So a row begins only while the link keeps up with those, and not after the last frame.
         """
         is_ending = job.scan.left_s < _ENDING_S and job.progress.fetched < job.settings.frames
-        parcel, most_bytes = None, min(_MOST_BYTES, job.scan.windows.early / _PARCELS_A_WINDOW / (1 + is_ending))
+        parcel, most_bytes = None, min(_MOST_BYTES, window_bytes / _PARCELS_A_WINDOW / (1 + is_ending))
         free, awaited = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published, job.scan.awaited
         for number in sorted(free, key=lambda n: (not (count := sending.rows[n].count), n not in awaited, count, n)):
             if parcel and not sending.rows[number].saved and sending.rows[next(iter(parcel.sectors))].saved:

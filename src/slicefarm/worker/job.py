@@ -183,7 +183,7 @@ class Job(Generic[Pixels]):
             alike = (row for row in alike if row not in self.cut_rows)
         else:
             room = self.in_sectors * (_ROWS_A_JOIN - 1)
-            alike = (row for row in self.cut_rows.intersection(alike) - self.cutting if self.lot_of(row) == lot)
+            alike = (row for row in self.cut_rows.intersection(alike) if self.lot_of(row) == lot)
         others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
         self.started_rows.update([first, *others])
         return [first, *others]

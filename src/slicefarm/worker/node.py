@@ -289,7 +289,7 @@ class _Worker:
         self._conveyor.begin_other_passes()
 
     def _next_parcel(self) -> Parcel | None:
-        return self._courier.next_parcel(self._conveyor.jobs.values(), time.monotonic())
+        return self._courier.next_parcel(self._conveyor.jobs.values(), time.monotonic(), self._conveyor.spare_bytes)
 
     async def _deliver(self, parcel: Parcel) -> None:
         with self._ringing_after(self._courier.due_s[parcel.job.scan] - time.monotonic()):
@@ -347,10 +347,10 @@ class _Worker:
         job.told_rows.add(row)
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
-        if batch.holders:
+        while batch.holders:
             if records := await self._pairs.join(batch.job.scan.home_id, batch.slices, batch.holders, priority):
                 return records
-            await self._pack(batch)  # Its parts are forgotten by now, so it is packed whole.
+            await self._pack(batch)  # On the parts that did land, and after that whole.
         return await self._returner.store_slices(batch.job.scan.home_id, batch.slices, priority)
 
     async def _report_results(self, results: list[msgspec.Raw]) -> None:

@@ -1,0 +1,73 @@
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from slicefarm.blobs.parts import Split
+from slicefarm.model.errors import unavailable
+from slicefarm.model.messages.work import Task
+from slicefarm.model.messages.workers import WINDOW_S, Windows
+from slicefarm.worker.courier import Courier
+from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
+from slicefarm.worker.pieces import Finished
+from tests.coordinator.stage import settings
+
+PAIR, SECTORS = ("a", "b"), [bytes([number]) * 1000 for number in range(10)]
+
+
+class Rig:
+    def __init__(self, rows=1):
+        self.sectors, self.answers = SECTORS[:7], asyncio.Queue()
+        self.job = Job(Task("id", 0, rows), KnownScan("id", settings(rows, 1024, 200)), 64, [])
+        self.job.scan.windows = Windows(early=1e5)
+        pairs = SimpleNamespace(put=self._put, choose=lambda *_, keeping: PAIR, is_down=lambda _: False)
+        pairs.have_a_choice = True
+        self.courier = Courier(pairs, lambda *_: self.sectors)
+
+    async def _put(self, _, parts, pair):
+        if not await self.answers.get():
+            raise unavailable("No answer.")
+        return [pair] * len(parts)
+
+    def next_parcel(self, now_s=0, spare_bytes=0):
+        return self.courier.next_parcel([self.job], now_s, lambda _: spare_bytes)
+
+    async def save(self):
+        self.answers.put_nowait(True)
+        await self.courier.deliver(self.next_parcel())
+
+    def pieces_of_last_part(self, chunks=SECTORS):
+        last = self.courier.last_part(self.job, 0, Finished(chunks, "0" * 32, None), link_keeps_up=False)
+        return last and len(Split.of(last[0].name, last[0].blob).pieces)
+
+
+def test_parcels_set_out_at_the_windows_rate_until_two_windows_are_under_way():
+    rig = Rig(rows=64)
+    assert rig.next_parcel(0) and not rig.next_parcel(WINDOW_S / 4)
+    assert [bool(rig.next_parcel(now_s)) for now_s in range(1, 8)] == [True] * 5 + [False] * 2
+
+
+async def test_sectors_go_on_in_what_the_last_parts_leave_of_their_window():
+    await (rig := Rig()).save()
+    rig.sectors, rig.job.scan.windows = SECTORS[:9], Windows()
+    assert not rig.next_parcel() and rig.next_parcel(spare_bytes=1e5)
+
+
+@pytest.mark.parametrize(("is_awaited", "pieces"), [(False, [1, 3, None]), (True, [3, None, None])])
+async def test_a_last_part_counts_on_one_under_way_then_on_those_that_landed_and_then_on_none(is_awaited, pieces):
+    await (rig := Rig()).save()
+    rig.sectors, rig.job.scan.awaited = SECTORS[:9], {0} if is_awaited else set()
+    delivery = asyncio.create_task(rig.courier.deliver(rig.next_parcel()))
+    await asyncio.sleep(0)
+    first = rig.pieces_of_last_part()
+    rig.answers.put_nowait(False)
+    await delivery
+    assert [first, rig.pieces_of_last_part(), rig.pieces_of_last_part()] == pieces
+
+
+@pytest.mark.parametrize(("chunks", "pieces"), [(SECTORS, 3), (SECTORS[::-1], None)])
+async def test_sums_that_began_again_use_the_saved_parts_only_if_they_gave_the_same(chunks, pieces):
+    await (rig := Rig()).save()
+    rig.job.has_begun_again = True
+    assert rig.pieces_of_last_part(chunks) == pieces

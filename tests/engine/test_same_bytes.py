@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-8:570c2f28787c6f93"
+FINGERPRINT = "fourier-8:e5433ca091b3a4ac"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

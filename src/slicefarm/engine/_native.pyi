@@ -4,8 +4,8 @@ import numpy as np
 
 Team = NewType("Team", object)
 Plan = NewType("Plan", object)
-Sheet: TypeAlias = tuple[Team, str, Plan, int, int, np.ndarray, np.ndarray]
-"""With the instruction set, the rows, the side, the slots and the pool."""
+Sheet: TypeAlias = tuple[Team, str, Plan, tuple[int, float, bytes], int, int, np.ndarray, np.ndarray]
+"""With the instruction set, the kernel, the rows, the side, the slots and the pool."""
 Bundle: TypeAlias = tuple[tuple[Sheet, ...], np.ndarray, np.ndarray, bool, np.ndarray, np.ndarray, int, int]
 """With the samples' factors; room for the lowest, and whether to add to that; each projection's part,
 the parts' totals, the first row there and the number of theirs."""

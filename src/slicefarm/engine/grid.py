@@ -2,6 +2,7 @@
 
 import functools
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,12 +16,31 @@ OVERSAMPLING = 1.125
 LEAST_COLUMNS = 48
 """Narrower slices get the same grid, so that a window and a vector always fit."""
 
-KERNEL_CELLS = WINDOW - (BUNCH - 1) * OVERSAMPLING / 2
-"""As wide as it can be, if a bunch of samples is to fit in one window."""
-RAY_ORIGIN = 1 - KERNEL_CELLS / 2
-_SHAPE = 0.98 * math.pi * KERNEL_CELLS * (1 - 0.5 / OVERSAMPLING)
-"""The kernel's spectrum dies out just before the nearest part of the image that wraps into the slice."""
 _SERIES_TERMS = 40
+
+
+class Kernel(NamedTuple):
+    window: int
+    taper: float
+    """At 1, its spectrum would die out at the nearest part of the image that wraps into the slice."""
+
+    @property
+    def cells(self) -> float:
+        """As wide as it can be, if a bunch of samples is to fit in one window."""
+        return self.window - (BUNCH - 1) * OVERSAMPLING / 2
+
+    @property
+    def origin(self) -> float:
+        return 1 - self.cells / 2
+
+    @property
+    def shape(self) -> float:
+        return self.taper * math.pi * self.cells * (1 - 0.5 / OVERSAMPLING)
+
+
+WIDE, NARROW = Kernel(WINDOW, 0.98), Kernel(6, 0.94)
+"""The second takes 84 multiplications a sample in place of 144, and lets ten times as much wrap: 0.3%."""
+KERNEL_CELLS, RAY_ORIGIN = WIDE.cells, WIDE.origin
 
 
 def cells_for(columns: int) -> int:
@@ -58,25 +78,25 @@ def floats_per_sum(columns: int) -> int:
     return len(tiles(columns)) * 2 * (TILE + WINDOW) ** 2
 
 
-def kernel() -> np.ndarray:
+def kernel(own: Kernel = WIDE) -> np.ndarray:
     """A Kaiser-Bessel window, lowered to end at zero, as (offset, cell, 2)."""
     offsets = np.arange(OFFSET_CELLS * PHASES + 1)[:, None] / PHASES
-    distance = (np.arange(WINDOW) + RAY_ORIGIN - offsets) / (KERNEL_CELLS / 2)
-    square = _SHAPE * _SHAPE / 4 * np.maximum(1 - distance * distance, 0)
+    distance = (np.arange(WINDOW) + own.origin - offsets) / (own.cells / 2)
+    square = own.shape * own.shape / 4 * np.maximum(1 - distance * distance, 0)
     bessel = np.ones_like(square)
     for term in range(_SERIES_TERMS, 0, -1):
         bessel = 1 + bessel * square / (term * term)
     return np.stack([bessel - 1, bessel - 1], axis=-1)
 
 
-def unblur(columns: int) -> np.ndarray:
+def unblur(columns: int, own: Kernel = WIDE) -> np.ndarray:
     """One over the spectrum of the kernel as it is interpolated from its table, by distance from the axis."""
     frequency = np.arange(columns // 2 + 2) / cells_for(columns)
-    phase = math.pi * KERNEL_CELLS * frequency
-    square = _SHAPE * _SHAPE - phase * phase
+    phase = math.pi * own.cells * frequency
+    square = own.shape * own.shape - phase * phase
     sinh_ratio = np.ones_like(square)
     for term in range(2 * _SERIES_TERMS, 0, -2):
         sinh_ratio = 1 + sinh_ratio * square / (term * (term + 1))
     interpolation = sinc(frequency / PHASES)
-    spectrum = KERNEL_CELLS * (sinh_ratio - sinc(KERNEL_CELLS * frequency)) * interpolation * interpolation
+    spectrum = own.cells * (sinh_ratio - sinc(own.cells * frequency)) * interpolation * interpolation
     return np.asarray(1 / spectrum)

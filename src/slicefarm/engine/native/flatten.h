@@ -190,6 +190,8 @@ TARGET static void flatten(const void *flattening, size_t piece, void *workspace
     const Flattening *task = flattening;
     if (task->reach == ROUGH_REACH)
         flatten_by(task, piece, workspace, ROUGH_REACH);
+    else if (task->reach == NARROW_REACH)
+        flatten_by(task, piece, workspace, NARROW_REACH);
     else
         flatten_by(task, piece, workspace, FINE_REACH);
 }

@@ -7,7 +7,8 @@ enum {
     PATCH_FLOATS = 2 * PATCH * PATCH,
     FIRST_ACROSS = -2 * PATCH, /* Of strip 0. */
     MAX_RUN = 16,
-    ROUGH_REACH = 8, FINE_REACH = 28, /* Of the two filters in flattening.py. */
+    ROUGH_REACH = 8, NARROW_REACH = 24, FINE_REACH = 28, /* Of the filters in flattening.py. */
+    NARROW_WINDOW = 6,
     PIECE_STRIPS = 4, PIECE_PATCHES = 40,
     DEPTH = 2 * PATCH, /* A patch is coded in `PATCH` columns of so many numbers, which is the bits of a word. */
     NIBBLE = 4,
@@ -24,6 +25,9 @@ typedef struct {
 /* The open tiles of a bundle's grids. */
 typedef struct {
     const Plan *plan;
+    int window; /* These three take the place of the plan's. */
+    int64_t ray_origin;
+    const float *kernel;
     int rows;
     int side;             /* With -1 or 1, it takes only the rays that are mirrored, or only the others. */
     const int32_t *slots; /* (across, down): where each tile is in the pool, or -1. */

@@ -18,17 +18,21 @@ static int to_desk(PyObject *fields, void *address) {
     Desk *desk = address;
     Sheet *sheet = &desk->sheet;
     if (fields) {
+        double origin;
+        PyObject *kernel;
         if (!require(PyTuple_Check(fields), "A sheet is a tuple") ||
-            !PyArg_ParseTuple(fields, "O&O&O&iiy*w*", to_team, &desk->team, to_kernels, &desk->kernels, to_plan, &sheet->plan,
-                              &sheet->rows, &sheet->side, &desk->slots, &desk->pool))
+            !PyArg_ParseTuple(fields, "O&O&O&(idS)iiy*w*", to_team, &desk->team, to_kernels, &desk->kernels, to_plan, &sheet->plan,
+                              &sheet->window, &origin, &kernel, &sheet->rows, &sheet->side, &desk->slots, &desk->pool))
             return 0;
         sheet->slots = desk->slots.buf, sheet->pool = desk->pool.buf;
         const size_t tiles = (size_t)tiles_across(sheet->plan) * tiles_down(sheet->plan);
         bool fits = is_bundle(sheet->rows) && sheet->side >= -1 && sheet->side <= 1 &&
                     holds(&desk->slots, tiles, sizeof(int32_t)) && (uintptr_t)sheet->pool % sizeof(float) == 0;
+        fits = fits && origin >= -WINDOW && origin <= 0 && items_in(kernel, 2 * WINDOW * sizeof(float)) == OFFSET_CELLS * PHASES + 1;
+        if (fits) sheet->ray_origin = (int64_t)(origin * (1ll << FRACTION_BITS)), sheet->kernel = (const float *)PyBytes_AsString(kernel);
         const ptrdiff_t room = fits ? count_of(&desk->pool, TILE_FLOATS * sheet->rows * sizeof(float)) : 0;
         for (size_t tile = 0; fits && tile < tiles; tile++) fits = sheet->slots[tile] < room;
-        if (require(fits, "The slots and the pool must fit the plan and a bundle")) return Py_CLEANUP_SUPPORTED;
+        if (require(fits, "The kernel, the slots and the pool must fit the plan and a bundle")) return Py_CLEANUP_SUPPORTED;
     }
     release((Py_buffer *[]){&desk->slots, &desk->pool, NULL});
     return 0;
@@ -208,7 +212,8 @@ PyObject *flatten_sheet(PyObject *module, PyObject *arguments) {
     const int size = desk.sheet.plan->grid_fft.size, tall = patches_down(size), across = pieces_across(size);
     const ptrdiff_t patches = count_patches(&runs, size), places_bytes = sizeof(int32_t) * across * PIECE_STRIPS * tall;
     int32_t *places = malloc(places_bytes);
-    task.reach = holds_floats(&taps, FINE_REACH + 1) ? FINE_REACH : ROUGH_REACH, task.taps = taps.buf, task.sheet = desk.sheet;
+    task.reach = holds_floats(&taps, FINE_REACH + 1) ? FINE_REACH : holds_floats(&taps, NARROW_REACH + 1) ? NARROW_REACH : ROUGH_REACH;
+    task.taps = taps.buf, task.sheet = desk.sheet;
     task.places = places, task.patches = patches, task.cells = cells.buf, task.widths = widths.buf, task.steps = or_null(&steps);
     task.squares = calloc(patches + 2, 2 * desk.sheet.rows * sizeof(float));
     bool done =

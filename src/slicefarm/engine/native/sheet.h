@@ -13,8 +13,9 @@ typedef struct {
     const float *new_row, *new_column; /* The edges that the bunch before it may not have had. */
 } Bunch;
 
-INLINE void add_bunch(const Bunch *bunch, const Bunch *later, const int rows) {
-    const int vectors = 2 * WINDOW * rows / LANES, some = vectors < AT_ONCE ? vectors : AT_ONCE;
+INLINE void add_bunch(const Bunch *bunch, const Bunch *later, const int rows, const int window) {
+    const int vectors = (2 * window * rows + LANES - 1) / LANES;
+    const int some = vectors <= AT_ONCE ? vectors : vectors % AT_ONCE ? AT_ONCE * NARROW_WINDOW / WINDOW : AT_ONCE;
     float *cells = bunch->cells;
     const float *row = later->new_row, *column = later->new_column;
     UNROLLED for (int first = 0; first < vectors; first += some) {
@@ -25,7 +26,7 @@ INLINE void add_bunch(const Bunch *bunch, const Bunch *later, const int rows) {
             spread_across[n][v] = 2 * rows >= LANES ? load(sample + at % (2 * rows)) * *weights
                                                     : cycled(load(sample), 2 * rows) * stretched(load(weights), rows);
         }
-        UNROLLED for (int step = 0; step < WINDOW; step++) {
+        UNROLLED for (int step = 0; step < window; step++) {
             const float upper = ((const float *)bunch->down)[2 * step], lower = ((const float *)(bunch->down + 1))[2 * step];
             const int turn = first / some, turns = vectors / some; /* Asking for all at once would stall. */
             UNROLLED for (int k = turn; k < rows / 4; k += turns)
@@ -92,8 +93,8 @@ INLINE const float *take_sample(const Source *source, size_t sample, float *rest
 }
 
 /* Each bunch is listed a little before it is added, so that its cells and samples are on their way meanwhile. */
-INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const int rows) {
-    const Plan *plan = task->sheet.plan;
+INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const int rows, const int window) {
+    const Plan *plan = task->sheet.plan, own = {.ray_origin = task->sheet.ray_origin, .kernel = task->sheet.kernel};
     Bunch list[LISTED];
     size_t listed = 0, added = 0;
     for (int angle = 0; angle < task->angles; angle++) {
@@ -106,19 +107,19 @@ INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const in
         if (first == end) continue;
         const Source source = source_of(task, angle, side, rows);
         const bool inwards = (task->first_angle + angle) % 2; /* So each ray begins with cells that are still cached. */
-        const int new_row = (ray.down < 0) == inwards ? 2 * rows * (WINDOW - 1) * SIDE : 0;
-        const int new_column = inwards ? 0 : 2 * rows * (WINDOW - 1), onwards = inwards ? -BUNCH : BUNCH;
+        const int new_row = (ray.down < 0) == inwards ? 2 * rows * (window - 1) * SIDE : 0;
+        const int new_column = inwards ? 0 : 2 * rows * (window - 1), onwards = inwards ? -BUNCH : BUNCH;
         for (int sample = (inwards ? end - 1 : first) * BUNCH, left = end - first; left > 0; left--, sample += onwards) {
             Bunch *next = list + listed % LISTED;
-            const int cell = place_window(plan, &ray, tile, sample, next->across, next->down);
+            const int cell = place_window(&own, &ray, tile, sample, next->across, next->down);
             if (cell < 0) continue;
             next->cells = cells + 2 * rows * cell;
             next->new_row = next->cells + new_row, next->new_column = next->cells + new_column;
             UNROLLED for (int n = 0; n < BUNCH; n++) next->samples[n] = take_sample(&source, sample + n, next->made[n], rows);
-            if (++listed - added == LISTED) add_bunch(list + added++ % LISTED, next, rows);
+            if (++listed - added == LISTED) add_bunch(list + added++ % LISTED, next, rows, window);
         }
     }
-    for (; added < listed; added++) add_bunch(list + added % LISTED, list + (listed - 1) % LISTED, rows);
+    for (; added < listed; added++) add_bunch(list + added % LISTED, list + (listed - 1) % LISTED, rows, window);
 }
 
 TARGET static void spread_tile(const void *spreading, size_t index, void *workspace) {
@@ -128,11 +129,13 @@ TARGET static void spread_tile(const void *spreading, size_t index, void *worksp
     const int count = tiles_down(sheet.plan);
     const Tile tile = {(int)index / count * TILE - WINDOW, (int)index % count * TILE + first_tile_down(sheet.plan)};
     float *cells = sheet.pool + (size_t)sheet.slots[index] * TILE_FLOATS * sheet.rows;
+#define SPREAD(rows) \
+    (sheet.window == NARROW_WINDOW ? spread_rows(task, tile, cells, rows, NARROW_WINDOW) : spread_rows(task, tile, cells, rows, WINDOW))
     switch (sheet.rows) {
-        case 1: spread_rows(task, tile, cells, 1); break;
-        case 2: spread_rows(task, tile, cells, 2); break;
-        case 4: spread_rows(task, tile, cells, 4); break;
-        case 8: spread_rows(task, tile, cells, 8); break;
-        default: spread_rows(task, tile, cells, BUNDLE);
+        case 1: SPREAD(1); break;
+        case 2: SPREAD(2); break;
+        case 4: SPREAD(4); break;
+        case 8: SPREAD(8); break;
+        default: SPREAD(BUNDLE);
     }
 }

@@ -28,6 +28,8 @@ _OWN, _OF_THE_BULK = 1e-6, 0.1
 """The exact pass has errors of its own. They grow with the root of the angles, and with the slice's detail."""
 _OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
 """Of the shifted cells, since their window is not quite flat."""
+_NARROW = 0.003
+"""Of the cells that the narrow kernel spreads."""
 _AT_RIM = 0.08
 """Binning leaves this share of that, since the rim cuts it off."""
 
@@ -80,6 +82,11 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget,
     detail = np.maximum(spent.inner - (1 - _OF_THE_BULK) * spent.bulk, 0) + spent.outer
     own, outer = _OWN * np.sqrt(angles * detail), (_OUTER + _OUTER_PER_SHIFT * share) * np.sqrt(spent.outer)
     return np.stack([own + wrapped + outer, own + wrapped * (_OUTSIDE_CORE if is_moved else 1) + _AT_RIM * outer])
+
+
+def of_narrow_kernel(spent: budget.Budget, noise: np.ndarray) -> np.ndarray:
+    """What it lets wrap into the slice is streaks and noise, so binning takes as much of it as of the noise."""
+    return np.asarray(_NARROW * np.sqrt(spent.outer) * np.divide(noise, noise[0], np.ones_like(noise), where=noise[0] > 0))
 
 
 def of_wall(plan: Plan, shift: float, lines: np.ndarray, centers: list[float]) -> np.ndarray:

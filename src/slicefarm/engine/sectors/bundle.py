@@ -2,6 +2,7 @@
 
 A late centre is a phase that grows with the distance from the grid's origin. Near the origin that is not smooth, so
 it cannot be applied to cells. There each ray's samples are kept instead, and spread at the end as the *core*.
+The other cells then lack the sample's bulk, and can be spread with a narrower kernel.
 """
 
 import functools
@@ -19,7 +20,7 @@ from slicefarm.engine.ramp import moving, response
 from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
 from slicefarm.engine.sectors.codec import Rings
 from slicefarm.engine.sectors.course import Course
-from slicefarm.engine.sectors.flattening import flattening_for
+from slicefarm.engine.sectors.flattening import Flattening, flattening_for, narrow_flattening
 from slicefarm.engine.sectors.schedule import Schedule, schedule_within
 from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
 from slicefarm.engine.threads import Threads
@@ -78,8 +79,11 @@ class Bundle:
         self.flattening = flattening_for(
             plan.slice_columns, shifts or settings.remove_rings or bool(settings.closing_flats)
         )
-        schedules = course.schedules(self.flattening.reach, shifts)
-        self._sheets = [self._sheet(schedule, side) for side, schedule in schedules.items()]
+        self.narrow = narrow_flattening(plan.slice_columns)
+        self.is_narrow = shifts and not settings.paganin  # Which leaves too little noise to hide its errors in.
+        self._of_rays = self.narrow if self.is_narrow else self.flattening
+        schedules = course.schedules(self._of_rays.reach, shifts)
+        self._sheets = [self._sheet(schedule, self._of_rays, side) for side, schedule in schedules.items()]
         patches = sum(sheet.schedule.patches for sheet in self._sheets)
         self.budget = Budget(course, self._rows, patches, settings.tolerance)
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
@@ -128,13 +132,13 @@ class Bundle:
         plan, rays, self._sheets, self._is_reopened = self._plan, np.array(angles), [], True
         for side in (-1, 1) if self._shifts else (0,):
             if len(own := rays[plan.sides[rays] != -side]):
-                schedule = Schedule(plan, own, plan.samples, self.flattening.reach, [len(plan.sides)])
-                self._sheets.append(self._sheet(schedule, side))
+                schedule = Schedule(plan, own, plan.samples, self._of_rays.reach, [len(plan.sides)])
+                self._sheets.append(self._sheet(schedule, self._of_rays, side))
 
     def close_core(self, shift: float, mixes: Iterable[Mix] = ()) -> None:
         """Codes the low frequencies of the rays and of any late lines, moved to their true centre."""
         if self._shifts or mixes:
-            core, factors = self._sheet(self.core_schedule), self._inside_core(shift)
+            core, factors = self._sheet(self.core_schedule, self.flattening), self._inside_core(shift)
             for mix in mixes:
                 kept = self._kept[mix.first_angle :][: len(mix.amounts)] if self._shifts else NONE
                 core.spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept, factors)
@@ -151,7 +155,7 @@ class Bundle:
         change: np.ndarray,
     ) -> None:
         """Spreads the late lines exactly, and codes what these rows' `rings` miss of them, to within this RMS."""
-        sheet, name = self._sheet(schedule), self._threads.instruction_set
+        sheet, name = self._sheet(schedule, self.narrow), self._threads.instruction_set
         tables = {row: each.table(self._plan.cells, name) for row, each in rings.items()}
         less = np.stack([tables.get(row, tables[min(rings)]) for row in range(self._rows)]), rings[min(rings)].arcs
         factors = _outside_core(self._plan).copy()
@@ -167,7 +171,7 @@ class Bundle:
         """What a preview needs besides the sectors."""
         sheets = [sheet for sheet in self._sheets if sheet.stages]
         if self._shifts and self._kept.size:
-            sheets.append(self._sheet(self.core_schedule))
+            sheets.append(self._sheet(self.core_schedule, self.flattening))
             sheets[-1].spread(Mix(), self._kept[:summed], self._inside_core(shift), self._course.native)
         return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
 
@@ -183,8 +187,8 @@ class Bundle:
     def core_schedule(self) -> Schedule:
         return schedule_within(self._plan, self.flattening.reach, core_samples(self._plan.samples))
 
-    def _sheet(self, schedule: Schedule, side: int = 0) -> Sheet:
-        return Sheet(schedule, self._rows, self.flattening.taps, self._threads, side)
+    def _sheet(self, schedule: Schedule, flattening: Flattening, side: int = 0) -> Sheet:
+        return Sheet(schedule, self._rows, flattening, self._threads, side)
 
     def _cut(self, sheet: Sheet) -> Cut:
         self._keep(cut := sheet.cut(self._steps))

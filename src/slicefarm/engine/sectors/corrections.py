@@ -87,7 +87,8 @@ class Corrections:
         lines = self._lines[:, self._row_of[sums]] * self._good[self._pairs, sums, None]
         shifting = bounds.of_shift(shift, len(plan.sides), lines, bundle.budget, bundle.movable_from is not None)
         shifting += bounds.of_wall(plan, shift, lines, centers)
-        errors = np.sqrt(np.square(shifting) + np.square(self._errors[:, sums]))
+        narrow = bounds.of_narrow_kernel(bundle.budget, noise) * bundle.is_narrow
+        errors = np.sqrt(np.square(shifting) + np.square(narrow) + np.square(self._errors[:, sums]))
         hopeless |= ~bounds.are_within(errors, noise)
         if not late or hopeless.all():
             bundle.close_core(shift)
@@ -126,8 +127,8 @@ class Corrections:
 
     def _schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
         """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks."""
-        plan, reach, seams = self._plan, bundle.flattening.reach, seams_of(self._plan) if usual else ()
-        disc = core_samples(plan.samples) * plan.step_cells + reach
+        plan, reach, seams = self._plan, bundle.narrow.reach, seams_of(self._plan) if usual else ()
+        disc = core_samples(plan.samples) * plan.step_cells + bundle.flattening.reach
         radius = max(disc, streaks_from(plan)) if seams else disc
         return schedule_near(plan, reach, seams, disc, radius), schedule_beyond(plan, reach, radius)
 

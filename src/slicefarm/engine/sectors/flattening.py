@@ -23,22 +23,39 @@ _FINE = (
 )  # fmt: skip
 """Flat to 0.02%, and a little beyond the rim. A late centre moves the picture beneath the window, and the
 decoder adds late lines as if there were no window. So both need this."""
+_NARROW = (
+    12.32879, -10.00508, 7.60234, -5.710156, 4.292328, -3.2364, 2.445853, -1.849506, 1.39659, -1.050914, 0.7863831,
+    -0.5838922, 0.4292203, -0.3116115, 0.2228121, -0.1564101, 0.1073744, -0.07173076, 0.04632676, -0.02866126,
+    0.01675478, -0.009051781, 0.004342193, -0.001699523, 0.0004261011,
+)  # fmt: skip
+"""Likewise for the narrow kernel."""
 
 
 class Flattening(NamedTuple):
     taps: np.ndarray
     unblur: bytes
     """Undoes what is left of the window."""
+    kernel: tuple[int, float, bytes]
+    """The window, the origin and the table with which the cells are spread."""
 
     @property
     def reach(self) -> int:
         return len(self.taps) - 1
 
 
-@shared
 def flattening_for(columns: int, finely: bool) -> Flattening:
-    unblur = grid.unblur(columns)
-    taps = (np.array(_FINE if finely else _ROUGH) * unblur[0]).astype(np.float32)
+    return _flattening(columns, grid.WIDE, _FINE if finely else _ROUGH)
+
+
+def narrow_flattening(columns: int) -> Flattening:
+    """For cells that hold little but noise, and need only be right to a small share of that."""
+    return _flattening(columns, grid.NARROW, _NARROW)
+
+
+@shared
+def _flattening(columns: int, kernel: grid.Kernel, shape: tuple[float, ...]) -> Flattening:
+    unblur, table = grid.unblur(columns, kernel), grid.kernel(kernel).astype(np.float32).tobytes()
+    taps = (np.array(shape) * unblur[0]).astype(np.float32)
     degrees = np.arange(len(unblur)) * (360 / grid.cells_for(columns))
     gain = sum((1 + (k > 0)) * tap * cos_sin(k * degrees)[0] for k, tap in enumerate(taps.tolist()))
-    return Flattening(taps, (unblur / gain).astype("<f4").tobytes())
+    return Flattening(taps, (unblur / gain).astype("<f4").tobytes(), (kernel.window, kernel.origin, table))

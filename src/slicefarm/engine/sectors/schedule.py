@@ -15,7 +15,7 @@ from slicefarm.engine.tables import shared
 CUT_AT = (*(twelfths / 12 for twelfths in range(1, 10)), 0.81, 0.86, 0.9, 0.93, 0.955, 0.975, 0.992)
 """Shares of the last pass over the directions. They shrink early, so little is unsent if the last frames are late."""
 _KERNEL_REACH = grid.KERNEL_CELLS / 2 + 0.05
-_TILE_BEHIND = 2, 4
+_TILE_BEHIND = 1, 4
 """A window's first cell is between so many cells behind its samples."""
 _NO_SQUARES = np.empty(0, bool)
 

@@ -8,6 +8,7 @@ from slicefarm.engine import _native
 from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.lines import NONE
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, Streams, sectors_of
+from slicefarm.engine.sectors.flattening import Flattening
 from slicefarm.engine.sectors.schedule import Schedule, count_patches
 from slicefarm.engine.threads import Threads
 
@@ -44,8 +45,9 @@ class Mix(NamedTuple):
 class Sheet:
     """With a `side`, it takes only the rays of that side, since a late centre turns their phases opposite ways."""
 
-    def __init__(self, schedule: Schedule, rows: int, taps: np.ndarray, threads: Threads, side: int = 0) -> None:
-        self.schedule, self._rows, self._taps, self._threads, self._side = schedule, rows, taps, threads, side
+    def __init__(self, schedule: Schedule, rows: int, flattening: Flattening, threads: Threads, side: int = 0) -> None:
+        self.schedule, self._rows, self._threads, self._side = schedule, rows, threads, side
+        self._taps, self._kernel = flattening.taps, flattening.kernel
         self.stages = list(schedule.stages)
         """Those that are left."""
         floats = 2 * (TILE + WINDOW) ** 2 * rows
@@ -83,7 +85,7 @@ class Sheet:
 
     def fields(self, rays: "_native.Plan | None" = None) -> "_native.Sheet":
         threads, plan = self._threads, rays or self.schedule.plan.native
-        return threads.team, threads.instruction_set, plan, self._rows, self._side, self.stages[0].slots, self._pool
+        return threads.team, threads.instruction_set, plan, self._kernel, self._rows, self._side, self.stages[0].slots, self._pool
 
     def _flattened(
         self, runs: bytes, rows: range, steps: np.ndarray, less: tuple[np.ndarray, bytes]

@@ -86,7 +86,9 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget,
 
 def of_narrow_kernel(spent: budget.Budget, noise: np.ndarray) -> np.ndarray:
     """What it lets wrap into the slice is streaks and noise, so binning takes as much of it as of the noise."""
-    return np.asarray(_NARROW * np.sqrt(spent.outer) * np.divide(noise, noise[0], np.ones_like(noise), where=noise[0] > 0))
+    return np.asarray(
+        _NARROW * np.sqrt(spent.outer) * np.divide(noise, noise[0], np.ones_like(noise), where=noise[0] > 0)
+    )
 
 
 def of_wall(plan: Plan, shift: float, lines: np.ndarray, centers: list[float]) -> np.ndarray:

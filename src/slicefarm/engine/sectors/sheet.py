@@ -85,7 +85,16 @@ class Sheet:
 
     def fields(self, rays: "_native.Plan | None" = None) -> "_native.Sheet":
         threads, plan = self._threads, rays or self.schedule.plan.native
-        return threads.team, threads.instruction_set, plan, self._kernel, self._rows, self._side, self.stages[0].slots, self._pool
+        return (
+            threads.team,
+            threads.instruction_set,
+            plan,
+            self._kernel,
+            self._rows,
+            self._side,
+            self.stages[0].slots,
+            self._pool,
+        )
 
     def _flattened(
         self, runs: bytes, rows: range, steps: np.ndarray, less: tuple[np.ndarray, bytes]

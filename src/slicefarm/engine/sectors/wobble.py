@@ -16,8 +16,7 @@ from slicefarm.model.sectors import passes
 _MOVES, _MOST = 2.4, 32
 """Within a group, the slice's rim moves by at most so many widths of the filter, in at most so many projections."""
 _GROUPS_AT_ONCE = 16
-_UNIT = np.float32(256)
-"""It keeps a wobble within float16's best range."""
+_MOST_UNITS = np.float32(32_000)
 
 
 def group_size(settings: ScanSettings) -> int:
@@ -31,6 +30,7 @@ class Wobble:
         self._total, self._count = np.zeros(0, np.float32), 0
         self._groups: list[np.ndarray] = []
         """Each one's mean counts, until `find` puts its wobble in their place."""
+        self._units: list[np.ndarray] = []
 
     @np.errstate(all="ignore")
     def watch(self, frames: np.ndarray) -> None:
@@ -46,9 +46,13 @@ class Wobble:
         """Once all are watched. `steady` is the part of the two filters' ratio that is added anyway."""
         for first in range(0, len(self._groups), _GROUPS_AT_ONCE):
             means = np.stack(self._groups[(some := slice(first, first + _GROUPS_AT_ONCE))])
-            factors = exact.filtered(means)[0] / (assumed.filtered(means)[0] * steady)
-            self._groups[some] = list(((factors - 1) * _UNIT).astype(np.float16))
+            wobble = exact.filtered(means)[0] / (assumed.filtered(means)[0] * steady) - 1
+            np.copyto(wobble, 0, where=np.isnan(wobble))  # `steady` marks the bad pixels anyway.
+            units = np.maximum(np.abs(wobble).max(axis=2, keepdims=True), 1e-20) / _MOST_UNITS
+            self._groups[some] = list(np.rint(wobble / units).astype(np.int16))
+            self._units += list(units)
 
     def factors(self, groups: np.ndarray, rows: np.ndarray) -> np.ndarray:
         """On the transmissions, as (group, row, column)."""
-        return np.stack([self._groups[group][rows] for group in groups]).astype(np.float32) / _UNIT + 1
+        wobble, units = (np.stack([each[group][rows] for group in groups]) for each in (self._groups, self._units))
+        return np.asarray(wobble * units + 1)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+import rtls
 import uvloop
 from OpenSSL import SSL
 
@@ -89,6 +90,38 @@ class _InMemory:
             self._tls.bio_write(self._sealed[: self._plain.recv_into(self._sealed)])
 
 
+class _Rustls:
+    """Through memory, in pieces of 256 kB, each in one call."""
+
+    def __init__(self, plain: socket.socket, sends: bool) -> None:
+        context = rtls.SSLContext(rtls.PROTOCOL_TLS_CLIENT if sends else rtls.PROTOCOL_TLS_SERVER)
+        context.load_verify_locations(cadata=_AUTHORITY)
+        with identity_files(_NODE, _KEYS) as files:
+            context.load_cert_chain(*files)
+        self._plain, self._heard, self._said = plain, rtls.MemoryBIO(), rtls.MemoryBIO()
+        self._tls = context.wrap_bio(self._heard, self._said, not sends, _HOST if sends else None)
+        self._until(self._tls.do_handshake)
+        plain.sendall(self._said.read())
+
+    def send(self, data) -> int:
+        count = self._tls.write(data[: 1 << 18])
+        self._plain.sendall(self._said.read())
+        return count
+
+    def recv_into(self, room, count: int) -> int:
+        return self._until(self._tls.read, count, room)
+
+    def recv(self, count: int) -> bytes:
+        return self._until(self._tls.read, count)
+
+    def _until(self, step, *arguments):
+        while True:
+            with contextlib.suppress(rtls.SSLWantReadError):
+                return step(*arguments)
+            self._plain.sendall(self._said.read())
+            self._heard.write(self._plain.recv(1 << 18))
+
+
 def _on_a_wire(tls: bool, threads: int) -> Callable[[socket.socket, bool], None]:
     async def carry(plain: socket.socket, sends: bool) -> None:
         async with contextlib.aclosing(Connections()) as among:
@@ -107,6 +140,7 @@ WAYS = {
     "Python's ssl on a blocking thread": pythons_ssl,
     "pyOpenSSL on a socket": lambda plain, sends: _blocking(_pyopenssl(plain, sends), sends),
     "pyOpenSSL through memory": lambda plain, sends: _blocking(_InMemory(plain, sends), sends),
+    "rustls through rtls": lambda plain, sends: _blocking(_Rustls(plain, sends), sends),
     "The native loop, on the event loop": _on_a_wire(tls=True, threads=0),
     "The native loop, on a thread": _on_a_wire(tls=True, threads=1),
 }

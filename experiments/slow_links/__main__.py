@@ -68,7 +68,7 @@ class _Shaped(_Run):
         super().__init__(stream, folder)
         self._links, self.return_lag_s = links, multiprocessing.Value("d")
 
-    async def _send(self, pipe) -> None:
+    async def _send(self, pipe, number: int) -> None:
         async def put(index: int, due: float) -> None:
             await clients[index % _SENDERS].put_frame(
                 _SCAN, "projections", index, self._pixels[index % len(self._pixels)]

@@ -9,7 +9,7 @@
 /* As blobs/format.py lays out a blob's start. */
 enum { COUNT_AT = 4, HEADER_BYTES = 16, END_BYTES = 4, INDEX_CHECKSUM_BYTES = 8 };
 /* Thinner bands are copied sooner than a view is made of each. */
-enum { THIN_BYTES = 4096 };
+enum { THIN_BYTES = 16384 };
 
 typedef struct {
     PyObject *frame;

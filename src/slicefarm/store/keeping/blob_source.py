@@ -11,7 +11,7 @@ from slicefarm.blobs import bands
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.bands import Band, Place
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt, RowShape
-from slicefarm.model.records import digest_of
+from slicefarm.model.records import digest_of_all
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -82,7 +82,7 @@ class BlobSource(abc.ABC):
             blob = self._whole(scan_id, name, uncached or prove)
             index = blob_format.verify(name, in_memory := blob_format.in_memory(blob))
             is_doubted = prove and name.startswith("slices.")
-            if is_doubted and not name.endswith(digest_of(*blob_format.unpack(name, in_memory, index))):
+            if is_doubted and not name.endswith(digest_of_all(blob_format.unpack(name, in_memory, index))):
                 raise DamagedError(f"{name} does not have the digest in its name")
         if prove:
             self._note_sound(scan_id, name)  # The error has passed, or the operator has put the file back.

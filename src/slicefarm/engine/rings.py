@@ -40,7 +40,9 @@ DEAD, LEAST_SWING = 0.2, 0.03
 
 
 class _Survey(NamedTuple):
+    reach: int
     found: tuple[np.ndarray, np.ndarray]
+    means: np.ndarray
     moving: np.ndarray
     usual: np.ndarray
 
@@ -49,7 +51,6 @@ class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
         self._survey: _Survey | None = None
-        self._reach = min(max(settings.columns // 100, LEAST_REACH), MOST_REACH)
         self._strength = settings.ring_strength or 1
         self._splits = SPLITS if self._needed >= PARTS * SPLITS else 1
         self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
@@ -92,52 +93,44 @@ class Stripes:
             self._good, self._counts[:] = verdicts[: self._needed] == GOOD, 0
             np.add.at(self._counts[..., 0], self._part_of, self._good.astype(int))
 
-    def correct(self, steady: np.ndarray, change: BeamChange, threads: Threads) -> None:
-        """As if the watched transmissions had been multiplied by `steady`, and had followed this change.
-
-        What moves is told without that, and so need not wait for the closing flats.
-        """
-        survey, shares = self.survey(threads), np.zeros(self._counts.shape[:2])
-        np.add.at(shares, self._part_of, self._good[: self._needed] * change.shares[: self._needed, None].astype(float))
-        if self._strength == 1:  # It has no more use for the finer parts.
-            self._totals, self._counts, shares = map(self._in_eighths, (*self._sums, shares))
-            self._splits = 1
+    def correct(self, steady: np.ndarray, change: BeamChange) -> None:
+        """As if the watched transmissions had been multiplied by `steady`, and had followed this change."""
+        shares = np.zeros(self._counts.shape[:2])
+        np.add.at(shares, self._part_of, self._good[: self._needed] * change.shares[: self._needed, None])
         self._totals += self._counts * BeamChange.of(steady, change.shares).logarithms
         self._totals += shares[..., None] * change.logarithms
-        self._survey = survey._replace(found=self._found(threads))
 
     def survey(self, threads: Threads) -> _Survey:
         """Most of the work, which needs no centre. It is done once."""
         self._survey = self._survey or self._surveyed(threads)
         return self._survey
 
-    def _in_eighths(self, parts: np.ndarray) -> np.ndarray:
-        return functools.reduce(np.add, (parts[k :: self._splits] for k in range(self._splits)))
-
-    def _found(self, threads: Threads) -> tuple[np.ndarray, np.ndarray]:
-        means = list(_means(*map(self._in_eighths, self._sums)))
-        return _lasting(np.stack(threads.map(lambda part: _standing_out(part, self._reach), means), -1))
-
     def _surveyed(self, threads: Threads) -> _Survey:
-        found = self._found(threads)
+        totals, counts = (
+            functools.reduce(np.add, (some[k :: self._splits] for k in range(self._splits))) for some in self._sums
+        )
+        reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
+        found = _lasting(
+            np.stack(threads.map(lambda part: _standing_out(part, reach), list(_means(totals, counts))), -1)
+        )
         means = _means(*self._sums).swapaxes(0, 1)
         step = max(1, min(_MOVING_PIXELS // means.shape[2], math.ceil(len(means) / threads.count)))
         pieces = [slice(row, row + step) for row in range(0, len(means), step)]
         moving = np.concatenate(threads.map(lambda rows: moves(means[rows], found[0][rows]), pieces), axis=1)
         usual = middle(means.swapaxes(1, 2)).swapaxes(1, 2)
-        return _Survey(found, moving, usual)
+        return _Survey(reach, found, means, moving, usual)
 
     def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
 
         One part stands for all."""
-        found, moving, usual = self.survey(threads)
+        reach, found, means, moving, usual = self.survey(threads)
         mirrored = (is_mirrored(usual[:, 0], some) for some in centers)
         real = (_is_real(found[0], some) | _turns(own, *moving) for some, own in zip(centers, mirrored, strict=True))
         steady = np.stack([np.where(some, 0, found[0] * found[1]) for some in real])
         if self._splits == 1 or self._strength == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
-        reach, means = round(self._reach * self._strength), _means(*self._sums).swapaxes(0, 1)
+        reach = round(reach * self._strength)
         sums = [(center, row) for center in range(len(centers)) for row in range(len(means))]
         each = threads.map(lambda at: steady[at] + _unsteady(means[at[1]] - steady[at], reach, centers[at]), sums)
         return exp(-np.stack(each, axis=1))

@@ -269,7 +269,7 @@ class Summing(abc.ABC):
             if not self._settings.keep_bad_frames and self._summed >= FEWEST_ANGLES:
                 self._hopeless |= hindsight.has_other_verdicts(self._steady, self._screen.verdicts)
         if self._watched and self._band_change:
-            self._watched.correct(self._steady, self._band_change, self._threads)
+            self._watched.correct(self._steady, self._band_change)
 
     def _of_sums(self, factors: np.ndarray) -> np.ndarray:
         """What factors on the frames' rows amount to."""
@@ -336,7 +336,7 @@ class Summing(abc.ABC):
                 self._watched = stripes
             else:
                 if self._band_change and not change:
-                    stripes.correct(self._steady, self._band_change, self._threads)
+                    stripes.correct(self._steady, self._band_change)
                 field = self._cancel(stripes, field)
         self._stretch_added(field)
         return field

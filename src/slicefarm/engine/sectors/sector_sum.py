@@ -192,13 +192,12 @@ class SectorSum(Summing):
 
     def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
         self._watched = stripes
+        stripes.survey(self._threads)
         return field
 
     def _stretch_added(self, field: FlatField) -> None:
         while self._summed == self._bundles[0].next_cut:
             self._cut()
-        if self._watched:
-            self._watched.survey(self._threads)
         if self._summed == self._settings.angles:
             self._add_again(field)
 
@@ -224,6 +223,8 @@ class SectorSum(Summing):
         if not (corrections := self._corrections):
             return
         corrections.survey(field.part(slice(self._rows)), self._retrieval, self._screen.good, np.sqrt(self._levels[1:]))
+        if self._watched:
+            self._watched.survey(self._threads)
         if self._watched or self._late_flats:
             self._late = late = self._beam_lines(field)
             if self._retrieval and self._late_flats:

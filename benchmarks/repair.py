@@ -1,4 +1,4 @@
-"""Times how fast a cluster makes the copies again that one store's disk had, and what a scan beside that suffers."""
+"""Times how fast a cluster repairs a lost disk, drains a store or evens out, and what a scan beside that suffers."""
 
 import contextlib
 import json
@@ -35,58 +35,98 @@ class Repair:
     columns: int = flag(512, "columns of a frame")
     angles: int = flag(8000, "projections of a scan")
     bin: int = flag(1, "binning, which makes slices smaller")
-    faults: str = flag("empty,gone", "in turn, the fullest store returns with an empty disk, or is gone and drained")
-    beside_fps: float = flag(0.0, "send one more scan at this rate: alone, straight after that, and during each repair")
+    events: str = flag(
+        "empty,gone",
+        "a store returns `empty`, is `gone` and drained, `leaves` by a drain, or `joins` (first, with --disk-mb)",
+    )
+    beside_fps: float = flag(0.0, "send one more scan at this rate: alone, straight after that, and during each event")
     data_in: Path = flag(Path("/dev/shm"), "where the stores keep their data", Path)
+    disk_mb: int = flag(0, "mount a tmpfs of this size for each store. Run as root, under `unshare --mount`")
 
 
 def measure(plan: Repair) -> dict[str, float]:
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=plan.data_in)))
+        for number in range(plan.stores * bool(plan.disk_mb)):
+            (disk := folder / f"farm/store-{number}").mkdir(parents=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={plan.disk_mb}m,mode=700", "none", disk], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", disk])
         layout = LocalPlan(workers=plan.workers, worker_cores=2, stores=plan.stores, store_cores=plan.store_cores)
-        file = stack.enter_context(local_cluster(folder / "farm", layout))
-        client, nodes = stack.enter_context(Client.from_file(file)), json.loads(file.read_text())["nodes"]
-        fps = min(4000, 1e8 / plan.rows / plan.columns)
-        for detector in [_simulate(plan, file, f"g/old-{number}", fps) for number in range(plan.scans)]:
+        trial = _Trial(plan, stack.enter_context(local_cluster(folder / "farm", layout)), stack)
+        trial.figures["bare_stream_mb_s"] = _bare_stream_mb_s(folder / "bare")
+        trial.fill()
+        for event in plan.events.split(","):
+            trial.time(event)
+        assert not trial.client.cluster().lost_scans
+        return {name: round(value, 2) for name, value in trial.figures.items()}
+
+
+class _Trial:
+    def __init__(self, plan: Repair, file: Path, stack: contextlib.ExitStack) -> None:
+        self._plan, self._file, self._stack, self._nodes = plan, file, stack, json.loads(file.read_text())["nodes"]
+        self.client, self.figures = stack.enter_context(Client.from_file(file)), dict[str, float]()
+
+    def fill(self) -> None:
+        plan, fps = self._plan, min(4000, 1e8 / self._plan.rows / self._plan.columns)
+        self.client.drain("store-0", "joins" in plan.events)
+        for detector in [_simulate(plan, self._file, f"g/old-{number}", fps) for number in range(plan.scans)]:
             _finish(detector)
-        _wait_until_tidy(client)
-        figures = {"bare_stream_mb_s": _bare_stream_mb_s(folder / "bare")}
+        _wait_until_tidy(self.client)
         for name in ("alone", "next") if plan.beside_fps else ():
-            _finish(_simulate(plan, file, f"g/{name}", plan.beside_fps))
-            figures[f"tail_{name}_s"] = client.status(f"g/{name}").tail_s or 0
+            self._note_tail(name, _simulate(plan, self._file, f"g/{name}", plan.beside_fps))
 
-        for fault in plan.faults.split(","):
-            _wait_until_tidy(client)
-            lost = max((node for node in nodes if node["role"] == "store"), key=_held_mb)
-            lost_mb, beside = _held_mb(lost), None
-            os.killpg(lost["pid"], signal.SIGKILL)
-            shutil.rmtree(Path(lost["data_dir"], "blobs"))
+    def time(self, event: str) -> None:
+        plan, beside = self._plan, None
+        _wait_until_tidy(self.client)
+        store = (min if event == "joins" else max)((it for it in self._nodes if it["role"] == "store"), key=_held_mb)
+        held_mb = _held_mb(store)
+        if event in ("empty", "gone"):
+            os.killpg(store["pid"], signal.SIGKILL)
+            self._nodes.remove(store)
             time.sleep(STORE_LOST_S + 1.5)
-            if plan.beside_fps:
-                beside = _simulate(plan, file, f"g/{fault}", plan.beside_fps)
-                time.sleep(plan.angles / plan.beside_fps - 0.5)  # So the repair meets its last frames, and its tail.
-            nodes.remove(lost)
-            if fault == "empty":
-                process = stack.enter_context(subprocess.Popen(lost["argv"], stderr=DEVNULL, start_new_session=True))
-                stack.callback(process.terminate)
-                nodes.append(lost | {"pid": process.pid})
-                while not next(store.healthy for store in client.cluster().stores if store.name == lost["name"]):
-                    time.sleep(0.02)
-            else:
-                client.drain(lost["name"])
-            cpu_s, took_s = _cpu_s(nodes), _wait_until_tidy(client)
-            figures |= {f"{fault}_mb": lost_mb, f"{fault}_s": took_s, f"{fault}_mb_s": lost_mb / took_s}
-            figures |= {
-                f"{fault}_{role}_core_s": _cpu_s(nodes)[role] - cpu_s[role] for role in ("store", "coordinator")
-            }
-            if beside:
-                _finish(beside)
-                figures[f"tail_beside_{fault}_s"] = client.status(f"g/{fault}").tail_s or 0
-        assert not client.cluster().lost_scans
-        return {name: round(value, 2) for name, value in figures.items()}
+            shutil.rmtree(Path(store["data_dir"], "blobs"))
+        if plan.beside_fps:
+            beside = _simulate(plan, self._file, f"g/{event}", plan.beside_fps)
+            self._wait_for_last_second(f"g/{event}")
+        self._begin(event, store)
+        before_s, began = cpu_s_by_role(self._nodes), time.monotonic()
+        while event == "joins" and self._gap() > 0.1:
+            time.sleep(0.05)
+        if event != "joins":
+            _wait_until_tidy(self.client)
+        took_s, after_s, moved_mb = time.monotonic() - began, cpu_s_by_role(self._nodes), held_mb or _held_mb(store)
+        self.figures |= {f"{event}_mb": moved_mb, f"{event}_mb_s": moved_mb / took_s}
+        self.figures |= {f"{event}_{it}_core_s": after_s[it] - before_s[it] for it in ("store", "coordinator")}
+        if beside:
+            self._note_tail(event, beside)
+
+    def _begin(self, event: str, store: dict[str, Any]) -> None:
+        if event != "empty":
+            self.client.drain(store["name"], event != "joins")
+            return
+        process = self._stack.enter_context(subprocess.Popen(store["argv"], stderr=DEVNULL, start_new_session=True))
+        self._stack.callback(process.terminate)
+        self._nodes.append(store | {"pid": process.pid})
+        while not next(each.healthy for each in self.client.cluster().stores if each.name == store["name"]):
+            time.sleep(0.02)
+
+    def _wait_for_last_second(self, scan: str) -> None:
+        while True:
+            with contextlib.suppress(Problem):  # It is not declared yet.
+                if self.client.status(scan).saved_frames > self._plan.angles - self._plan.beside_fps:
+                    return
+            time.sleep(0.05)
+
+    def _note_tail(self, name: str, detector: subprocess.Popen[bytes]) -> None:
+        _finish(detector)
+        self.figures[f"tail_{name}_s"] = self.client.status(f"g/{name}").tail_s or 0
+
+    def _gap(self) -> float:
+        fills = [1 - store.free_bytes / store.total_bytes for store in self.client.cluster().stores]
+        return max(fills) - min(fills)
 
 
-def _cpu_s(nodes: list[dict[str, Any]]) -> dict[str, float]:
+def cpu_s_by_role(nodes: list[dict[str, Any]]) -> dict[str, float]:
     by_role = defaultdict[str, float](float)
     for node in nodes:
         by_role[node["role"]] += sum(psutil.Process(node["pid"]).cpu_times()[:2])

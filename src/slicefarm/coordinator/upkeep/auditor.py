@@ -225,7 +225,7 @@ class Auditor:
         return await self._broadcast.list_scan(self._stores, scan_id)
 
     async def _audit(self, scan: Scan, found: _Found) -> Outcome:
-        began = scan.header
+        began, began_s = scan.header, time.monotonic()
         if began.ended and not scan.compacted:
             await self._manifests.require_first(scan)
         await self._term.look_for_frames(scan)
@@ -250,7 +250,8 @@ class Auditor:
         absent = {blob_name(slot, records[slot].digest) for slot in (*repairs.lost, *repairs.unreachable)}
         if await self._were_sound_after_all(scan, absent, listings):
             return Outcome(again_in_s=0, at_risk=None)
-        repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records, listings)))
+        relied_on = repairs.relied_on(records, listings, self._copier.slices_copied.pop(scan.id, ()))
+        repairs.put_off(await self._unproven(scan.id, relied_on))
         spared = await self._spare_for_rebuild(scan, repairs, listings) if began.ended else set()
         repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings) | spared, listings, targets)
         lost, unreachable, unfound = (
@@ -297,7 +298,7 @@ class Auditor:
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()
         all_dropped = await self._copier.drop(scan.id, repairs.drops, listings) and not repairs.unproven
-        copied = await self._copier.take_a_round(scan.id, repairs.copies)
+        copied = await self._copier.take_a_round(scan.id, repairs.copies, time.monotonic() - began_s)
 
         (findings := self._farm.findings).lacks_no_copy(scan.name)
         for names, holds in (

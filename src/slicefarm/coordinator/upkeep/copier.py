@@ -6,6 +6,8 @@ import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
+from cachetools import LRUCache
+
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import (
     NO_COPY,
@@ -18,7 +20,9 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.upkeep.pacing import STREAMS, batches_of, rest_s, streams_at
+from slicefarm.coordinator.core.upkeep.audits import RETRY_S
+from slicefarm.coordinator.core.upkeep.pacing import STREAMS, batches_of, rest_s, round_s, streams_at
+from slicefarm.coordinator.core.upkeep.room import Purpose
 from slicefarm.coordinator.core.upkeep.targets import Copy
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.complaints import Complaints
@@ -26,7 +30,6 @@ from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
 
-_ROUND_S, _SHORT_ROUND_S = 5.0, 1.0
 _SHUN_TARGET_S = 60.0
 _USUAL_S, _USUAL_BYTES_PER_S = 5.0, 2e6
 _PATIENCE_FACTOR, _MOST_PATIENCE, _PATIENCE_KEPT = 4, 256, 0.9
@@ -38,6 +41,8 @@ class Copier:
         self._broadcast = Broadcast(farm.fleet)
         self._failed_at: dict[str, float] = {}
         self._under_way, self._ended = Counter[str](), Bell()
+        self.slices_copied = LRUCache[str, set[tuple[str, str]]](256)
+        """By scan, their targets and names, until its next audit. A source proves a slice's digest as it reads it."""
         self._patience = 1.0
         """How many times its usual time a copy gets. Those that share a slow link would all be cut off together."""
 
@@ -46,37 +51,37 @@ class Copier:
         """The targets that have failed lately, and when."""
         return {store: at for store, at in self._failed_at.items() if time.monotonic() - at < _SHUN_TARGET_S}
 
-    async def take_a_round(self, scan_id: str, copies: list[Copy]) -> int:
+    async def take_a_round(self, scan_id: str, copies: list[Copy], planning_s: float = 0) -> int:
         """Returns how many were made. It ends in time for other scans to have their turns."""
-        began, copied, bad_sources, bad_targets = time.monotonic(), 0, set[str](), set[str]()
-        routes = defaultdict[tuple[str, str], deque[list[Copy]]](deque)
+        began, copied, bad_targets = time.monotonic(), 0, set[str]()
+        routes = defaultdict[str, dict[str, deque[list[Copy]]]](dict)
         for batch in batches_of(copies):
-            routes[batch[0].source, batch[0].target].append(batch)
+            routes[batch[0].source].setdefault(batch[0].target, deque()).append(batch)
 
-        def is_over(source: str, target: str) -> bool:
-            round_s = _SHORT_ROUND_S if self._farm.audits.has_repairs_waiting else _ROUND_S
-            return source in bad_sources or target in bad_targets or (copied > 0 and time.monotonic() - began > round_s)
+        def queues_of(source: str) -> list[deque[list[Copy]]]:
+            if copied and time.monotonic() - began > round_s(planning_s, self._farm.audits.has_repairs_waiting):
+                return []
+            return [queue for target, queue in routes[source].items() if queue and target not in bad_targets]
 
-        async def stream(source: str, target: str) -> None:
+        async def stream(source: str) -> None:
             nonlocal copied
-            while (waiting := routes[source, target]) and not is_over(source, target):
-                if not self._is_free_for(waiting[0][0]):
-                    await self._ended.wait(_SHORT_ROUND_S)
-                elif batch := self._fitting(waiting.popleft()):
+            while queues := queues_of(source):
+                queues.sort(key=lambda it: (it[0][0].purpose is Purpose.MOVE, self._under_way[it[0][0].target]))
+                if not (queue := next((it for it in queues if self._is_free_for(it[0][0])), None)):
+                    await self._ended.wait(RETRY_S)
+                elif batch := self._fitting(queue.popleft()):
                     try:
                         made = await self._copy_and_rest(scan_id, batch)
                         copied += made
                     except Problem as problem:
-                        self._complaints.add(f"Cannot copy from {source} to {target}", problem)
+                        self._complaints.add(f"Cannot copy from {source} to {batch[0].target}", problem)
                         if problem.code == TARGET_FAILED:
-                            bad_targets.add(target)
+                            bad_targets.add(batch[0].target)
                         elif problem.code != NO_COPY:
-                            bad_sources.add(source)
+                            routes[source].clear()
                     await asyncio.sleep(0)  # Those who have waited go first.
 
-        await asyncio.gather(
-            *(stream(*route) for turn in range(STREAMS) for route in routes if turn < len(routes[route]))
-        )
+        await asyncio.gather(*(stream(source) for _ in range(STREAMS) for source in routes))
         self._failed_at |= dict.fromkeys(bad_targets, time.monotonic())
         self._farm.counters["repair_copies"] += copied
         return copied
@@ -109,7 +114,10 @@ class Copier:
         try:
             with fleet.stores[copy.target].taking_a_copy(len(batch) * copy.size_bytes):
                 copied = await self._copy(scan_id, batch)
-            await asyncio.sleep(rest_s(copy, time.monotonic() - began, fleet))
+            if copied == len(batch) and not copy.is_damaged:
+                slices = ((it.target, it.blob) for it in batch if it.blob.startswith("slices."))
+                self.slices_copied.setdefault(scan_id, set()).update(slices)
+            await asyncio.sleep(rest_s(copy, time.monotonic() - began, fleet, self._farm.placing.closing))
             return copied
         finally:
             self._under_way.subtract(ends)

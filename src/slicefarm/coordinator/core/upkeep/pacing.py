@@ -1,6 +1,7 @@
 """How the copies of upkeep share requests, and how much of a store's time they get."""
 
 from collections import defaultdict
+from collections.abc import Container
 
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.upkeep.room import Purpose
@@ -8,6 +9,7 @@ from slicefarm.coordinator.core.upkeep.targets import Copy
 
 _BATCH_BYTES, _BATCH_BLOBS = 16e6, 512
 STREAMS = 4
+_ROUND_S, _SHORT_ROUND_S = 5.0, 1.0
 _SHARE_BESIDE_SCANS, _SHARE_BESIDE_A_QUEUE, _QUEUE_REMEMBERED_S = 0.7, 0.1, 1.0
 
 
@@ -24,17 +26,26 @@ def batches_of(copies: list[Copy]) -> list[list[Copy]]:
     return batches
 
 
+def round_s(planning_s: float, repairs_wait: bool) -> float:
+    """Each round needs a new plan, so even a short one lasts long enough to be worth that."""
+    return min(_ROUND_S, max(_SHORT_ROUND_S, 10 * planning_s)) if repairs_wait else _ROUND_S
+
+
 def streams_at(store: str, purpose: Purpose, fleet: Fleet) -> int:
     """How many requests it may take part in at once. Beside a scan, a repair need not wait for a mere move."""
     return 1 + (purpose is not Purpose.MOVE) if _serves_a_scan(store, fleet) else STREAMS
 
 
-def rest_s(copy: Copy, took_s: float, fleet: Fleet) -> float:
-    """After a request. It takes longer the less time scans leave, so this goes by what is spare."""
+def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str]) -> float:
+    """After a request. It takes longer the less time scans leave, so this goes by what is spare.
+
+    A mere move also gives way at the stores of scans that are `closing`, since it would lengthen their tails.
+    """
 
     def share(store: str) -> float:
         has_a_queue = fleet.now_s - fleet.stores[store].queued_at_s < _QUEUE_REMEMBERED_S
-        return (_SHARE_BESIDE_A_QUEUE if has_a_queue else _SHARE_BESIDE_SCANS) if _serves_a_scan(store, fleet) else 1
+        gives_way = has_a_queue or (copy.purpose is Purpose.MOVE and store in closing)
+        return (_SHARE_BESIDE_A_QUEUE if gives_way else _SHARE_BESIDE_SCANS) if _serves_a_scan(store, fleet) else 1
 
     return min(took_s * (1 / min(share(copy.source), share(copy.target)) - 1), 2 * _QUEUE_REMEMBERED_S)
 

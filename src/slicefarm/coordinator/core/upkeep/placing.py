@@ -16,7 +16,7 @@ from slicefarm.coordinator.core.measuring.meters import serving_s
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import Accepted
 from slicefarm.model.placement import LISTED_STORES, pairs_of
-from slicefarm.model.segments import outer_id
+from slicefarm.model.segments import is_inner, outer_id
 
 _BUSY_SHARE = 0.5
 """Of a store's time and of its free space, a scan's homes are planned to need no more."""
@@ -30,6 +30,8 @@ _SCANS_REMEMBERED = 1000
 class Placing:
     _catalog: CatalogView
     _fleet: Fleet
+    closing: set[str] = field(default_factory=set)
+    """The stores of scans that are about to get their last frame, or have just got it."""
     _demands: dict[str, float] = field(default_factory=dict)
     """By scan, how many stores it keeps busy."""
     _usable: set[str] = field(default_factory=set)
@@ -53,6 +55,14 @@ class Placing:
             before, self._usable = self._usable, self._usable_stores()
             for scan_id in scans if self._usable != before else scans.keys() - fleet.homes.keys():
                 self._place(self._catalog.open.get(scan_id, scans[scan_id]))
+        closing = (scan_id for scan_id, scan in scans.items() if self._is_closing(scan))
+        self.closing = {store for scan_id in closing for store in fleet.homes[scan_id] or fleet.stores}
+
+    def _is_closing(self, scan: Scan) -> bool:
+        """Not for long, or a queue of scans would keep each other's third copies away."""
+        if scan.origin or scan.declared.is_series or is_inner(scan.id):
+            return False
+        return len(scan.unsaved) <= scan.settings.fps and self._fleet.now_s - scan.silent_since_s < _SLICES_WITHIN_S
 
     def _place(self, scan: Scan) -> list[str]:
         """Keeps the homes that it has, as far as they are usable, and adds pairs until they are enough."""

@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import Listing
@@ -46,13 +46,19 @@ class Repairs:
         lacks_copies = self.short or self.waiting or self.lost or self.unreachable or self.in_one_rack
         return not (self.copies or lacks_copies or self.only_twice or self.unproven)
 
-    def relied_on(self, records: Mapping[str, Record], listings: Mapping[str, Listing]) -> dict[str, set[str]]:
-        """By store, what stays of blobs that lose a copy. Also a slice's new copy, which any worker could have made."""
+    def relied_on(
+        self, records: Mapping[str, Record], listings: Mapping[str, Listing], copied: Container[tuple[str, str]]
+    ) -> dict[str, set[str]]:
+        """By store, what stays of blobs that lose a copy.
+
+        Also a slice's new copy, which any worker could have made, unless upkeep has `copied` it from a proven one.
+        """
         dropped = set[str]().union(*self.drops.values())
         staying = {store: (it.sound & dropped).difference(self.drops.get(store, ())) for store, it in listings.items()}
         for slot, holders in self.holders.items():
             for store in {*holders} - {*records[slot].holders} if slot.startswith("slices/") else ():
-                staying[store].add(blob_name(slot, records[slot].digest))
+                if (store, blob := blob_name(slot, records[slot].digest)) not in copied:
+                    staying[store].add(blob)
         return staying
 
     def only_damaged(self, listings: Mapping[str, Listing]) -> set[str]:
@@ -112,28 +118,32 @@ def plan_repairs(
     With `balancing`, copies are also made on emptier stores, and the next plan drops those on the fuller ones.
     """
     plan = _Plan(listings, targets, ended, draining, awaited, running, balancing, in_use)
-    slots = plan.slots_out_of_order(records)
-    wanted = {blob_name(slot, record.digest): slot for slot, record in records.items() if slot in slots}
+    recorded = {blob_name(slot, record.digest): slot for slot, record in records.items()}
+    odd = plan.blobs_out_of_order(zip(recorded, records.values(), strict=True))
+    contested = set(map(blob_slot, odd.difference(recorded)))
+    wanted = {blob: slot for blob, slot in recorded.items() if blob in odd or slot in contested} if odd else {}
     found, alike = defaultdict[str, list[str]](list), defaultdict[object, list[tuple[str, str]]](list)
     for store, listing in listings.items():
         for blob in wanted.keys() & listing.sound:
             found[blob].append(store)
     for blob, slot in wanted.items():
         alike[slot.partition("/")[0], records[slot].holders, *found[blob]].append((slot, blob))
-    keepers = dict[str, list[str]]()
+    keepers, staying = dict[str, list[str]](), defaultdict[str, list[str]](list)
     for some in alike.values():
         (slot, blob), length = some[0], targets.run_length(some[0][0])
         for run in (dict(some[first : first + length]) for first in range(0, len(some), length)):
-            keepers |= dict.fromkeys(run, plan.keep(run, records[slot], found[blob]))
+            keepers |= dict.fromkeys(run, kept := plan.keep(run, records[slot], found[blob]))
+            for store in kept:
+                staying[store] += run.values()
 
     @functools.cache
     def has_moved(blob: str) -> bool:
         return plan.has_moved(blob, [store for store, listing in listings.items() if blob in listing.sound])
 
-    for store, listing in listings.items() if slots else ():
-        for blob in listing.sound | listing.damaged:
-            if (slot := wanted.get(blob) or blob_slot(blob)) not in slots:
-                continue
+    odd.update(wanted)
+    for store, listing in listings.items():
+        for blob in sorted((listing.sound & odd).difference(staying[store]) | listing.damaged):
+            slot = blob_slot(blob)
             if len(kept := keepers.get(slot, [])) >= 2:
                 needless = blob not in wanted or store not in kept
             elif ended:
@@ -142,8 +152,6 @@ def plan_repairs(
                 needless = store in draining and slot not in records and has_moved(blob)
             if needless:
                 plan.repairs.drops[store].append(blob)
-    for dropped in plan.repairs.drops.values():
-        dropped.sort()
     plan.repairs.copies += plan.moves
     return plan.repairs
 
@@ -166,15 +174,15 @@ class _Plan:
         self._machines_in_use = self.members.machines(self.targets.spaces.keys() & self.listings)
         self._racks_listed = self.members.racks(self._tier.intersection(self.listings))
 
-    def slots_out_of_order(self, records: Mapping[str, Record]) -> set[str]:
+    def blobs_out_of_order(self, records: Iterable[tuple[str, Record]]) -> set[str]:
         """Nearly all are just where they belong. Operations on sets pass over those, at a fraction of the cost."""
         by_holders, expected, odd = (
             defaultdict[tuple[str, ...], list[str]](list),
             defaultdict[str, set[str]](set),
             set(),
         )
-        for slot, record in records.items():
-            by_holders[record.holders].append(blob_name(slot, record.digest))
+        for blob, record in records:
+            by_holders[record.holders].append(blob)
         for holders, blobs in by_holders.items():
             staying = [store for store in holders if store in self.listings and not self._must_leave(store)]
             if self.balancing or not (
@@ -185,7 +193,7 @@ class _Plan:
                 expected[store].update(blobs)
         for store, listing in self.listings.items():
             odd |= (listing.sound ^ expected[store]) | listing.damaged
-        return set(map(blob_slot, odd))
+        return odd
 
     def keep(self, run: dict[str, str], record: Record, found: list[str]) -> list[str]:
         """Chooses among the stores that have a sound copy, and plans any further one.

@@ -12,6 +12,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from subprocess import DEVNULL
@@ -23,6 +24,7 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from slicefarm.client import Client
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.errors import Problem
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -69,8 +71,8 @@ class _Trial:
     def fill(self) -> None:
         plan, fps = self._plan, min(4000, 1e8 / self._plan.rows / self._plan.columns)
         self.client.drain("store-0", "joins" in plan.events)
-        for detector in [_simulate(plan, self._file, f"g/old-{number}", fps) for number in range(plan.scans)]:
-            _finish(detector)
+        with ThreadPoolExecutor(plan.stores // 2) as senders:
+            list(senders.map(lambda it: _finish(_simulate(plan, self._file, f"g/old-{it}", fps)), range(plan.scans)))
         _wait_until_tidy(self.client)
         for name in ("alone", "next") if plan.beside_fps else ():
             self._note_tail(name, _simulate(plan, self._file, f"g/{name}", plan.beside_fps))
@@ -90,10 +92,8 @@ class _Trial:
             self._wait_for_last_second(f"g/{event}")
         self._begin(event, store)
         before_s, began = cpu_s_by_role(self._nodes), time.monotonic()
-        while event == "joins" and self._gap() > 0.1:
+        while not self._is_over(event, store["name"]):
             time.sleep(0.05)
-        if event != "joins":
-            _wait_until_tidy(self.client)
         took_s, after_s, moved_mb = time.monotonic() - began, cpu_s_by_role(self._nodes), held_mb or _held_mb(store)
         self.figures |= {f"{event}_mb": moved_mb, f"{event}_mb_s": moved_mb / took_s}
         self.figures |= {f"{event}_{it}_core_s": after_s[it] - before_s[it] for it in ("store", "coordinator")}
@@ -121,9 +121,13 @@ class _Trial:
         _finish(detector)
         self.figures[f"tail_{name}_s"] = self.client.status(f"g/{name}").tail_s or 0
 
-    def _gap(self) -> float:
-        fills = [1 - store.free_bytes / store.total_bytes for store in self.client.cluster().stores]
-        return max(fills) - min(fills)
+    def _is_over(self, event: str, name: str) -> bool:
+        cluster = self.client.cluster()
+        stores = {each.name: each for each in cluster.stores}
+        fills = [1 - each.free_bytes / max(1, each.total_bytes) for each in stores.values()]
+        if event == "joins":
+            return max(fills) - min(fills) <= 0.1
+        return stores[name].scans_to_move == 0 if event == "leaves" else not cluster.audits_pending
 
 
 def cpu_s_by_role(nodes: list[dict[str, Any]]) -> dict[str, float]:

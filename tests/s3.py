@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import secrets
 import shutil
+import ssl
 import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -67,6 +68,14 @@ class Bucket:
     def close(self):
         self._proxy.shutdown()
         self._proxy.server_close()
+
+    def use_tls(self, certificate):
+        """With a new certificate that signs itself."""
+        request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=tests -addext subjectAltName=IP:127.0.0.1"
+        subprocess.run([*request.split(), "-out", certificate, "-keyout", f"{certificate}.key"], check=True)
+        (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(certificate, f"{certificate}.key")
+        self._proxy.socket = context.wrap_socket(self._proxy.socket, server_side=True)
+        self.access = msgspec.structs.replace(self.access, endpoint=self.access.endpoint.replace("http", "https"))
 
     def write_access(self, **changes):
         fields = msgspec.structs.asdict(self.access) | changes

@@ -5,6 +5,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.archive.identity import Identity
 from slicefarm.archive.scans import check_and_mend
@@ -57,9 +58,7 @@ def test_a_band_of_a_large_frame_is_read_without_the_rest(bucket):
     blobs = archived(bucket, rows=2000)
     bucket.requests.clear()
     assert bands(bucket.archive(), blobs, range(900, 916))
-    ranges = [
-        map(int, asked.removeprefix("bytes=").split("-")) for _, path, asked in bucket.requests if "?" not in path
-    ]
+    ranges = [map(int, asked.removeprefix("bytes=").split("-")) for *_, asked in bucket.requests if asked]
     assert sum(last - first for first, last in ranges) < sum(map(len, blobs.values())) / 30
 
 
@@ -139,6 +138,15 @@ def test_a_server_that_ignores_conditions_is_refused(bucket):
         bucket.archive().try_out(".probe-0")
 
 
+def test_a_certificate_is_trusted_only_with_its_authority(bucket, tmp_path):
+    bucket.use_tls(root := tmp_path / "root.pem")
+    for ask in (bucket.archive().names, lambda: bucket.archive().get_range("identity-0", 1, 0)):
+        with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
+            ask()
+    bucket.access = replace(bucket.access, authority=str(root))
+    assert bands(bucket.archive(), archived(bucket), range(2))
+
+
 def test_another_ledger_gets_a_copy_of_the_archive_but_not_the_original(bucket):
     Identity(bucket.objects, "identity-0").create(Places({"here"}))
     with pytest.raises(Problem, match="copy of here"):
@@ -162,6 +170,8 @@ def test_neither_the_environment_nor_a_redirect_leads_anywhere_else(bucket, monk
         bucket.fault = lambda _: (307, {"Location": url, "x-amz-bucket-region": "eu-west-1"}, b"")
         with pytest.raises(OSError, match="307"):
             bucket.archive().names()
+        with pytest.raises(OSError, match="307"):
+            bucket.archive().get_range("identity-0", 1, 0)
         decoy.setblocking(False)
         with pytest.raises(BlockingIOError):
             decoy.accept()

@@ -1,6 +1,8 @@
 """On six machines, ended scans have three copies."""
 
+import asyncio
 import itertools
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -53,6 +55,36 @@ async def test_a_reboot_copies_nothing_and_a_longer_silence_is_made_up_for_until
     world.start("s0")
     await world.come_to_rest()
     assert world.copies() == {3}
+
+
+@in_no_time
+async def test_a_slice_that_upkeep_has_copied_is_not_decoded_again_but_any_other_new_copy_is():
+    world = await world_of(stores=6)
+    (name,) = await world.run_scans(1)
+    await world.come_to_rest()
+    read, verify = [], world.disks.verify
+    world.disks.verify = lambda store, scan_id, blobs: read.extend(blobs) or verify(store, scan_id, blobs)
+    await world.run_scans(1)
+    await world.come_to_rest()
+    assert world.copies() == {3} and not [blob for blob in read if blob.startswith("slices")]
+    holders, held = world.holders(name, blob := "slices.0.d1"), world.disks.held
+    held[min(holders)][world.ids[name]].remove(blob)
+    held[min(held.keys() - holders)][world.ids[name]].add(blob)
+    await world.until(lambda: blob in read)
+
+
+@in_no_time
+async def test_third_copies_give_way_to_the_next_scan_s_tail_but_not_for_long():
+    world = await world_of(stores=3, ended_copies=3, stall_after_s=1000)
+    await world.send(world.open(angles=100))
+    world.disks.copy_s, second, made = 0.1, world.open(angles=200), []
+    with patch("slicefarm.coordinator.core.upkeep.pacing._BATCH_BLOBS", 1):
+        for has_its_frames in (False, True, False):
+            world.save(second, list(second.unsaved) * has_its_frames)
+            before = world.disks.calls["copy"]
+            await asyncio.sleep(5 if has_its_frames else 4)
+            made.append(world.disks.calls["copy"] - before)
+    assert 0 < 3 * made[1] < min(made[0], made[2])
 
 
 @pytest.mark.parametrize("is_down", [False, True])

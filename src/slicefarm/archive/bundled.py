@@ -19,13 +19,13 @@ from cachetools import LRUCache, TTLCache, cached
 
 from slicefarm.archive.bundles import Bundle, Index, kind_and_number, pack_bundle, read_index
 from slicefarm.archive.objects import Archive, UnreadableError
-from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes, DamagedError
+from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes, DamagedError, ReadAt, in_memory
 from slicefarm.blobs.protocol import BLOB_PATTERN
 
 _BLOB = re.compile(f"(.*/)({BLOB_PATTERN})")
 _BUNDLE_BYTES = 128 << 20
 _SMALL_BLOB_BYTES, _PAGE_BYTES, _FRAME_INDEX_BYTES = 128 << 10, 1 << 20, 20 << 10
-_CACHED_BYTES, _CACHED_NAMES, _CACHED_S = 128 << 20, 100_000, 10.0
+_CACHED_BYTES, _CACHED_NAMES, _SPANS_KEPT_S, _LISTINGS_KEPT_S = 128 << 20, 100_000, 120.0, 10.0
 _WHOLE_OBJECT = range(MAX_BLOB_BYTES)
 
 
@@ -44,9 +44,11 @@ class BundledArchive(Archive):
         self._unsynced, self._unsynced_bytes = defaultdict[str, dict[str, Bytes]](dict), 0
         self._failures: dict[str, Exception] = {}
         """By a bundle's key, so that each of its blobs does not fail anew. Only an opened archive keeps them."""
-        listings = TTLCache[object, _Listing](_CACHED_NAMES, _CACHED_S, getsizeof=lambda it: 1 + sum(map(len, it)))
+        listings = TTLCache[object, _Listing](
+            _CACHED_NAMES, _LISTINGS_KEPT_S, getsizeof=lambda it: 1 + sum(map(len, it))
+        )
         indexes = LRUCache[object, Index](_CACHED_NAMES, getsizeof=lambda it: len(it.places))
-        spans = TTLCache[object, bytes](_CACHED_BYTES, _CACHED_S, getsizeof=len)
+        spans = TTLCache[object, bytes](_CACHED_BYTES, _SPANS_KEPT_S, getsizeof=len)
         self._listing = cached(listings, condition=threading.Condition())(self._list)
         self._index = cached(indexes, condition=threading.Condition())(self._read_index)
         self._span = cached(spans, condition=threading.Condition())(self._read)
@@ -89,12 +91,17 @@ class BundledArchive(Archive):
         return self._cut(holder, place, _page_of(place))
 
     def get_range(self, key: str, size: int, offset: int) -> bytes:
+        return bytes(self.reader(key)(size, offset))
+
+    def reader(self, key: str) -> ReadAt:
         """What will be asked for next comes with it: the neighbours of a small blob, and the rest of a slice."""
         if not (blob := _BLOB.fullmatch(key)):
-            return self._objects.get_range(key, size, offset)
+            return self._objects.reader(key)
         holder, place = self._find_even_if_new(blob[1], blob[2])
+        if page := _page_of(place):
+            return in_memory(self._cut(holder, place, page))
         ahead = place[: _CACHED_BYTES // 8 if blob[2].startswith("slices.") else _FRAME_INDEX_BYTES]
-        return self._cut(holder, place[offset : offset + size], _page_of(place) or ahead)
+        return lambda size, offset: self._cut(holder, place[offset : offset + size], ahead)
 
     def names(self, prefix: str = "") -> list[str]:
         """Bundles are named too, so a prefix that has only damaged ones is not empty."""

@@ -6,7 +6,7 @@ A key is a path with slashes, and a prefix is empty or ends in one. Every method
 from contextlib import AbstractContextManager
 from typing import Protocol
 
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.format import Bytes, ReadAt
 
 
 class UnreadableError(OSError):
@@ -24,7 +24,7 @@ class Archive(Protocol):
         """It stays the same place, even if another is mounted at its location meanwhile."""
 
     def try_out(self, key: str) -> None:
-        """Puts an empty object, and fails if this place lacks something that is asked for here."""
+        """Puts an object, and fails if this place lacks something that is asked for here."""
         self.put(key, b"")
 
     def put(self, key: str, content: Bytes) -> None:
@@ -34,6 +34,10 @@ class Archive(Protocol):
         """As the medium has had it since `opened`. Raises `FileNotFoundError` if there is no such object."""
 
     def get_range(self, key: str, size: int, offset: int) -> bytes: ...
+
+    def reader(self, key: str) -> ReadAt:
+        """For several ranges of one object."""
+        return lambda size, offset: self.get_range(key, size, offset)
 
     def names(self, prefix: str = "") -> list[str]:
         """Lists what lies directly under it. Never takes what it cannot read for empty."""

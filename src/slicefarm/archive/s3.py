@@ -8,22 +8,28 @@ import contextlib
 import errno
 import functools
 import os
+import re
 import secrets
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from typing import Any
 
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from botocore.httpsession import get_cert_path
 from botocore.parsers import ResponseParserError
 from botocore.session import Session
+from cachetools.func import ttl_cache
+from urllib3 import PoolManager, Timeout
 from urllib3.exceptions import HTTPError
 
 from slicefarm.archive.objects import Archive
 from slicefarm.blobs.format import Bytes
 from slicefarm.model.buckets import S3Access, bucket_and_prefix, is_url
 
-_ERRNOS = {"NoSuchKey": errno.ENOENT, "InvalidRange": errno.ERANGE, 403: errno.EACCES}
+_CONNECT_S, _SILENCE_S = 5, 20
+_ERRNOS = {"NoSuchKey": errno.ENOENT, 403: errno.EACCES}
 _ERRNOS |= dict.fromkeys(["PreconditionFailed", "ConditionalRequestConflict"], errno.EEXIST)
 """By S3's code, or else by the status. A 404 with no such code, as from a proxy, says nothing about an object."""
 
@@ -42,7 +48,8 @@ class S3Archive(Archive):
         yield S3Archive(self.location, lambda: access)
 
     def try_out(self, key: str) -> None:
-        self.put(key, b"")
+        self.put(key, b"probe")
+        self.get_range(key, 2, 1)
         with contextlib.suppress(FileExistsError):
             self._call("put_object", key, IfMatch='"0"')
             raise OSError(errno.ENOTSUP, "Its server ignores If-Match, which keeps two clusters from owning it")
@@ -54,15 +61,18 @@ class S3Archive(Archive):
         return bytes(self._call("get_object", key)["Body"])
 
     def get_range(self, key: str, size: int, offset: int) -> bytes:
-        try:
-            answer = self._call("get_object", key, Range=f"bytes={offset}-{offset + max(0, size - 1)}")
-        except OSError as error:
-            if error.errno != errno.ERANGE:
-                raise
-            return b""
-        if answer["Body"] and "ContentRange" not in answer:
+        """A re-run asks for thousands in one object. So they share a signed URL, and skip botocore's costly client."""
+        access, asked = self._access(), {"Range": f"bytes={offset}-{offset + max(0, size - 1)}"}
+        with _as_os_error():
+            answer = _pool(access).request(
+                "GET", _signed(access, self._bucket, self._prefix + key), headers=asked, redirect=False
+            )
+        if answer.status >= 300 and answer.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+            code = re.search(rb"<Code>(\w+)<", answer.data)
+            raise _refusal(answer.status, code[1].decode() if code else str(answer.reason))
+        if answer.status == HTTPStatus.OK and answer.data:
             raise OSError(errno.EPROTO, "Its server did not send the range that was asked for")
-        return bytes(answer["Body"][:size])
+        return answer.data[:size] if answer.status == HTTPStatus.PARTIAL_CONTENT else b""
 
     def names(self, prefix: str = "") -> list[str]:
         keys, whole = list[str](), self._prefix + prefix
@@ -133,11 +143,26 @@ def _as_os_error(has_no_body: bool = False) -> Iterator[None]:
     except ClientError as error:
         told, status = error.response.get("Error", {}), error.response["ResponseMetadata"]["HTTPStatusCode"]
         code = "NoSuchKey" if has_no_body and status == 404 else told.get("Code")
-        advice = ". Check the keys and region in s3_access, their rights, and the clock" * (status in (400, 403))
-        detail = f"Its server answers {status}, {str(told.get('Message') or code).rstrip('.'):.200}{advice}"
-        raise OSError(_ERRNOS.get(code) or _ERRNOS.get(status, errno.EREMOTEIO), detail) from error
+        raise _refusal(status, code, told.get("Message")) from error
     except (BotoCoreError, ResponseParserError, HTTPError, ValueError) as error:
         raise OSError(errno.EHOSTUNREACH, f"{error!s:.300}".rstrip(".")) from error
+
+
+def _refusal(status: int, code: str, message: str | None = None) -> OSError:
+    advice = ". Check the keys and region in s3_access, their rights, and the clock" * (status in (400, 403))
+    detail = f"Its server answers {status}, {str(message or code).rstrip('.'):.200}{advice}"
+    return OSError(_ERRNOS.get(code) or _ERRNOS.get(status, errno.EREMOTEIO), detail)
+
+
+@ttl_cache(maxsize=4096, ttl=300)
+def _signed(access: S3Access, bucket: str, key: str) -> str:
+    return str(_client(access).generate_presigned_url("get_object", {"Bucket": bucket, "Key": key}, ExpiresIn=3600))
+
+
+@functools.lru_cache(2)
+def _pool(access: S3Access) -> PoolManager:
+    timeout, roots = Timeout(connect=_CONNECT_S, read=_SILENCE_S), get_cert_path(access.authority or True)
+    return PoolManager(maxsize=3 * S3Archive.reads_at_once, timeout=timeout, retries=False, ca_certs=roots)
 
 
 @functools.lru_cache(2)
@@ -154,8 +179,9 @@ def _client(access: S3Access) -> Any:
         config=Config(
             proxies={},
             s3={"addressing_style": "path"},
-            connect_timeout=5,
-            read_timeout=20,
+            signature_version="s3v4",
+            connect_timeout=_CONNECT_S,
+            read_timeout=_SILENCE_S,
             retries={"total_max_attempts": 2},  # The leader, workers and readers all try again too.
             max_pool_connections=3 * S3Archive.reads_at_once,
             request_checksum_calculation="when_required",  # Many servers lack the newer ones. Blobs have their own.

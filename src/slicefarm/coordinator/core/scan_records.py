@@ -161,11 +161,6 @@ class ScanRecords:
         return self.records | ({MANIFEST_SLOT: self.header.manifest} if self.header.manifest else {})
 
     @property
-    def blob_bytes(self) -> int:
-        """Of the largest."""
-        return max(self.settings.frame_bytes, self.settings.slice_bytes)
-
-    @property
     def sources(self) -> list[Self]:
         return [scan for scan in (self.source, self.lender) if scan]
 

@@ -22,7 +22,7 @@ from slicefarm.blobs.protocol import (
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
-from slicefarm.coordinator.core.upkeep.archiving import has_more_of
+from slicefarm.coordinator.core.upkeep.archiving import has_more_of, size_in
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
 from slicefarm.coordinator.core.upkeep.layouts import layout_of
@@ -334,12 +334,7 @@ class Auditor:
 
     def _targets(self, scan: Scan | None = None) -> Targets:
         """Without the scan, the sizes of its blobs are unknown."""
-
-        def size_of(slot: str) -> float:
-            if not scan:
-                return _USUAL_BLOB_BYTES
-            return scan.settings.frame_bytes if _is_a_frame(slot) else scan.settings.packed_slice_bytes
-
+        size_of = size_in(scan) if scan else lambda _: _USUAL_BLOB_BYTES
         return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
 
 

@@ -11,7 +11,7 @@ from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest, archive_identity
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.upkeep.archiving import batch_size, described
+from slicefarm.coordinator.core.upkeep.archiving import described, first_batch, size_in
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
@@ -140,19 +140,22 @@ class Scrubber:
     async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool, trouble: str) -> None:
         farm, lost, forbidden = self._farm, list[str](), dict[str, str]()
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
-        left, description = sorted(needed.intersection(only or needed)), None if only else described(scan)
+        left = sorted(needed.intersection(only or needed), key=lambda it: (it[0], len(it), it))  # As they lie there.
+        description = None if only else described(scan)
         if only:
             await self.collect_from_stores(scan, left)
         else:
             await self._term.settle()  # A deposed leader would write the description of a scan that is deleted.
         while (left or description) and scan.header.phase != "deleted":
-            check = await self._ask(entry, left[: batch_size(scan.blob_bytes)], description, may_skip=True)
+            check = await self._ask(entry, first_batch(left, size_in(scan)), description, may_skip=True)
             left, description = left[len(check.copies) :], None
             forbidden |= check.forbidden
             lost += [blob for blob, copies in check.copies.items() if not copies]
             trouble = check.trouble or trouble
             if paced:
-                pace_s = 2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S
+                pace_s = (
+                    2 * sum(max(size, _LEAST_BLOB_BYTES) for size in map(size_in(scan), check.copies)) / _BYTES_PER_S
+                )
                 self._paced_s += pace_s
                 await asyncio.sleep(pace_s)
         if forbidden and scan.header.phase != "deleted":  # All else has been mended by now.

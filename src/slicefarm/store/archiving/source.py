@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from slicefarm.archive.folder import FolderArchive
 from slicefarm.archive.objects import Archive, UnreadableError
 from slicefarm.archive.scans import prefixes_of
 from slicefarm.blobs.bands import Band
-from slicefarm.blobs.format import ReadAt, RowShape
+from slicefarm.blobs.format import Bytes, ReadAt, RowShape
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 
@@ -75,13 +76,14 @@ class ArchiveSource(BlobSource):
     def opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         keys = [prefix + name for prefix in prefixes_of(scan_id)]
         first, other = reversed(keys) if (scan_id, name) in self._damaged else keys
+        reader = functools.cache(self._archive.reader)
 
-        def read_at(size: int, offset: int) -> bytes:
+        def read_at(size: int, offset: int) -> Bytes:
             try:
-                return self._archive.get_range(first, size, offset)
+                return reader(first)(size, offset)
             except (FileNotFoundError, PermissionError, UnreadableError):
                 self._on_bad_copy(scan_id)
-                return self._archive.get_range(other, size, offset)
+                return reader(other)(size, offset)
 
         yield read_at
 

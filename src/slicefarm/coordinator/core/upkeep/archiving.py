@@ -1,9 +1,11 @@
 """Which store writes which blobs to the archive, and which checks them there."""
 
+import bisect
+import itertools
 import random
 import re
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -18,7 +20,7 @@ from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
 
 BATCH_BYTES = 100e6
-_MOST_IN_A_BATCH = 2048
+_MOST_IN_A_BATCH, _NEIGHBOURS = 2048, 64
 
 
 @dataclass(frozen=True)
@@ -52,19 +54,35 @@ def how_far(scan: Scan) -> tuple[int, bool]:
     return len(scan.records) + in_segments, scan.header.phase == "complete"
 
 
-def batch_size(blob_bytes: int) -> int:
-    return min(_MOST_IN_A_BATCH, max(1, int(BATCH_BYTES / blob_bytes)))
+def size_in(scan: Scan) -> Callable[[str], float]:
+    """A blob's bytes at most, by its slot or name."""
+    frame_bytes, slice_bytes = scan.settings.frame_bytes, scan.settings.packed_slice_bytes
+    return lambda slot: slice_bytes if slot.startswith("slices") else frame_bytes
+
+
+def first_batch(blobs: Iterable[str], size_of: Callable[[str], float]) -> list[str]:
+    some = list(itertools.islice(blobs, _MOST_IN_A_BATCH))
+    return some[: max(1, bisect.bisect(list(itertools.accumulate(map(size_of, some))), BATCH_BYTES))]
 
 
 def plan_batches(
-    records: Mapping[str, Record], members: Membership, stores: Collection[str], blob_bytes: int, dice: random.Random
+    records: Mapping[str, Record],
+    members: Membership,
+    stores: Collection[str],
+    size_of: Callable[[str], float],
+    dice: random.Random,
 ) -> list[Batch]:
-    """One round for these running stores of the tier. Holders are drawn afresh, so a bad copy costs only a round."""
-    most = batch_size(blob_bytes)
-    slots: defaultdict[str, list[str]] = defaultdict(list)
+    """One round for these running stores of the tier. Holders are drawn afresh, so a bad copy costs only a round.
+
+    Neighbours go to one writer where they can, since they will be read together.
+    """
+    offered, writer = defaultdict[str, list[str]](list), ""
     for slot, record in records.items():
-        if holders := [store for store in record.holders if store in stores and len(slots[store]) < most]:
-            slots[dice.choice(holders)].append(slot)
+        if holders := [store for store in record.holders if store in stores]:
+            if writer not in holders or not len(offered[writer]) % _NEIGHBOURS:
+                writer = dice.choice(holders)
+            offered[writer].append(slot)
+    slots = {store: first_batch(offered[store], size_of) for store in stores}
     ring = dice.sample(sorted(stores), len(stores))
     batches = []
     for turn, writer in enumerate(ring):

@@ -40,7 +40,6 @@ from slicefarm.net.pool import Pool
 from slicefarm.net.tasks import all_of
 from slicefarm.sources.synthetic import SyntheticScan, as_series, synthetic_settings
 
-_NAME = "bench/series"
 _TIMED_A_SECOND, _CHECKED_ROWS, _LANES = 20, 8, 128
 _MOST_TURNS, _TURNS_BYTES, _MOST_ROWS = 37, 1e7, 19
 """The frames repeat after some turns, and a frame's rows repeat too. Rows are packed one by one, so that saves none."""
@@ -48,6 +47,7 @@ _MOST_TURNS, _TURNS_BYTES, _MOST_ROWS = 37, 1e7, 19
 
 @dataclass(frozen=True)
 class Trial:
+    name: str = flag("bench/series", "of the series")
     rows: int = flag(8, "of a frame")
     columns: int = flag(16, "of a frame")
     window: int = flag(16, "projections in a volume, over half a turn")
@@ -122,7 +122,7 @@ def _band(made: NDArray[Any], indexes: Sequence[int], rows: range) -> NDArray[An
 def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, share: int) -> list[tuple[float, float]]:
     """When each request was due, and when it was acknowledged."""
     settings, frames, times = trial.settings, _frames(frames_in), list[tuple[float, float]]()
-    access, path, projections = load_access(cluster), scan_path(_NAME), frames["projections"]
+    access, path, projections = load_access(cluster), scan_path(trial.name), frames["projections"]
     rows = range(trial.rows)
 
     async def put_batch(pool: Pool, urls: list[str], indexes: range) -> None:
@@ -143,7 +143,7 @@ def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, sh
             indexes = range(start, min(start + trial.batch, settings.angles))
             await asyncio.sleep((due_at := start_at + indexes[-1] / trial.fps) - time.time())
             if trial.batch == 1:
-                await client.put_frame(_NAME, "projections", start, _band(projections, indexes, rows)[0])
+                await client.put_frame(trial.name, "projections", start, _band(projections, indexes, rows)[0])
             else:
                 await put_batch(pool, urls, indexes)
             times.append((due_at, time.time()))
@@ -153,12 +153,12 @@ def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, sh
             AsyncClient.from_file(cluster) as client,
             contextlib.aclosing(Pool(lambda _: access.token, access.authority)) as pool,
         ):
-            await client.open(_NAME, settings)
+            await client.open(trial.name, settings)
             accepted = await pool.request("PUT", access.endpoints[0], path, msgspec.json.encode(settings))
             urls = msgspec.json.decode(accepted, type=Accepted).ingest
             for kind in FRAME_KINDS[:2]:
                 references = _band(frames[kind], range(settings.count(kind)), rows)
-                await all_of(client.put_frame(_NAME, kind, *each) for each in enumerate(references))
+                await all_of(client.put_frame(trial.name, kind, *each) for each in enumerate(references))
             starts = iter(range(share * trial.batch, settings.angles, trial.senders * trial.batch))
             await all_of(lane(client, pool, urls, starts) for _ in range(_LANES))
 
@@ -173,7 +173,7 @@ async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) 
     async def time_volume(number: int) -> None:
         await asyncio.sleep((due_at := start_at + windowing.projections_of(number)[-1] / trial.fps) - time.time())
         async with waiting:
-            await client.wait(volume_name(_NAME, number))
+            await client.wait(volume_name(trial.name, number))
         ends.append((time.time() - due_at, time.time()))
 
     async def kill() -> None:
@@ -185,7 +185,7 @@ async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) 
             next(n["pid"] for n in json.loads(cluster.read_bytes())["nodes"] if n["name"] == name), signal.SIGKILL
         )
         if trial.kill == "leader":
-            await client.status(_NAME)
+            await client.status(trial.name)
             seen["takeover_s"] = round(time.time() - killed_at, 2)
 
     async def weigh() -> None:
@@ -205,7 +205,7 @@ async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) 
     async with AsyncClient.from_file(cluster) as client:
         timed = random.sample(range(windowing.count), min(windowing.count, int(_TIMED_A_SECOND * trial.seconds)))
         await asyncio.gather(weigh(), *map(time_volume, timed), *([kill()] if trial.kill else []))
-        status, took_s = await client.wait(_NAME), time.time() - start_at
+        status, took_s = await client.wait(trial.name), time.time() - start_at
         assert status.final_volumes == windowing.count
         seen["counters"] = {name: count for name, count in (await client.cluster()).counters.items() if count}
         seen["wrong_slices"] = await _wrong_slices(client, trial, _frames(frames_in))
@@ -228,7 +228,7 @@ async def _wrong_slices(client: AsyncClient, trial: Trial, frames: _Frames) -> l
 
     with engine.Threads(1) as threads:
         for number in random.sample(range(count := settings.windowing.count), min(count, trial.checked)):
-            published = {each.row: each.digest for each in await client.publications(volume_name(_NAME, number))}
+            published = {each.row: each.digest for each in await client.publications(volume_name(trial.name, number))}
             rows = range(settings.slices)[random.randint(0, max(0, settings.slices - _CHECKED_ROWS)) :][:_CHECKED_ROWS]
             images = engine.reconstruct(settings.volume(number), functools.partial(read, number), threads, rows)
             wrong += [
@@ -256,8 +256,8 @@ def figures_of(trial: Trial, seen: dict[str, Any], sent: list[Any]) -> Figures:
     )
 
 
-def measure(flags: argparse.Namespace) -> Figures:
-    trial = chosen(Trial, flags)
+@contextlib.contextmanager
+def cluster_and_frames(trial: Trial) -> Iterator[tuple[Path, Path]]:
     capacities = Capacities(link_mb_s=10_000, disk_mb_s=2000, core_megapixels_s=200) if trial.stated else None
     plan = LocalPlan(
         workers=trial.workers,
@@ -270,10 +270,19 @@ def measure(flags: argparse.Namespace) -> Figures:
         make_frames(trial, folder := Path(name))
         with local_cluster(folder / "cluster", plan) as cluster:
             run_loop(_until_measured(cluster))
-            shared = trial, cluster, folder, time.time() + 4
-            jobs: list[Any] = [functools.partial(send_share, *shared, share) for share in range(trial.senders)]
-            seen, *sent = run_in_children([functools.partial(watch_alone, *shared), *jobs])
+            yield cluster, folder
+
+
+def play(trial: Trial, cluster: Path, frames_in: Path) -> Figures:
+    shared = trial, cluster, frames_in, time.time() + 4
+    jobs: list[Any] = [functools.partial(send_share, *shared, share) for share in range(trial.senders)]
+    seen, *sent = run_in_children([functools.partial(watch_alone, *shared), *jobs])
     return figures_of(trial, seen, sent)
+
+
+def measure(flags: argparse.Namespace) -> Figures:
+    with cluster_and_frames(trial := chosen(Trial, flags)) as places:
+        return play(trial, *places)
 
 
 if __name__ == "__main__":

@@ -64,3 +64,13 @@ def test_a_series_has_only_the_cores_that_the_stores_on_the_workers_machine_leav
     stage.stores = {"cpus": (stores_on, 12), "cores": 4}
     stage.wait(0.2)
     assert refusal(stage, "g/a", fast)["resource"] == "compute" if stores_on == "this" else stage.accept("g/a", fast)
+
+
+def test_a_volume_of_one_tiny_slice_still_costs_a_task():
+    assert refusal(Stage(workers=4), "g/a", series(600, 1, 16, fps=9600, window=16))["resource"] == "compute"
+
+
+def test_a_series_of_7_7_gb_a_second_fits_a_facility():
+    stage = Stage(workers=128, stores=64, free_gb=100)
+    fastest = series(30, 1024, 2016, fps=1865, window=1500, stride=6000, deadline_s=10)
+    assert stage.farm.accepting.dry_run_requested("g/a", fastest) < 5

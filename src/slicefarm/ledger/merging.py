@@ -69,7 +69,8 @@ class Merger:
             del self._blocks[key]
         allowed_s = sum(request.may_wait_s for request in requests)
         gap_s = self._batcher.gather_s = min(max(self._gather_s, allowed_s), _MOST_GAPS * self._gather_s)
-        self._added_at, self._period_s = time.monotonic(), (gap_s + 2 * self._gather_s) * (gap_s > self._gather_s)
+        is_flood = gap_s > self._gather_s or len(requests) > 1
+        self._added_at, self._period_s = time.monotonic(), (gap_s + 2 * self._gather_s) * is_flood
         replies |= {at: replace(it, gathers_s=gap_s) for at, it in replies.items() if isinstance(it, Applied)}
         return [replies[place] for place in range(len(requests))]
 

@@ -9,8 +9,8 @@ from slicefarm.model.sectors import BUNDLE, in_sectors, is_corrected_late, late_
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
-_LEAST_SLICE_S = 0.001
-"""However small, a slice takes a worker's time to pack, check and send."""
+_LEAST_SLICE_S, _LEAST_TASK_S = 0.001, 0.005
+"""However small, a slice takes a worker's time to pack, check and send. So does a task, to begin and to fetch."""
 _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row in the exact pass. See benchmarks/sectors.py."""
 _SECTORS, _LATE, _WATCHING, _A_BUNDLE = 0.75, 0.2, 0.1, 1.6
@@ -59,7 +59,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     def whole_scan_s(self, settings: ScanSettings) -> float:
         slices, angles = settings.slices, settings.angles
         by_engine_s = Speed(self.samples_per_s).adding_s(settings, slices, angles) + slices * self.finishing_s(settings)
-        return max(by_engine_s, slices * _LEAST_SLICE_S, self.adding_s(settings, slices, angles))
+        return max(by_engine_s, _LEAST_TASK_S + slices * _LEAST_SLICE_S, self.adding_s(settings, slices, angles))
 
     def gups(self, columns: int) -> float:
         return min(self.updates_per_s, self.samples_per_s * columns) / 1e9

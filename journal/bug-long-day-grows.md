@@ -90,3 +90,15 @@ It ran on b9f4d4ef, on four cores that tests also used, and was stopped while it
 | Their disks | **Beyond it**, by one step of 65 MB in period 8, which is the size of a segment of etcd's log |
 | Open files | **Beyond it** in some periods. The leader had 63 to 114, and the stores 121 to 207 |
 | Tails | **Beyond `level_tails`** in many periods. With tests on the same cores, that says nothing |
+
+## What a ledger member really keeps
+
+| Part | Size | Bounded |
+|---|---|---|
+| A scan's header, its name in three indexes, and three events | 1.3 kB, and about four times that in etcd's pages and index | No, but for the events. A deleted name must get 410 for ever |
+| Go's heap | In three minutes of the day its goal stayed at 38 to 42 MB, while its resident part crept from 30 to 36 | Yes. That looks like memory which was allocated at the start, and is touched only later |
+| The audit of a member's own copy, in pages of up to 8 MB | With 4,000 headers in one group, etcd had 58 to 66 MB. With pages of 128 kB it has 55 to 56 | Now |
+| The second segment of etcd's log | 64 MB of disk, some minutes in | Yes. The reserve now holds that room from the start |
+
+I had guessed that the audit was most of it. With the day's 1,300 headers in 14 groups the smaller pages changed nothing, since a page already ended with each group.
+Shorter headers would save about 1 MB over the long day, and were not built.

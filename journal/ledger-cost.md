@@ -48,6 +48,26 @@ These ran in turn with 0.8.0. The scan has 3,000 frames of 512 x 32 at 400 a sec
 
 The target of 0.25 cores at rest is missed. The other roles use 0.13, and the ledger is near its floor. What is left is a slower beat for an idle leader, at about 13 ms a beat, and etcd's heartbeat. Both would narrow the margin before a takeover.
 
+## One beat for a flood
+
+The quarter scan still cost the ledger about 20 core-seconds. A trace of a member's batches showed 68 a second during 400 frames a second. A third were the leader's, which
+wrote for each poll and each result, and the frames' own were only 10 ms apart. These are the quarter scan's records without its pixels, on five cores of a busy machine, one run each.
+
+| Change | Batches | The ledger's core-seconds | Acknowledgements at p99, s |
+|---|---|---|---|
+| None | 680 | 8.1 to 8.8 | 0.08 to 0.09 |
+| A pause of 2 ms for each frame, from 10 to 35 ms, but only while several stores call | 640 | 8.3 to 8.8 | 0.10 to 0.13 |
+| The store pauses too, so one store is enough. The leader's writes go with the frames', and it gathers slices like polls | 450 | 7.5 to 8.1 | 0.09 to 0.13 |
+| Standbys read ahead with the leader's beat | | 4.9, but the machine was quieter | 0.09 |
+
+The pause follows the frames in the last write because a sender with few under way waits for their answers. It can still reach 500 frames, or 1 GB, a second.
+So a large frame counts for 1 ms a MB more, and the Kestrel scan is gathered for about 30 ms. Small frames at 100 a second gain nothing, and cost the ledger a core.
+
+A store has one call under way. If it sent the next at once, a frame that came just after would wait for two pauses. So the answer says how long the pause is, and the store waits for 70% of it.
+
+A **wrong first try** let a leader's write wait until the time at which the next addition was expected. One that came during a write then ran out just before the next, and went alone.
+Reads do not wait, since a takeover and a lone reader each make many in a row.
+
 ## Why a read without a confirmation is as safe
 
 A confirmed call gave three things. A read keeps each.

@@ -113,7 +113,7 @@ def test_no_worker_means_no_scan():
 
 
 def test_tiny_slices_are_not_free():
-    stage, many_slices = Stage(workers=2), settings(rows=8192, columns=2, angles=2, deadline_s=25)
+    stage, many_slices = Stage(workers=2), settings(rows=8192, columns=2, angles=2, deadline_s=12.5)
     stage.accept("g/a", many_slices)
     assert refusal(stage, "g/b", many_slices)["waiting_may_help"]
     assert stage.accept("g/c", settings(rows=64, columns=64))

@@ -68,10 +68,12 @@ class LeaderClient:
                 attempt.cancel()
 
     async def keep_greeting(self) -> None:
-        """A standby is otherwise first called when it is needed."""
+        """Often enough that its connection stays, or a standby would begin to lead with a handshake for each node."""
         self._follow()
         with (members := self._config.membership).watched(self._follow):
-            await self.greeter.keep_greeting(members, lambda: (node.name for node in members.coordinators))
+            await self.greeter.keep_greeting(
+                members, lambda: (it.name for it in members.coordinators), _SILENCE_S * 0.8
+            )
 
     async def aclose(self) -> None:
         for connection in self._opened.values():

@@ -255,7 +255,7 @@ class Fleet:
             worker.is_silent = self.now_s > worker.due_s + LATENCY_S
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self._judge_crowding(elapsed_s)
-        busy = sum(bool(worker.leases) for worker in self.workers.values())
+        busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
         self._idle_hold_s = min(_LONGEST_IDLE_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
         on_time = [worker.report for worker in self.healthy_workers() if not worker.late and worker.report.behind_link]

@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.errors import Problem
 
 _EVERY_S, _AGAIN_S, _LIST_A_SCAN_EVERY_S = 1.0, 0.2, 60.0
+_CALLS_PER_S = 25
 _EXCUSED_S = 5.0
 """After its last answer. One that has never answered is not excused."""
 
@@ -26,7 +27,8 @@ async def keep_calling_back(farm: Farm, stores: Stores, store: str) -> NoReturn:
         except Problem as problem:
             if time.monotonic() - answered_at > _EXCUSED_S:
                 uncallable[store] = f"The leader cannot call it. {problem.detail}"
-        await asyncio.sleep(_AGAIN_S if store in uncallable else _EVERY_S)
+        every_s = min(_EXCUSED_S - _EVERY_S, max(_EVERY_S, len(farm.fleet.stores) / _CALLS_PER_S))
+        await asyncio.sleep(_AGAIN_S if store in uncallable else every_s)
 
 
 async def keep_asking_for_archive(farm: Farm, stores: Stores, store: str) -> NoReturn:

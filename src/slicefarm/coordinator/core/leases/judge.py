@@ -156,7 +156,7 @@ class _Race:
         pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
         for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(fastest, held_up):
             boot = worker.report.boot
-            if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= _CONFIRM_S:
+            if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= self._doubting_s(worker):
                 lease.late, pacing.shunned_s[boot] = True, max(pacing.shunned_s.get(boot, 0), now_s + IN_VAIN_S)
                 worker.late_for_s = max(worker.late_for_s, 2 * IN_VAIN_S * is_far_slower)
         for boot in (w.report.boot for w, e in self._held if e.late and not pacing.repeated.isdisjoint(e.rows)):
@@ -189,10 +189,9 @@ class _Race:
     def _late_leases(self, fastest: Speed, held_up: bool) -> Iterator[tuple[Worker, Lease, bool]]:
         scan, fleet, left_s = self._scan, self._fleet, self._left_s
         sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
-        graces_s = [self._grace_s(0), self._grace_s(1)]
 
         def least_slowness(worker: Worker) -> list[float]:
-            return list(map(Pace.slowness, self._pacing.paces[worker.report.boot], graces_s))
+            return [pace.slowness(LATENCY_S + fleet.hold_s) for pace in self._pacing.paces[worker.report.boot]]
 
         def may_be_slow(worker: Worker) -> bool:
             gups = worker.report.speed.gups(columns := scan.settings.columns)
@@ -235,11 +234,14 @@ class _Race:
                 leases.remove(lease)
                 yield worker, lease, best.outruns(at_best, _SLOWER)
 
-    def _grace_s(self, stage: int) -> float:
-        """It is longer while waiting costs nothing: others fill the link, or the last frame is far off."""
-        reports, least_s = (w.report for w in self._own if w.report.behind_link), LATENCY_S + self._fleet.hold_s
-        queued_s = sum(each.waiting_bytes.get(self._scan.id, (0, 0))[stage] for each in reports) / self._rates[stage]
-        return max(least_s, min(max(queued_s * (len(self._own) > 1), self._left_s / 2), _SLOWER * least_s))
+    def _doubting_s(self, worker: Worker) -> float:
+        """For how long it must seem late. Waiting costs nothing while others fill the link, or the end is far off."""
+        scan, others = self._scan, [other.report for other in self._own if other is not worker]
+        if not scan.waits and len(self._pacing.paces) > 2 * len(self._own):  # Most of the team have nothing left to do.
+            return 0
+        waiting = [other.waiting_bytes.get(scan.id, (0, 0)) for other in others if other.behind_link]
+        queued_s = max(sum(sizes[way] for sizes in waiting) / self._rates[way] for way in (0, 1))
+        return max(_CONFIRM_S, min(max(queued_s, self._left_s) / 2, LEASE_S))
 
     def _on_link_s(self, rows: int, height: int) -> float:
         """The least tail that the link allows, if so many rows are begun in tasks of that height."""

@@ -29,6 +29,7 @@ ORDERS: dict[str, Callable[[int], np.ndarray]] = {
     "half": lambda count: np.arange(count) * 180 / count,
     "full": lambda count: np.arange(count) * 360 / count,
     "interlaced": lambda count: np.argsort(np.arange(count) % 4, kind="stable") * 180 / count,
+    "rippled": lambda count: (1.004 * np.arange(count) + 2 * np.sin(np.arange(count) / 9)) * 180 / count,
     "golden": lambda count: np.arange(count) * 111.246,
 }
 Frames = Mapping[FrameKind, np.ndarray]
@@ -91,23 +92,32 @@ def errors(seeds: range, order: str, searched: bool, scale: int) -> None:
     print("median", np.median(late, axis=0).round(4), "worst", late.max(axis=0).round(4))
 
 
-def times(names: list[str], shape: list[int], order: str, repeats: int) -> None:
+def times(names: list[str], shape: list[int], order: str, repeats: int, processes: int) -> None:
     """Milliseconds of CPU for each slice, with each instruction set. All but adding comes after the last frame."""
-    keep_freed_memory()
-    angles, rows, columns = shape
-    phantom = Phantom("dense grains", 1, columns, ORDERS[order](angles), off_middle=columns / 100, photons=4000)
-    frames, phantom.rows, late = phantom.frames(), rows, ORDINARY | {"center_guess": (columns - 1) / 2}
-    recipes = {"plain": {}, "ordinary": late, "phase": late | PHASE}
+    phantom = Phantom("dense grains", 1, shape[2], ORDERS[order](shape[0]), off_middle=shape[2] / 100, photons=4000)
+    run = functools.partial(_runs, dataclasses.replace(phantom, rows=shape[1]), phantom.frames(), names * (repeats + 1))
     for instruction_set in instruction_sets()[:-1] or instruction_sets():
-        (threads := Threads(1, instruction_set)).memory.reserve(rows * 10 * columns**2, 1)
-        for name in names * repeats:
-            exact = range(rows * name.endswith("-exact"))
-            sums = Sums(phantom.settings(**recipes[name.removesuffix("-exact")]), range(rows), threads, exact=exact)
-            print(f"{instruction_set}, {name}: {_timed(sums, frames, rows, 5 * ('plain' not in name))}")
-            del sums
+        with ProcessPoolExecutor(processes) as pool:
+            runs = list(zip(*pool.map(run, [instruction_set] * processes), strict=True))
+        for name, spent in zip(names * repeats, runs[len(names) :], strict=True):  # The first ones build the tables.
+            means = ", ".join(f"{step} {np.mean([each[step] for each in spent]):.1f}" for step in spent[0])
+            print(f"{instruction_set}, {name}: {means or 'it needs the exact pass'}")
 
 
-def _timed(sums: Sums, frames: Frames, rows: int, closing_flats: int) -> str:
+def _runs(phantom: Phantom, frames: Frames, names: list[str], instruction_set: str) -> list[dict[str, float]]:
+    keep_freed_memory()
+    rows, late = phantom.rows, ORDINARY | {"center_guess": (phantom.columns - 1) / 2}
+    recipes = {"plain": {}, "ordinary": late, "phase": late | PHASE}
+    (threads := Threads(1, instruction_set)).memory.reserve(rows * 4 * phantom.columns**2, 1)
+
+    def run(name: str) -> dict[str, float]:
+        settings, exact = phantom.settings(**recipes[name.removesuffix("-exact")]), rows * name.endswith("-exact")
+        return _timed(Sums(settings, range(rows), threads, exact=range(exact)), frames, rows, 5 * ("plain" not in name))
+
+    return list(map(run, names))
+
+
+def _timed(sums: Sums, frames: Frames, rows: int, closing_flats: int) -> dict[str, float]:
     spent_ms = collections.defaultdict[str, float](float)
 
     def timed(step: str, work: Callable[..., Any], *arguments: Any) -> Any:
@@ -125,7 +135,7 @@ def _timed(sums: Sums, frames: Frames, rows: int, closing_flats: int) -> str:
     add("closing flats", "flats", frames["flats"][opening:])
     for row in range(rows):
         if timed("corrections", sums.needs_exact_pass, row) or not (closed := timed("pixels", sums.close, row)):
-            return "it needs the exact pass"
+            return {}
         image, slot = closed.final.image, f"slices/{row}"
         if closed.chunks:
             packed = pack_sectors(slot, closed.chunks, len(image), "", slice_digest(image))
@@ -134,7 +144,7 @@ def _timed(sums: Sums, frames: Frames, rows: int, closing_flats: int) -> str:
     spent_ms["all"] = sum(spent_ms.values())
     for _ in range(rows):
         timed("reading", unpack_slice, packed.name, packed.blob, image)
-    return ", ".join(f"{step} {ms:.1f}" for step, ms in spent_ms.items()) + f"; {len(packed.blob) / 1e6:.2f} MB"
+    return spent_ms | {"MB": len(packed.blob) / 1e6}
 
 
 if __name__ == "__main__":
@@ -143,6 +153,7 @@ if __name__ == "__main__":
     parser.add_argument("--shape", type=int, nargs=3, default=[3000, 16, 2048], metavar=("ANGLES", "ROWS", "COLUMNS"))
     parser.add_argument("--recipes", nargs="+", default=["plain", "ordinary"], help="or phase; any with -exact")
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--processes", type=int, default=1, help="so many at once, to crowd the cores and the memory")
     parser.add_argument("--seeds", type=int, default=55)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--order", choices=ORDERS, default="half")
@@ -150,7 +161,7 @@ if __name__ == "__main__":
     parser.add_argument("--scale", type=int, default=1, help="times 512 to 1,024 columns")
     flags = parser.parse_args()
     if flags.what == "times":
-        times(flags.recipes, flags.shape, flags.order, flags.repeats)
+        times(flags.recipes, flags.shape, flags.order, flags.repeats, flags.processes)
     else:
         errors(
             range(flags.first_seed, flags.first_seed + flags.seeds), flags.order, not flags.center_given, flags.scale

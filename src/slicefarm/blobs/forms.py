@@ -13,6 +13,7 @@ from numcodecs import blosc
 
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_HEADER_BYTES, Image, Strip, npy_header, npy_shape
 from slicefarm.engine.sectors import codec
+from slicefarm.engine.sums_memory import aligned
 
 BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC, SECTORS_MAGIC = b"SFB1", b"SFS2", b"SFS1", b"SFC1"
 PARTED_MAGICS = {STRIPS_MAGIC, SECTORS_MAGIC}
@@ -142,7 +143,7 @@ class _Sectors(Form):
         codec.decode(sectors, codec.closing_of(closing), image)
 
     def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
-        self.unpack(blocks, image := np.empty(self.shape(blocks), np.float32), "")
+        self.unpack(blocks, image := aligned(*self.shape(blocks)), "")
         pixels = image.data.cast("B")
         yield npy_header(image.shape)
         yield from (pixels[start : start + _PIECE_BYTES] for start in range(0, len(pixels), _PIECE_BYTES))

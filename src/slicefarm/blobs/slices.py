@@ -9,6 +9,7 @@ from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.forms import BASE_BYTES, BLOSC_MAGIC, FORMS, SECTORS_MAGIC, STRIPS_MAGIC, Blocks, Form
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, pack_strips
+from slicefarm.engine.sums_memory import aligned
 from slicefarm.model.records import blob_name, digest_of
 
 _BLOSC_PIXELS = 1 << 18
@@ -81,4 +82,4 @@ def _opened(name: str, blob: Bytes) -> tuple[Form, Blocks]:
 def _room(shape: tuple[int, int], out: Image | None) -> Image:
     if out is not None and (out.shape != shape or out.dtype != "<f4" or not out.flags.c_contiguous):
         raise ValueError(f"The slice needs a C-contiguous float32 array of shape {shape}.")
-    return np.empty(shape, np.float32) if out is None else out
+    return aligned(*shape) if out is None else out

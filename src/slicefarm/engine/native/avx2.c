@@ -4,6 +4,7 @@
 #define WIDENED _mm256_cvtps_pd
 #define LESSER _mm256_min_ps
 #define GREATER _mm256_max_ps
+#define STREAM _mm256_stream_ps
 #define FUSED _mm256_fmadd_ps
 #define KERNELS avx2_kernels
 #define TARGET __attribute__((target("avx2,fma")))

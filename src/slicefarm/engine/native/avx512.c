@@ -4,6 +4,7 @@
 #define WIDENED _mm512_cvtps_pd
 #define LESSER _mm512_min_ps
 #define GREATER _mm512_max_ps
+#define STREAM _mm512_stream_ps
 #define FUSED _mm512_fmadd_ps
 #define KERNELS avx512_kernels
 #define TARGET __attribute__((target("avx512f")))

@@ -2,6 +2,15 @@
 typedef uint32_t Words __attribute__((vector_size(sizeof(Floats))));
 enum { GROUPS = PATCH / LANES, EACH_WORD = 32 / NIBBLE };
 
+/* Shifts by constants are much quicker, so the usual numbers of bits get code of their own. */
+#define FOR_BITS(bits, DO)                                                                                         \
+    switch (bits) {                                                                                                \
+        case 0: DO(0); break; case 1: DO(1); break; case 2: DO(2); break; case 3: DO(3); break;                    \
+        case 4: DO(4); break; case 5: DO(5); break; case 6: DO(6); break; case 7: DO(7); break;                    \
+        case 8: DO(8); break; case 9: DO(9); break; case 10: DO(10); break; case 11: DO(11); break;                \
+        default: DO(bits);                                                                                         \
+    }
+
 INLINE uint32_t any_bits(Words words) {
     uint32_t lanes[LANES], all = 0;
     memcpy(lanes, &words, sizeof words);
@@ -21,11 +30,10 @@ INLINE Words quantised(Floats steps, Floats *squares) {
 /* Of LANES columns. They fill a whole number of words. */
 INLINE void put_columns(const Words values[DEPTH], unsigned bits, uint32_t *nibbles, uint32_t *lows) {
     Words held = {0}, tops = {0};
-    UNROLLED for (unsigned at = 0, used = 0; at < DEPTH; at++, used = (used + bits) % 32) {
+    _Pragma("GCC unroll 32") for (unsigned at = 0, used = 0; at < DEPTH; at++, used = (used + bits) % 32) {
         const Words low = values[at] & ((1u << bits) - 1);
-        const uint32_t full = (used + bits) / 32;
-        store(lows, (Floats)(held |= low << used));
-        held = (held & (full - 1)) | low >> 1 >> (31 - used), lows += full * PATCH;
+        held |= low << used;
+        if (used + bits >= 32) store(lows, (Floats)held), held = low >> 1 >> (31 - used), lows += PATCH;
         tops = tops >> NIBBLE | values[at] >> bits << (32 - NIBBLE);
         if (at % EACH_WORD == EACH_WORD - 1) store(nibbles + at / EACH_WORD * PATCH, (Floats)tops);
     }
@@ -40,12 +48,22 @@ TARGET static float encode_patch(const float *cells, float step, Streams room, s
         all |= values[group][at] = quantised(load(cells + at * PATCH + group * LANES) * per_step, squares + group);
     const uint32_t bits = any_bits(all);
     const int width = room.widths[place] = bits ? 32 - __builtin_clz(bits) : 0;
-    for (int column = 0; width && column < PATCH; column += LANES)
-        put_columns(values[column / LANES], larger(width - NIBBLE, 0), room.nibbles + place * NIBBLE_WORDS + column,
-                    room.lows + place * MOST_LOW_WORDS + column);
+    uint32_t *nibbles = room.nibbles + place * NIBBLE_WORDS, *lows = room.lows + place * MOST_LOW_WORDS;
+#define PUT(bits) put_columns(values[column / LANES], bits, nibbles + column, lows + column)
+    for (int column = 0; width && column < PATCH; column += LANES) FOR_BITS(larger(width - NIBBLE, 0), PUT)
     float total = 0;
     for (int column = 0; column < PATCH; column++) total += ((const float *)squares)[column];
     return total;
+}
+
+INLINE void get_columns(const uint32_t *nibbles, const uint32_t *lows, unsigned bits, float step, Floats values[DEPTH]) {
+    _Pragma("GCC unroll 32") for (unsigned at = 0, bit = 0; at < DEPTH; at++, bit += bits) {
+        Words low = bits ? (Words)load(lows + bit / 32 * PATCH) >> bit % 32 : (Words){0};
+        if (bit % 32 + bits > 32) low |= (Words)load(lows + (bit / 32 + 1) * PATCH) << 1 << (31 - bit % 32);
+        const Words top = (Words)load(nibbles + at / EACH_WORD * PATCH) >> at % EACH_WORD * NIBBLE & 15;
+        const Words folded = top << bits | (low & ((1u << bits) - 1));
+        values[at] = __builtin_convertvector((Ints)(folded >> 1 ^ -(folded & 1)), Floats) * step;
+    }
 }
 
 /* Adds the sector's next patch to a strip, which has `size` points for each LANES of its columns. */
@@ -53,20 +71,18 @@ INLINE void add_patch(Sector *sector, int across, int down, int size, Point *str
     Streams *from = &sector->streams;
     const int width = *from->widths++;
     if (!width) return;
-    const unsigned bits = larger(width - NIBBLE, 0);
+    const float step = sector->step, turns = sector->turns;
     for (int group = 0; group < GROUPS; group++) {
-        const uint32_t *nibbles = from->nibbles + group * LANES, *lows = bits ? from->lows + group * LANES : nibbles;
-        Floats values[DEPTH];
-        UNROLLED for (unsigned at = 0, bit = 0; at < DEPTH; at++, bit += bits) {
-            /* If the last bit is in the same word as the first, the mask takes off what that word adds again. */
-            const Words first = (Words)load(lows + bit / 32 * PATCH), last = (Words)load(lows + (bit + bits - !!bits) / 32 * PATCH);
-            const Words low = (first >> bit % 32 | last << 1 << (31 - bit % 32)) & ((1u << bits) - 1);
-            const Words top = (Words)load(nibbles + at / EACH_WORD * PATCH) >> at % EACH_WORD * NIBBLE & 15, folded = top << bits | low;
-            values[at] = __builtin_convertvector((Ints)(folded >> 1 ^ -(folded & 1)), Floats) * sector->step;
-        }
-        _Pragma("GCC unroll 4") for (int at = 0; at < PATCH; at++) {
+        Floats values[DEPTH], angles[PATCH];
+#define GET(bits) get_columns(from->nibbles + group * LANES, from->lows + group * LANES, bits, step, values)
+        FOR_BITS(larger(width - NIBBLE, 0), GET)
+        /* In a loop of their own, since one long chain of operations would leave the processor waiting. */
+        for (int at = 0; turns && at < PATCH; at++) angles[at] = half_angle(radii(across + group * LANES, down + at) * turns);
+        Point phases[PATCH];
+        for (int at = 0; turns && at < PATCH; at++) put(phases + at, doubled(angles[at]));
+        for (int at = 0; at < PATCH; at++) {
             Point cell = {values[2 * at], values[2 * at + 1]};
-            if (sector->turns) cell = product(cell, turned(radii(across + group * LANES, down + at) * sector->turns));
+            if (turns) cell = product(cell, (Point){phases[at].re, phases[at].im});
             Point *to = strip + group * size + (down + at < 0 ? down + at + size : down + at);
             to->re += cell.re, to->im += cell.im;
         }

@@ -103,12 +103,15 @@ TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row
     const int columns = frames->columns;
     const float *dark = frames->dark + row * columns, *gain = frames->gain + row * columns;
     const float least = least_signal(frames->pixel_type), ceiling = frames->ceiling[row];
-    read_counts(frames->pixels + angle * frames->frame_stride + row * frames->row_stride, frames->pixel_type, columns,
-                counts);
+    const char *pixels = frames->pixels + angle * frames->frame_stride + row * frames->row_stride;
+    const uintptr_t next = (uintptr_t)pixels + (row + 1 < frames->rows ? frames->row_stride : frames->frame_stride - row * frames->row_stride);
+    const int pixel_bytes = frames->pixel_type == UINT8 ? 1 : frames->pixel_type == UINT16 ? 2 : 4;
+    read_counts(pixels, frames->pixel_type, columns, counts);
     char suspect[MAX_COLUMNS];
     bool sound = true;
     for (int start = 0; start < columns; start += STRETCH) {
         const int end = smaller(start + STRETCH, columns);
+        for (int at = start * pixel_bytes; at < end * pixel_bytes; at += CACHE_LINE) __builtin_prefetch((const void *)(next + at), 0, 2);
         if (correct_if_sound(counts + start, dark + start, gain + start, least, ceiling, end - start, line + start)) continue;
         if (sound) memset(suspect, sound = false, columns);
         for (int column = start; column < end; column++) {

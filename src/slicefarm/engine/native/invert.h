@@ -1,5 +1,6 @@
 /* From one row's grid to its slice. The grid is only read, so a preview leaves the sum as it is. */
 
+enum { LARGE_COLUMNS = 1024 }; /* Such a slice would not stay in the caches, and is written past them. */
 enum { AHEAD = 24 }; /* The processor does not foresee long strides, so rows are asked for this early. */
 
 /* Two neighbouring columns of the slice in each lane, after the first transform. */
@@ -67,25 +68,31 @@ TARGET static void write_columns(const Plan *plan, const Point *points, int firs
     Floats sums[2] = {0};
     const int columns = plan->slice_columns, size = plan->grid_fft.size;
     const int x = first_column - columns / 2, count = smaller(2 * LANES, columns - first_column);
+    const bool streams = columns >= LARGE_COLUMNS && columns % (2 * LANES) == 0 && (uintptr_t)slice % CACHE_LINE == 0;
     for (int row = 0; row < columns; row++) {
         int y = columns / 2 - 1 - row;
         Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
         if (step) point = (Point){nearest_whole(point.re / step) * step, nearest_whole(point.im / step) * step};
         float *to = slice + (size_t)row * columns + first_column, pixels[2 * LANES];
-        __builtin_prefetch(to + AHEAD * columns, 1, 2), __builtin_prefetch(to + AHEAD * columns + 2 * LANES - 1, 1, 2);
-        if (LANES == MAX_LANES) __builtin_prefetch(to + AHEAD * columns + LANES, 1, 2);
-        if (count == 2 * LANES && in_circle(columns, x, y) && in_circle(columns, x + count - 1, y)) {
-            store_zipped(pixels, point.re, point.im);
-            store_zipped(to, point.re, point.im);
-        } else if (!in_circle(columns, x > 0 ? x : smaller(0, x + count - 1), y)) {
-            memset(to, 0, count * sizeof *to);
-            continue;
+        if (!in_circle(columns, x > 0 ? x : smaller(0, x + count - 1), y)) {
+            store_zipped(pixels, (Floats){0}, (Floats){0});
         } else {
             store_zipped(pixels, point.re, point.im);
-            for (int next = 0; next < count; next++) to[next] = pixels[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
+            if (!in_circle(columns, x, y) || !in_circle(columns, x + count - 1, y))
+                for (int next = 0; next < count; next++) pixels[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
+        }
+        if (streams) {
+            STREAM(to, load(pixels)), STREAM(to + LANES, load(pixels + LANES));
+        } else if (count == 2 * LANES) {
+            __builtin_prefetch(to + AHEAD * columns, 1, 2), __builtin_prefetch(to + AHEAD * columns + 2 * LANES - 1, 1, 2);
+            if (LANES == MAX_LANES) __builtin_prefetch(to + AHEAD * columns + LANES, 1, 2);
+            store(to, load(pixels)), store(to + LANES, load(pixels + LANES));
+        } else {
+            memcpy(to, pixels, count * sizeof *to);
         }
         UNROLLED for (int v = 0; v < 2; v++) sums[v] += load(pixels + v * LANES) * load(pixels + v * LANES);
     }
+    END_STREAM();
     if (squares) memcpy(squares + first_column, (Floats[]){sums[0], sums[1]}, count * sizeof *squares);
 }
 

@@ -13,14 +13,19 @@ INLINE Floats radii(int across, int down) {
     return load(roots);
 }
 
-/* exp(2 pi i turns), from the series of half the angle. */
-INLINE Point turned(Floats turns) {
-    const Floats x = (turns - nearest_whole(turns)) * 3.14159265f, z = x * x;
+INLINE Floats half_angle(Floats turns) { return (turns - nearest_whole(turns)) * 3.14159265f; }
+
+/* exp(2 i x), from the series of x. */
+INLINE Point doubled(Floats x) {
+    const Floats z = x * x;
     const Floats odd = 1.f / 120 - z * (1.f / 5040 - z * (1.f / 362880 - z * (1.f / 39916800)));
     const Floats even = 1.f / 24 - z * (1.f / 720 - z * (1.f / 40320 - z * (1.f / 3628800)));
     const Floats sin = x * (1 - z * (1.f / 6 - z * odd)), cos = 1 - z * (.5f - z * even);
     return (Point){cos * cos - sin * sin, 2 * sin * cos};
 }
+
+/* exp(2 pi i turns) */
+INLINE Point turned(Floats turns) { return doubled(half_angle(turns)); }
 
 INLINE Point product(Point a, Point b) { return (Point){a.re * b.re - a.im * b.im, a.re * b.im + a.im * b.re}; }
 

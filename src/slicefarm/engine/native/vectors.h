@@ -2,7 +2,7 @@
  *
  *   TARGET, LANES     the functions' attribute, and the size of a register
  *   EACH_LANE(f)      f(0), f(1) and so on
- *   WIDENED, LESSER, GREATER, FUSED     its instructions for these, if it has them
+ *   WIDENED, LESSER, GREATER, STREAM, FUSED     its instructions for these, if it has them
  *
  * Lanes are only ever moved, never combined, so their number changes no result.
  */
@@ -74,6 +74,10 @@ INLINE Floats stretched(Floats vector, const int times) {
 #define LESSER(a, b) CHOSEN((a) < (b), a, b)
 #define GREATER(a, b) CHOSEN((a) > (b), a, b)
 #define FUSED(a, one, b) ((a) + (b))
+#define STREAM store
+#define END_STREAM()
+#else
+#define END_STREAM _mm_sfence
 #endif
 
 /* NaN gives the least. */

@@ -87,10 +87,12 @@ def usable(steps: np.ndarray) -> np.ndarray:
     return np.asarray(np.fmin(np.fmax(steps, 2.0**-100), 2.0**100), np.float32)
 
 
-def sectors_of(rows: Sequence[Streams], runs: bytes, side: int) -> list[bytes]:
+def sectors_of(rows: Sequence[Streams], runs: bytes, side: int, threads: int = 1) -> list[bytes]:
     """A packed `Sector` for each. zstd takes them all in one call, since threads queue for the lock after each."""
     nibbles: list[Any] = [row.room[: row.nibble_words].data for row in rows if row.nibble_words]
-    frames: Any = zstandard.ZstdCompressor(0, None, HUFFMAN).multi_compress_to_buffer(nibbles) if nibbles else ()
+    frames: Any = (
+        zstandard.ZstdCompressor(0, None, HUFFMAN).multi_compress_to_buffer(nibbles, threads) if nibbles else ()
+    )
     frames, sectors = iter(frames), []
     for step, widths, room, nibble_words, low_words in rows:
         frame, lows = next(frames) if nibble_words else b"", room[len(widths) * NIBBLE_WORDS :][:low_words]

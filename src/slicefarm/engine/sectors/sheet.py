@@ -69,7 +69,7 @@ class Sheet:
         room, widths, results = self._flattened(stage.runs, range(self._rows), steps, less)
         rows = np.flatnonzero(steps).tolist() if stage.runs else []
         streams = [Streams(float(steps[row]), widths[row], room[row], *results[row][:2]) for row in rows]
-        sectors = dict(zip(rows, sectors_of(streams, stage.runs, self._side), strict=True))
+        sectors = dict(zip(rows, sectors_of(streams, stage.runs, self._side, self._threads.count), strict=True))
         del self.stages[0]
         if self.stages:
             self._pool.view(np.uint8)[self.stages[0].reused] = 0

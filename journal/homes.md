@@ -17,6 +17,6 @@ Only the last was built. The others were weighed on paper.
 
 Any store still takes any frame. So a sender with an old list loses speed and never data, and a new leader has nothing to recover.
 A declaration is answered with at least four stores, since a sender must get past a dead pair without asking again.
-The Python client sends a run of frames to one pair before it turns to the next. Workers return slices to the scan's pairs, and a routine audit asks only the stores that were written to.
+The Python client sends a run of frames to one pair before it turns to the next, [as long as that pair is quick](slow-stores.md). Workers return slices to the scan's pairs, and a routine audit asks only the stores that were written to.
 
 With four stores or fewer, a scan uses all in turn, as before. Its list would name them all anyway.

@@ -58,4 +58,25 @@ The native loop needs the addresses of an `SSL` and its two `BIO`s, which it too
 So `net/openssl.py` now makes its own `SSL`, and pyOpenSSL is no longer needed. No name with an underscore is left, **but `cryptography` does not promise to keep `Binding`** for anyone but pyOpenSSL.
 pyOpenSSL 26.5 uses all the names that we do, but for six that check a host's name and explain a refusal: `SSL_get0_param`, `SSL_get_verify_result`, `X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS`,
 `X509_VERIFY_PARAM_set1_host`, `X509_VERIFY_PARAM_set1_ip` and `X509_VERIFY_PARAM_set_hostflags`. The major version is therefore pinned to the one that was tested.
-If those go, connecting fails loudly, and `service_identity` can check the name after the handshake. It would refuse certificates that have only a common name. The wheels of rustls and wolfSSL were not timed.
+If those go, connecting fails loudly, and `service_identity` can check the name after the handshake. It would refuse certificates that have only a common name.
+
+## Looking for a supported way
+
+None is as quick, so `Binding` and its pin stay. These are two runs of `experiments.tls_options` on busy Zen 5 cores, in core-seconds a GB:
+
+| Option | Sending | Receiving | Supported? |
+|---|---|---|---|
+| No TLS | 0.27, 0.24 | 0.19, 0.15 | |
+| **The native loop on `Binding`** | 0.55, 0.55 | 0.45, 0.43 | No |
+| The same with VAES masked, which stands in for Debian 12's `libssl` (one run) | 0.95 | 1.12 | That library's C interface is |
+| pyOpenSSL's public interface | 0.85, 0.76 | 1.05, 0.78 | Yes, but it takes the interpreter's lock for each record |
+| rustls, through `rtls` 2026.10.3 | 1.06, 1.02 | 1.02, 0.98 | Yes. Each piece is copied to and from `bytes` |
+| Python's `ssl` | 1.27, 1.15 | 1.47, 1.65 | Yes |
+
+The stores cross 29 GB in a quarter scan, so the best of the others would add about 10 core-seconds to their 60. `boring-ssl2` needs Python 3.14. The wheel of `awscrt` exports the C functions of s2n-tls,
+but using those would be no more supported than `Binding`. wolfSSL was not tried. Once the systems that the manual names have an OpenSSL with VAES, the native loop should take its six addresses from `libssl`.
+
+## aiohttp's undocumented parts
+
+No name of aiohttp's that begins with an underscore is used. `net/server.py` still subclasses `RequestHandler`, and overrides `handle_error` and `finish_response`, which its manual leaves out.
+Without them, a malformed request would get aiohttp's plain-text answer, which may quote a token. It has no hook for that, so its minor version stays pinned.

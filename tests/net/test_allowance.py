@@ -90,3 +90,14 @@ async def test_five_greedy_owners_give_way_to_a_sixth_and_the_greediest_first(cr
     assert [await crawl("f") for _ in range(3)][-1] >= 3600 / 16
     assert {owner: crawl.held(owner) for owner in "bcde"} == held
     assert crawl.held("a") > 600
+
+
+async def test_work_that_holds_nothing_yet_can_wait_for_room():
+    async def work():
+        await allowance.wait_for_room("a", 400)
+        with allowance.holding("a", 400):
+            assert not allowance.admits("a", 400)
+            await asyncio.sleep(0.01)
+
+    allowance = Allowance(1000)
+    await asyncio.gather(*(work() for _ in range(5)))

@@ -51,10 +51,13 @@ class _Row:
 
     async def advance(self, room: Image, fetcher: Fetcher) -> None:
         """If that fails, it has no parts."""
-        parts, self.parts = self.parts, Assembly()
-        with contextlib.suppress(DamagedError):
-            await fetcher.in_thread(parts.advance, room)
-            self.parts = parts
+        advanced = Assembly()
+        try:
+            with contextlib.suppress(DamagedError):
+                await fetcher.in_thread(self.parts.advance, room)
+                advanced = self.parts
+        finally:
+            self.parts = advanced
 
 
 class EarlyParts:

@@ -15,6 +15,7 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
 from slicefarm.model.errors import unavailable
+from slicefarm.net.loops import Bell
 from slicefarm.net.memory_limit import allowed_bytes
 
 LIMIT_BYTES = 1 << 30
@@ -24,7 +25,7 @@ _SHARED_PART = 0.75
 _STARVED_PART = 1 / 16
 """An owner is starved if it is refused while it holds less."""
 _PART_OF_A_CONTAINER = 1 / 8
-_CRAWLING_S, _LOOK_EVERY_S, _STARVED_FOR_S = 2.0, 0.5, 2.0
+_CRAWLING_S, _LOOK_EVERY_S, _STARVED_FOR_S, _WAIT_S = 2.0, 0.5, 2.0, 20.0
 
 
 @dataclass(slots=True)
@@ -38,7 +39,7 @@ class Allowance:
 
     def __init__(self, limit_bytes: int = LIMIT_BYTES, ratio: float = USUAL_RATIO) -> None:
         self._limit_bytes, self._ratio = min(limit_bytes, _PART_OF_A_CONTAINER * allowed_bytes()), ratio
-        self._held, self._held_bytes = dict[str, int](), 0
+        self._held, self._held_bytes, self._released = dict[str, int](), 0, Bell()
         self._starved_s, self._wanted_bytes = -math.inf, 0
         """When an owner was last starved, and what it would have held."""
 
@@ -52,6 +53,12 @@ class Allowance:
         if is_starved and (wanted_bytes <= self._wanted_bytes or not self._starves_someone()):
             self._starved_s, self._wanted_bytes = time.monotonic(), wanted_bytes
         return is_admitted
+
+    async def wait_for_room(self, owner: str, size_bytes: int) -> None:
+        """For work that holds nothing yet. It gives up after a while, and then `holding` refuses."""
+        until_s = time.monotonic() + _WAIT_S
+        while not self.admits(owner, size_bytes) and time.monotonic() < until_s:
+            await self._released.wait(_LOOK_EVERY_S)
 
     @contextlib.contextmanager
     def holding(self, owner: str, size_bytes: int) -> Iterator[Hold]:
@@ -111,3 +118,4 @@ class Allowance:
     def _release(self, hold: Hold) -> None:
         self._add(hold.owner, -hold.size_bytes)
         hold.size_bytes = 0
+        self._released.ring()

@@ -110,7 +110,7 @@ class ReaderService:
         self._archive, self._parts, self._require_kept = archive, parts, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
-        self._allowance, self._huge_allowance = Allowance(), Allowance(huge_limit_bytes())
+        self._allowance, self._pictures = Allowance(), (Allowance(), Allowance(huge_limit_bytes()))
         self._reductions, self._reducing = Previews(_REDUCED_BYTES), (asyncio.Lock(), asyncio.Lock())
         self._unpacking = asyncio.Lock()
 
@@ -192,7 +192,8 @@ class ReaderService:
         if _is_reduced(link, found):
             file = await self._reduction(copy, run, found, is_huge)
             return await stream(Content(len(file), [file]))
-        allowance = self._huge_allowance if is_huge else self._allowance
+        allowance = self._pictures[is_huge]
+        await allowance.wait_for_room(owner, found.payload_bytes)
         with allowance.holding(owner, found.payload_bytes) as hold:
             content = await run(functools.partial(copy.unpacked, found), is_huge=is_huge)
             async with allowance.giving_way(hold):

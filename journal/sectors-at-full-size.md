@@ -31,3 +31,13 @@ In the plain scan's last 2.5 s the link carried 0.3 GB/s back, and a quarter of 
 ## The next question
 
 Stragglers can be imitated on one machine with capped links, but only by guessing how these machines' links behave. **Do the changes that work on such an imitation shorten the real tail?** That takes the same two runs again.
+
+They do. These are single runs of adee58ed, on other machines of the same kind. The changes were [a spread of frames past slow stores](slow-stores.md), smaller sectors and fewer backups. These runs cannot tell their gains apart.
+
+| Seconds after the last frame was due | All frames saved | Added, on the median worker | Stored: the median worker; the last | Tail | First look | Acknowledgements: median; p99 |
+|---|---|---|---|---|---|---|
+| Plain | 1.0 | 1.1 | 1.9; 2.3 | 2.4 | 1.6 | 0.4; 1.2 |
+| Ordinary | 0.6 | 1.1 | 2.2; 3.3 | 3.5 | 2.0 | 0.3; 0.9 |
+
+The re-run took 19.5 s, and no row was repeated. The plain scan took 804 core-seconds. The slowest machine now sets the ordinary scan's tail, with its closing work.
+The awaited slice reached its reader 0.4 s after it was stored. One task of the re-run failed on a request for no frames, and was done again.

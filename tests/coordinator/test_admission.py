@@ -98,7 +98,7 @@ def test_a_rush_onto_short_memory_and_full_cores_is_in_time_even_if_a_worker_is_
     for name in lost:
         del stage.workers[name]
     stage.run(120)
-    assert len(stage.tails_s) == len(scans)
+    assert len(stage.tails_s) == len(scans) and (lost or not stage.backups)
     assert max(stage.tails_s.values()) < 60
 
 

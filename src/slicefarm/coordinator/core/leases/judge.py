@@ -128,7 +128,10 @@ class _Race:
                 and any(e.is_behind(scan) or (is_silent and not e.is_summed(scan)) for e in leases),
                 windows.returning > 1 and not scan.waits and any(lease.is_summed(scan) for lease in leases),
             )
-            returned_s = slice_s * max(0, pacing.slices.get(boot, 0) - before.get(boot, 0))
+            returned_s = slice_s * (slices := max(0, pacing.slices.get(boot, 0) - before.get(boot, 0)))
+            if slices and boot not in pacing.returning:  # A short task can end between two looks.
+                summed_s = max(summed_s, summing.summing_s(slices, scan.settings.angles))
+            (pacing.returning.add if any(e.is_summed(scan) for e in leases) else pacing.returning.discard)(boot)
             for stage, done in enumerate([(summed_s, step_s or math.inf), (returned_s, slice_s)]):
                 is_timed = is_due[stage] and not scan.blocked
                 pacing.paces[boot][stage].observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)

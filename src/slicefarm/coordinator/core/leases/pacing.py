@@ -47,6 +47,8 @@ class Pacing:
         """By a worker's boot: at summing, which includes fetching, and at returning."""
         self.slices: dict[str, int] = {}
         """By a worker's boot: how many it had published at the last look."""
+        self.returning: set[str] = set()
+        """The boots of those that had finished sums then."""
         self.doubted_s: dict[str, float] = {}
         self.shunned_s: dict[str, float] = {}
         """By a worker's boot: since when it has seemed late, and until when it gets no more of the rows."""

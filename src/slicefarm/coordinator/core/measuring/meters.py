@@ -18,7 +18,7 @@ from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
 """Gigabit Ethernet and a spinning disk."""
-_FRAME_S, _BAND_S, _BYTE_S = 250e-6, 10e-6, 0.5e-9
+_FRAME_S, _BAND_S, _BYTE_S = 250e-6, 10e-6, 1e-9
 _LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
 """The stores' speed goes by about so much of their latest work. While they use less of a core, overheads hide it."""
 _SCAN_S, _MOST_FOR_SCANS = 0.03, 0.25

@@ -18,6 +18,14 @@ def test_a_live_scan_in_sectors_is_shared_in_equal_whole_bundles_among_workers_t
     assert {len(stage.rows(name)) for name in stage.workers} <= {0, 32, 48}
 
 
+def test_the_slowest_worker_leaves_a_bundle_of_a_scan_with_late_corrections_to_the_fastest():
+    stage, speeds = Stage(workers=64, link_mb_s=1000), [6e7, *(9e7 + 3e5 * number for number in range(62)), 1.4e8]
+    stage.workers = {name: {"speed": Speed(speed)} for name, speed in zip(stage.workers, speeds, strict=True)}
+    stage.wait(0.2)
+    stage.accept("g/a", kestrel(center=None, remove_rings=True))
+    assert [len(stage.rows(name)) for name in stage.workers] == [16, *[32] * 62, 48]
+
+
 def test_a_live_scan_is_shared_out_evenly_at_once():
     stage = Stage(workers=64)
     stage.accept("g/a", kestrel())

@@ -35,7 +35,7 @@ from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
-from slicefarm.model.sectors import BUNDLE
+from slicefarm.model.sectors import BUNDLE, is_corrected_late
 from slicefarm.model.speed import Speed
 
 _KEEPING_UP = 0.8
@@ -252,8 +252,9 @@ class _Deal:
 
     def _quotas(self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int) -> list[int]:
         """So that all would finish together. While workers keep up, only returning is left to even out."""
-        costs, not_before_s = [self._costs(load) for load in team], self._left_s * self._scan.is_cold
-        returning_s = self._returning_s(team)
+        by_speed = unit >= BUNDLE and is_corrected_late(self._settings)  # Noise is too small to move a whole bundle.
+        costs = [Costs.of(self._settings, load.worker.report, self._share * (1 + by_speed)) for load in team]
+        returning_s, not_before_s = self._returning_s(team, by_speed), self._left_s * self._scan.is_cold
         summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
         held_s = returning_s * np.array([self._own_rows[load] for load in team])
         free_at_s = held_s + [max(ahead_s[load], not_before_s) + self._own_s[load] for load in team]
@@ -294,11 +295,13 @@ class _Deal:
         most: NDArray[np.float64] = np.maximum(safe, even)
         return most
 
-    def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
-        """For each one's slices. They are alike, so that noise moves no rows, unless a worker is clearly slower."""
+    def _returning_s(self, team: list[Load], by_speed: bool) -> NDArray[np.float64]:
+        """For each one's slices. Unless `by_speed`, only a clearly slower one differs, so that noise moves no rows."""
         share = self._share / (LAST_PART if goes_in_parts(self._scan, self._link) else 1)
         costs = [Costs.of(self._settings, load.worker.report, share) for load in team]
         usual_s = statistics.median_low(cost.finishing_s for cost in costs)
+        if by_speed:
+            return np.array([cost.finishing_s * max(cost.returning_s / usual_s, _CLEARLY_SLOWER) for cost in costs])
         return np.array([max(cost.returning_s, _CLEARLY_SLOWER * usual_s) for cost in costs])
 
     def _must_yield(self, later: list[Scan], takers: list[Load], rows: int) -> set[Scan]:

@@ -6,11 +6,28 @@ A scan's slices return after its last frame, but a series' volumes return all al
 The wait at the end would not do: an earlier scan can hold a series up in its first minute only. A bound on the load would not either, since a short series may well outrun the workers and still meet its deadline.
 The stride in a refusal comes from bisecting that same forecast, to a tenth.
 
+### One that was accepted and ran late
+
+Frames of 500 x 1,000 at 1 kHz were accepted on 32 cores, and fell far behind. With 48 of those rows on four cores, the forecast was set beside what the nodes used:
+
+| Cores | Forecast | Used |
+|---|---|---|
+| Workers | 1.7 of 4 | 2.1, while falling behind |
+| Stores | 0.5 of 3 | 0.9 |
+| Ledger and coordinators | | 0.9 |
+
+So admission had counted on seven cores of a machine with four. Each node now names the set of cores that it runs on. For a series, stores' work on the workers' cores counts as computing, and such a machine loses one core to the other roles.
+The stores' bytes count twice as much as they did, as was measured. And since an error in a rate grows with a series' length, its CPU time counts 1.5 times in the unlucky forecast. The price is that long series can fill only two thirds of the workers.
+
+Weighed and not built: shared cores as a supply of their own, for all scans. The forecast serves earlier scans first, so a backlog of computing would seem to stop later scans' frames, which the kernel does not let it do.
+Learning a series' cost from its own volumes would come too late for the series itself.
+
 ## A small scan behind a large one
 
 Half a second of work waited 37 s. Making the large scan *patient*, as re-runs are, would let every live scan pass it up to its deadline. So it only gets a new number in the queue, and a budget of 1.5 s by the forecast, which includes any sums that it must make again.
 The budget is in memory, so a new leader takes that of any scan which was moved to be spent. Only scans with four times the work are passed, or a rush of equal scans would shuffle itself.
 In one run on three capped workers of a busy machine, half a second of work had a tail of 0.6 s, and the large scan's went from 16.1 to 17.5 s.
+In another, four scans of 0.35 s came 2.5 s apart. Two were final in 1.0 and 0.8 s, and the large one's tail went from 17.0 to 17.7 s. The other two waited for it, since each was charged as if a worker were lost. They are now charged what they will take.
 
 ## Lending memory stays
 
@@ -29,5 +46,22 @@ and a worker takes one only when it has room for three quarters of that height. 
 
 ## The overload checks
 
-On four cores of a busy machine, `overload` kept every promise for `compute`, `link` and `disk`. For `memory` it broke `fitting_work_accepted` once, at a load of 130: a scan was refused for `stores` with 27 s of work left.
-An earlier pair of runs shared those cores with a long day. `link` then had tails of up to 66 s and a refusal of 1.14 s, and `disk` had part of its first batch refused for `stores`.
+`overload --scarce memory` keeps every promise on four cores that it has to itself. Three checks that shared those cores all failed, mostly for refusals that named `stores`.
+Their stores then got 0.13 of a core each, so the check's premise was false.
+
+`--scarce stores` still breaks `earlier_scans_undelayed`, and nothing else. It compares three scans of 8 s with their twins in a rush, and so needs 114 frames a second from 0.15 of a core.
+
+| Three stores on 0.15 of a core | Frames a second |
+|---|---|
+| One scan, on a busy machine | 17 to 28 |
+| Three at once | 35 |
+| Three at once, on a quiet machine | 50 |
+
+Admission takes only one of the three, since their detectors would have to hold frames for 10 to 18 s. Its twin then took 7.7 s longer beside the readers, while the same scan alone took anything from 10.8 to 17.7 s.
+Eight connections spread over three stores give batches of two frames, and over half of the CPU goes to what a batch costs however small it is. The rest is flat Python with cold caches.
+
+| Weighed | Why not |
+|---|---|
+| List one store for such a scan, for batches of eight | It would nearly double the rate, but a plain client would have no other store to turn to |
+| Gather for longer | Batches could reach only 3.5 frames, for a quarter more, and a sender with one connection would lose |
+| Accept all three, since they meet their deadlines | They would delay each other, and runs of 20 to 40 s differ by more than the 2 s that are allowed |

@@ -246,6 +246,9 @@ These are **still weaker**.
 | Dectris flats that are taken again replace the first only with `--retakes` | A narrower promise, with its upgrade step. Without the flag they are set aside, since [a still gives the same messages](marked-frames.md). The two tests assert what they did |
 | A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and the page of promises now names them as known issues. *Later:* [the first is fixed](bug-older-segments-wait-for-repair.md) |
 
+*Later:* the two scenarios allow no backup again, since [the judge's fault](one-judge.md#needless-backups) is mended. The other two of the scheduler stay. With 1 MB the other worker borrows the earlier scan's memory and does return a slice,
+so shunning the choked one is right. And a stuck worker that kept its rows would only take the link from its backup.
+
 These are **as strict as before**.
 
 | Change | Verdict |

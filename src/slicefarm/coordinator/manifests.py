@@ -28,7 +28,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Label
 from slicefarm.model.placement import Offer, failure_domains, place
 from slicefarm.model.record_set import encode_manifest
-from slicefarm.model.records import FORMAT, Record, ScanKeys
+from slicefarm.model.records import FORMAT, Header, Record, ScanKeys
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 
@@ -101,8 +101,8 @@ class ManifestWriter:
         """The scan's values then leave the ledger without being compacted in it first, which is a large write."""
         catalog, header = self._farm.catalog, scan.header
         must_stay = scan.compacted or header.archive or catalog.users_of(scan)
-        if not must_stay and catalog.draining.isdisjoint(first.record.holders) and first.is_current(scan):
-            self._farm.upkeep.manifest_written(scan, first.record)
+        if not must_stay and first.is_current(scan):
+            self._name(scan, header, first.record)
 
     async def _write_first(self, scan: Scan) -> Written | Problem | None:
         """A failure is returned, since nobody may be left to hear of it."""
@@ -136,9 +136,8 @@ class ManifestWriter:
         manifest = first.record if first and first.is_current(scan) else await self._write(scan)
         if not catalog.may_move_out(scan):
             return
-        if scan.header is not header or not catalog.draining.isdisjoint(manifest.holders):
+        if not self._name(scan, header, manifest):
             raise unavailable("The scan or its stores have changed meanwhile.")
-        self._farm.upkeep.manifest_written(scan, manifest)
         await self._term.settle()
 
     async def write_spare(self, scan: Scan) -> None:
@@ -153,10 +152,14 @@ class ManifestWriter:
             return False
         with self._complaints.noting("A scan keeps the manifest of an earlier release for now"):
             manifest = await self._write(scan)
-            if scan.header is header and scan.compacted and self._farm.catalog.draining.isdisjoint(manifest.holders):
-                self._farm.upkeep.manifest_written(scan, manifest)
-                return True
+            return scan.compacted and self._name(scan, header, manifest)
         return False
+
+    def _name(self, scan: Scan, written_for: Header, manifest: Record) -> bool:
+        """The one way in which a header comes to name a manifest. Returns whether it does."""
+        if is_good := scan.header is written_for and self._farm.catalog.draining.isdisjoint(manifest.holders):
+            self._farm.upkeep.manifest_written(scan, manifest)
+        return is_good
 
     def _label(self, scan: Scan) -> dict[str, bytes]:
         return Label(scan.name, scan.header, self._stores.archive_identity).as_values()

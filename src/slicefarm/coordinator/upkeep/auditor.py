@@ -21,17 +21,18 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
-from slicefarm.coordinator.core.upkeep.archiving import has_more_of, size_in
+from slicefarm.coordinator.core.scan_values import UNLOADABLE
+from slicefarm.coordinator.core.upkeep.absences import Absences
+from slicefarm.coordinator.core.upkeep.archiving import size_in
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
 from slicefarm.coordinator.core.upkeep.layouts import layout_of
 from slicefarm.coordinator.core.upkeep.repair import Repairs, holders_lacking, holders_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
-from slicefarm.coordinator.salvage import WENT_FURTHER
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
+from slicefarm.coordinator.upkeep.restored import Restored
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name
@@ -58,7 +59,7 @@ class Auditor:
     def __init__(self, term: Term, scrubber: Scrubber) -> None:
         self._term, self._farm, self._stores, self._manifests = term, term.farm, term.stores, term.manifests
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
-        self._copier, self._scrubber = Copier(term.stores, term.farm), scrubber
+        self._copier, self._restored = Copier(term.stores, term.farm), Restored(term, scrubber)
         self._reread_at: dict[str, float] = {}
         self._planning = asyncio.Lock()
         """Several threads would be no quicker, and would leave the event loop too little of the interpreter."""
@@ -93,7 +94,9 @@ class Auditor:
             # Such as one that cannot read the scan's folder.
             unasked |= self._farm.fleet.stores.keys() - (listings.keys() & sound)
             is_back = any(sound.values())
-            is_lost = not is_back and unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
+            is_lost = (
+                not is_back and unasked.isdisjoint(could_have_it) and await self._restored.archived(header) is not None
+            )
             self._farm.losses.manifest_missing(name, is_lost, records)
         else:
             self._farm.losses.unreadable(name, False, MANIFEST_SLOT, failure.detail)
@@ -120,9 +123,6 @@ class Auditor:
         targets = self._targets()
         copies = self._hand_over(header.id, held, listings, targets)
         await self._copier.take_a_round(header.id, copies)
-
-    async def _archived(self, header: Header) -> set[str] | None:
-        return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()
 
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
         outcome = await self._audit(scan, found := _Found())
@@ -172,49 +172,6 @@ class Auditor:
             self._reread_at[scan.id] = began + max(_REREAD_S, _REREAD_FACTOR * (time.monotonic() - began))
         return has_found_some
 
-    async def _adopt_from_archive(self, scan: Scan, archived: set[str], unarchived: set[str], had_ended: bool) -> bool:
-        """It was archived after the ledger's backup was taken. No store's copy goes before the archive is read.
-
-        Returns False, with nothing changed, if the archive has more of it and no manifest that agrees with the ledger.
-        So it does if the archive does not take what the stores have got since, which is `unarchived`.
-        """
-        ended: Scan | None = scan
-        if (scan.header.is_series or is_inner(scan.id)) and await self._term.salvage.went_further(scan, {}, archived):
-            self._complaints.add(WENT_FURTHER, scan.name)
-            return False
-        if has_more_of(scan, archived):
-            values = await self._term.salvage.archived_manifest(scan.header, archived)
-            ended = await asyncio.to_thread(build_scan, scan.name, scan.header, values) if values else None
-        if self._farm.catalog.in_memory(scan.id) is not scan:
-            return True  # Deleted meanwhile.
-        if not ended or not scan.agrees_with(ended):
-            return False
-        if had_ended or not (scan.header.ended or ended.unpublished or scan.header.is_series):
-            if unarchived:
-                await self._scrubber.collect_from_stores(scan, sorted(unarchived))
-                return not unarchived.isdisjoint(await self._archived(scan.header) or ())
-            self._farm.upkeep.scan_found_in_archive(scan, ended)
-            self._scrubber.suspect(scan.name)
-        else:
-            self._farm.lifecycle.scan_cancelled(scan)  # The next round knows of every frame that was saved meanwhile.
-        self._term.act()
-        return True
-
-    async def _spare_for_rebuild(self, scan: Scan, repairs: Repairs, listings: Mapping[str, Listing]) -> set[str]:
-        """What looks like orphans may have been saved after the ledger's backup. If so, it stays, and is returned."""
-        if orphans := set[str]().union(*repairs.drops.values()):
-            orphans -= {blob_name(slot, record.digest) for slot, record in scan.blobs.items()}
-        is_all_known = scan.header.phase == "complete" and not (scan.header.is_series or is_inner(scan.id))
-        try:
-            if not orphans or is_all_known or not await self._term.salvage.went_further(scan, listings):
-                return set()
-            self._complaints.add(WENT_FURTHER, scan.name)
-        except Problem:  # Repair need not wait for a manifest.
-            repairs.unproven = True
-        for dropped in repairs.drops.values():
-            dropped[:] = [blob for blob in dropped if blob not in orphans]
-        return orphans
-
     async def _list(self, scan_id: str, records: Mapping[str, Record]) -> tuple[dict[str, Listing], set[str]]:
         """All stores are asked for a repair, and before anything is missed."""
         self._farm.fleet.note_writes(scan_id, holders_of(records))
@@ -252,31 +209,26 @@ class Auditor:
             return Outcome(again_in_s=0, at_risk=None)
         relied_on = repairs.relied_on(records, listings, self._copier.slices_copied.pop(scan.id, ()))
         repairs.put_off(await self._unproven(scan.id, relied_on))
-        spared = await self._spare_for_rebuild(scan, repairs, listings) if began.ended else set()
+        spared = await self._restored.spare_for_rebuild(scan, repairs, listings) if began.ended else set()
         repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings) | spared, listings, targets)
-        lost, unreachable, unfound = (
-            [slot for slot in slots if slot != MANIFEST_SLOT]
-            for slots in (repairs.lost, repairs.unreachable, repairs.unfound)
-        )
-        if scan.name in self._farm.losses.lost:  # A store that has gone silent since brings nothing back.
-            lost, unreachable, unfound = lost + unfound, list({*unreachable} - {*unfound}), []
+        absences = Absences.in_plan(repairs, was_lost=scan.name in self._farm.losses.lost)
         was_seen = scan.id in self._farm.findings.ended_in_archive
-        archived = await self._archived(began) if lost or unfound or was_seen else set()
+        archived = await self._restored.archived(began) if absences.missing or was_seen else set()
         if archived and ARCHIVE_DESCRIPTION in archived and (was_seen or archived & absent):
             stored = {blob_name(slot, it.digest) for slot, it in records.items() if slot != MANIFEST_SLOT} - absent
-            if await self._adopt_from_archive(scan, archived, stored - archived, began.ended):
+            if await self._restored.adopt_from_archive(scan, archived, stored - archived, began.ended):
                 return Outcome(again_in_s=0)
             self._complaints.add("The archive has a scan, but cannot be brought to agree with the ledger", scan.name)
             archived = None
-        source, lender = await self._term.sources_of(scan) if lost or unfound else (scan, None)
-        if (volumes := await self._term.series.to_recompute(scan, lost + unfound)) is None:
+        source, lender = await self._term.sources_of(scan) if absences.missing else (scan, None)
+        if (volumes := await self._term.series.to_recompute(scan, absences.missing)) is None:
             source = None
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
         if not self._farm.catalog.sealed <= draining:
             return Outcome(again_in_s=0, at_risk=None)  # The plan may count on a store whose drain has ended since.
-        if archived is None and scan.name not in self._farm.losses.lost and any(map(_is_a_frame, lost)):
-            lost, unreachable = [], unreachable + lost  # The archive may have them.
+        if archived is None and scan.name not in self._farm.losses.lost:
+            absences = absences.with_archive_unread()
 
         is_absent = MANIFEST_SLOT in repairs.lost + repairs.unreachable
         found.has_manifest = MANIFEST_SLOT in records and not is_absent
@@ -293,6 +245,7 @@ class Auditor:
         if repairs.whole:
             found.kept = {s: listed.sound.difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
         self._note_layout(scan, began, repairs, found.kept)
+        lost, unreachable, unfound = absences
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender, unfound, volumes or {})
         self._term.act()
         if repairs.copies or any(repairs.drops.values()):
@@ -300,14 +253,9 @@ class Auditor:
         all_dropped = await self._copier.drop(scan.id, repairs.drops, listings) and not repairs.unproven
         copied = await self._copier.take_a_round(scan.id, repairs.copies, time.monotonic() - began_s)
 
-        (findings := self._farm.findings).lacks_no_copy(scan.name)
-        for names, holds in (
-            (findings.without_room, repairs.lacks_room),
-            (findings.in_one_rack, repairs.in_one_rack),
-            (findings.only_twice, repairs.only_twice),
-        ):
-            if holds and not copied:
-                names.add(scan.name)
+        self._farm.findings.lacks_no_copy(scan.name)
+        if not copied:
+            self._farm.findings.got_no_further(scan.name, repairs)
         if repairs.short:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
         unfinished = repairs.copies or repairs.short or recomputing or silent or not all_dropped
@@ -340,7 +288,3 @@ class Auditor:
 
 def _lacks_records(scan: Scan) -> bool:
     return bool(scan.unpublished or (scan.unsaved and not scan.origin))
-
-
-def _is_a_frame(slot: str) -> bool:
-    return not slot.startswith("slices/")

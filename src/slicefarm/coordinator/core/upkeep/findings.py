@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from slicefarm.coordinator.core.upkeep.repair import Repairs
+
 
 @dataclass
 class Findings:
@@ -29,6 +31,11 @@ class Findings:
     """Why one that can does not list the folder of `archived_id`."""
     archived_id: str = "0"
     """Of the scan that stores are tried on. The folder of the default never exists."""
+
+    def got_no_further(self, name: str, plan: Repairs) -> None:
+        self.without_room.update([name] * plan.lacks_room)
+        self.in_one_rack.update([name] * plan.in_one_rack)
+        self.only_twice.update([name] * plan.only_twice)
 
     def lacks_no_copy(self, name: str) -> None:
         self.without_room.discard(name)

@@ -34,6 +34,7 @@ showed, its cause, its fix and its test.
 - [racks](racks.md): Membership, placement, racks, and the archive's interface.
 - [homes](homes.md): Giving a scan only the stores that it needs.
 - [live-membership](live-membership.md): Joining and leaving without a restart.
+- [s3](s3.md): An archive on S3, in bundles.
 - [third-copies](third-copies.md): Surviving two lost disks, and repairing quickly.
 - [sweep-order](sweep-order.md): Why a known repair overtakes a sweep.
 - [retention](retention.md): Archiving, draining and shares.

@@ -25,4 +25,3 @@ These were weighed on paper. A layout notes when only one rack answered. Such sc
 ## Left to do
 
 - What a lost rack costs a tail has not been measured.
-- Stores read archived bands straight from files, in native code. An object store needs ranged reads there.

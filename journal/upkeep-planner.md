@@ -39,5 +39,6 @@ Passing over the slots that are in order, by operations on sets, makes it 1.0 to
 
 - A scan that has its turn in a hung archive cannot be audited for up to 30 s. That is at most two scans.
 - The leader still calls every store once a second, and every store of the tier once more for the archive.
-- `Auditor._audit` still mixes the judging of losses with its I/O, and the four kinds of manifest remain.
+- `Auditor._audit` is still long, though `absences.py` now judges losses, and `restored.py` has the cases of a restored ledger.
+- The four kinds of manifest remain. Each covers a moment at which a backup could otherwise lack one. They now share one rule for being named in a header.
 - The look at a running scan lists all its blobs. A summary of the records that are older than a few seconds would do.

@@ -47,6 +47,11 @@ def bands(archive, blobs, rows):
     return found == [read_band(name, in_memory(blob), SHAPE, rows) for name, blob in blobs.items()]
 
 
+def fetched_bytes(bucket):
+    ranges = [map(int, asked.removeprefix("bytes=").split("-")) for *_, asked in bucket.requests if asked]
+    return sum(last - first for first, last in ranges)
+
+
 def test_many_small_frames_make_one_object_in_each_tree_and_are_read_in_few_requests(bucket):
     blobs = archived(bucket, count=2000)
     assert len(bucket.keys()) == 2 and len(bucket.requests) < 40
@@ -58,8 +63,7 @@ def test_a_band_of_a_large_frame_is_read_without_the_rest(bucket):
     blobs = archived(bucket, rows=2000)
     bucket.requests.clear()
     assert bands(bucket.archive(), blobs, range(900, 916))
-    ranges = [map(int, asked.removeprefix("bytes=").split("-")) for *_, asked in bucket.requests if asked]
-    assert sum(last - first for first, last in ranges) < sum(map(len, blobs.values())) / 30
+    assert fetched_bytes(bucket) < sum(map(len, blobs.values())) / 30
 
 
 def flipped(position):
@@ -118,6 +122,27 @@ def test_a_copy_counts_only_once_it_was_read_back(bucket, answer):
     bucket.objects.delete("second-copies/0a/")
     bucket.fault = lambda request: answer if request.command == "PUT" else None
     assert (found := check(bucket, blobs)).copies == dict.fromkeys(blobs, 1) and found.trouble
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_an_identity_that_cannot_be_read_is_not_taken_for_missing(bucket, fault):
+    Identity(bucket.objects, "identity-0").create(Places({"here"}))
+    bucket.fault = lambda _: FAULTS[fault]
+    with pytest.raises(OSError):
+        Identity(bucket.archive(), "identity-0").is_there()
+
+
+def test_slow_readers_who_outgrow_the_cache_fetch_no_slice_more_than_twice(bucket, monkeypatch):
+    monkeypatch.setattr("slicefarm.archive.bundled._CACHED_BYTES", 1_600_000)
+    slices = {f"0a/slices.{row}.ab": random.randbytes(200_000) for row in range(10)}
+    with bucket.archive().opened() as archive:
+        for key, content in slices.items():
+            archive.put(key, content)
+        archive.sync("0a/")
+    readers = dict(zip(slices, map(bucket.archive().reader, slices), strict=True))
+    for offset in range(0, 200_000, 40_000):
+        assert all(readers[key](40_000, offset) == slices[key][offset : offset + 40_000] for key in slices)
+    assert fetched_bytes(bucket) < 2 * 2_000_000
 
 
 def test_no_update_is_lost_among_stores_that_replace_one_object(bucket):

@@ -10,8 +10,10 @@ import errno
 import itertools
 import re
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -48,10 +50,10 @@ class BundledArchive(Archive):
             _CACHED_NAMES, _LISTINGS_KEPT_S, getsizeof=lambda it: 1 + sum(map(len, it))
         )
         indexes = LRUCache[object, Index](_CACHED_NAMES, getsizeof=lambda it: len(it.places))
-        spans = TTLCache[object, bytes](_CACHED_BYTES, _SPANS_KEPT_S, getsizeof=len)
+        spans = TTLCache[object, memoryview](_CACHED_BYTES, _SPANS_KEPT_S, getsizeof=len)
         self._listing = cached(listings, condition=threading.Condition())(self._list)
         self._index = cached(indexes, condition=threading.Condition())(self._read_index)
-        self._span = cached(spans, condition=threading.Condition())(self._read)
+        self._span = cached(spans, condition=threading.Condition())(lambda *asked: memoryview(self._read(*asked)))
 
     @contextlib.contextmanager
     def opened(self) -> Iterator[Archive]:
@@ -87,8 +89,7 @@ class BundledArchive(Archive):
     def get(self, key: str) -> bytes:
         if not (blob := _BLOB.fullmatch(key)):
             return self._objects.get(key)
-        holder, place = self._find(blob[1], blob[2])
-        return self._cut(holder, place, _page_of(place))
+        return self._whole(*self._find(blob[1], blob[2]))
 
     def get_range(self, key: str, size: int, offset: int) -> bytes:
         return bytes(self.reader(key)(size, offset))
@@ -98,26 +99,33 @@ class BundledArchive(Archive):
         if not (blob := _BLOB.fullmatch(key)):
             return self._objects.reader(key)
         holder, place = self._find_even_if_new(blob[1], blob[2])
-        if page := _page_of(place):
-            return in_memory(self._cut(holder, place, page))
+        if len(place) <= _SMALL_BLOB_BYTES:
+            return in_memory(self._whole(holder, place))
         ahead = place[: _CACHED_BYTES // 8 if blob[2].startswith("slices.") else _FRAME_INDEX_BYTES]
-        return lambda size, offset: self._cut(holder, place[offset : offset + size], ahead)
+        # Once the cache has dropped it, a crowd of slow readers must not fetch it again for every block.
+        fetched = weakref.ref(self._span(holder, len(ahead), ahead.start))
+
+        def read_at(size: int, offset: int) -> Bytes:
+            if (wanted := place[offset : offset + size]).stop <= ahead.stop and (view := fetched()) is not None:
+                return view[offset : offset + size]
+            return self._read(holder, len(wanted), wanted.start)
+
+        return read_at
 
     def names(self, prefix: str = "") -> list[str]:
         """Bundles are named too, so a prefix that has only damaged ones is not empty."""
         bundles, names = self._list(prefix)
-        given_up = set[str]()
-        for bundle in bundles:
-            names.add(bundle.name)
-            try:
-                index = (self._parent or self)._index(prefix + bundle.name)
-            except (DamagedError, UnreadableError) as error:
-                if isinstance(error, UnreadableError) and bundle.name not in given_up:
-                    raise
-                continue
-            names.update(index.places)
-            given_up.update(index.given_up)
-        return list(names)
+        given_up, read = set[str](), (self._parent or self)._index
+        with ThreadPoolExecutor(self.reads_at_once) as pool:
+            for name, index in [(it.name, pool.submit(read, prefix + it.name)) for it in bundles]:
+                try:
+                    names.update(index.result().places)
+                    given_up.update(index.result().given_up)
+                except (DamagedError, OSError) as error:
+                    if isinstance(error, OSError) and name not in given_up:
+                        pool.shutdown(cancel_futures=True)
+                        raise
+        return [*names, *(it.name for it in bundles)]
 
     def is_empty(self, prefix: str) -> bool:
         return self._objects.is_empty(prefix)
@@ -179,11 +187,12 @@ class BundledArchive(Archive):
         with self._remembering_failure(key):
             return read_index(partial(self._read, key))
 
-    def _cut(self, key: str, wanted: range, span: range) -> bytes:
-        """By way of that span, if it covers them."""
-        if span and span.start <= wanted.start and wanted.stop <= span.stop:
-            return self._span(key, len(span), span.start)[wanted.start - span.start : wanted.stop - span.start]
-        return self._read(key, len(wanted), wanted.start)
+    def _whole(self, key: str, place: range) -> bytes:
+        """A small blob comes with its page. Pages overlap, so that it lies in one."""
+        if len(place) > _SMALL_BLOB_BYTES:
+            return self._read(key, len(place), place.start)
+        page, start = divmod(place.start, _PAGE_BYTES)
+        return bytes(self._span(key, _PAGE_BYTES + _SMALL_BLOB_BYTES, page * _PAGE_BYTES)[start : start + len(place)])
 
     def _read(self, key: str, size: int, offset: int) -> bytes:
         """A server that finds an object damaged answers with an error, or stops half way, every time."""
@@ -207,9 +216,3 @@ class BundledArchive(Archive):
             if self._parent:
                 self._failures[key] = error
             raise
-
-
-def _page_of(place: range) -> range:
-    """Empty unless the blob is small. Pages overlap, so that such a blob lies in one."""
-    start = place.start - place.start % _PAGE_BYTES
-    return range(start, start + _PAGE_BYTES + _SMALL_BLOB_BYTES) if len(place) <= _SMALL_BLOB_BYTES else range(0)

@@ -35,7 +35,7 @@ _ERRNOS |= dict.fromkeys(["PreconditionFailed", "ConditionalRequestConflict"], e
 
 
 class S3Archive(Archive):
-    reads_at_once, question = 16, "Does that bucket exist at the endpoint in s3_access?"
+    reads_at_once, question = 16, "Are its prefix and the endpoint in s3_access right?"
 
     def __init__(self, location: str, access: Callable[[], S3Access]) -> None:
         """`access` is asked at each use, so that keys can change while the store runs."""
@@ -93,8 +93,9 @@ class S3Archive(Archive):
         self._call("delete_object", key_or_prefix)  # Tools that copy folders may leave an object for each.
 
     def modified_ns(self, key: str) -> int | None:
+        """Only small objects are asked for. The 404 to a HEAD would not tell a missing one from a proxy's error."""
         try:
-            return int(self._call("head_object", key)["LastModified"].timestamp()) * 10**9
+            return int(self._call("get_object", key)["LastModified"].timestamp()) * 10**9
         except FileNotFoundError:
             return None
 
@@ -113,7 +114,7 @@ class S3Archive(Archive):
 
     def is_copy_of(self, location: str, key: str) -> bool | None:
         """It looks only on its own server. A bucket may have several names there, but a new object shows under all."""
-        with contextlib.suppress(PermissionError):
+        with contextlib.suppress(OSError):
             if is_url(location) and (other := S3Archive(location, self._access)).modified_ns(key) is not None:
                 return other.location != self.location and self._is_apart_from(other)
         return None
@@ -121,12 +122,12 @@ class S3Archive(Archive):
     def _is_apart_from(self, other: Archive) -> bool:
         self.put(probe := f".probe-{secrets.token_hex(8)}", b"")
         try:
-            return probe not in other.names()
+            return other.modified_ns(probe) is None
         finally:
             self.delete(probe)
 
     def _call(self, operation: str, key: str, **arguments: object) -> dict[str, Any]:
-        with _as_os_error(has_no_body=operation == "head_object"):
+        with _as_os_error():
             request = getattr(_client(self._access()), operation)
             answer: dict[str, Any] = request(Bucket=self._bucket, Key=self._prefix + key, **arguments)
             if "Body" in answer:
@@ -137,13 +138,12 @@ class S3Archive(Archive):
 
 
 @contextlib.contextmanager
-def _as_os_error(has_no_body: bool = False) -> Iterator[None]:
+def _as_os_error() -> Iterator[None]:
     try:
         yield
     except ClientError as error:
         told, status = error.response.get("Error", {}), error.response["ResponseMetadata"]["HTTPStatusCode"]
-        code = "NoSuchKey" if has_no_body and status == 404 else told.get("Code")
-        raise _refusal(status, code, told.get("Message")) from error
+        raise _refusal(status, told.get("Code"), told.get("Message")) from error
     except (BotoCoreError, ResponseParserError, HTTPError, ValueError) as error:
         raise OSError(errno.EHOSTUNREACH, f"{error!s:.300}".rstrip(".")) from error
 

@@ -54,7 +54,7 @@ def create_archive(config: ClusterConfig, identity_name: str, holds_scans: bool)
             identity.create(LedgerPlaces(config.ledgers).current())
         else:
             log.warning(
-                "%s is a new archive. %s Then run `slicefarm begin-archive`.", archive.location, archive.question
+                "%s is a new archive. %s If so, run `slicefarm begin-archive`.", archive.location, archive.question
             )
     except OSError as error:
         advice = " Choose another folder." * (not config.s3_access)

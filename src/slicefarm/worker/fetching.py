@@ -129,11 +129,12 @@ class Fetcher:
         return any(hedger.suspects(store) for hedger in self._hedgers)
 
     def _share_archived(self, positions: list[int], avoiding: str | None) -> dict[str, list[int]]:
-        """Any store of the tier can read these frames. The archive may be slow, so several read it at once."""
+        """Any store of the tier can read these frames. The archive may be slow, so several read a run each."""
         stores = [store for store in self._stores.members.in_zone("tier") if store != avoiding] if positions else []
         stores = [store for store in stores if not self._suspects(store)] or stores
         chosen = random.sample(stores, min(len(stores), math.ceil(len(positions) / _LEAST_FROM_THE_ARCHIVE)))
-        return {store: positions[turn :: len(chosen)] for turn, store in enumerate(chosen)}
+        edges = [len(positions) * turn // max(1, len(chosen)) for turn in range(len(chosen) + 1)]
+        return {store: positions[edges[turn] : edges[turn + 1]] for turn, store in enumerate(chosen)}
 
 
 def _size_bytes(scan: KnownScan, rows: range, positions: list[int]) -> int:

@@ -177,7 +177,7 @@ class Courier:
     def _fill(self, job: Job[Pixels], sending: _Sending, window_bytes: float) -> Parcel | None:
         """Of the rows that have begun, those that readers wait for go first, and then those furthest behind.
 
-        Pixels are fewer bytes. So a row begins only while the link keeps up with those, and not after the last frame.
+        Pixels are fewer bytes. So a row begins only while the link keeps up with those, and not once slices go.
         """
         is_ending = job.scan.left_s < _ENDING_S and job.progress.fetched < job.settings.frames
         parcel, most_bytes = None, min(_MOST_BYTES, window_bytes / _PARCELS_A_WINDOW / (1 + is_ending))
@@ -188,7 +188,7 @@ class Courier:
             row, sectors = sending.rows[number], self._sectors_of(job, number)
             if len(sectors) > row.count > 0 and not self._is_of_use(job, number, row, sectors):
                 row = self._begin_again(job, number)
-            if len(sectors) <= row.count or not (row.saved or job.scan.left_s):
+            if len(sectors) <= row.count or (job.told_rows and not row.saved):
                 continue
             if not (pair := self._pair(sending, job, number, row)) or (parcel and {*pair} != {*parcel.pair}):
                 continue

@@ -62,7 +62,8 @@ class Fetcher:
         self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
     ) -> None:
         async def attempt(source: str) -> None:
-            missing = [position for position in positions if position not in bands]
+            if not (missing := [position for position in positions if position not in bands]):
+                return  # An attempt that is still running has brought them.
             groups = {store: missing} if source == store else self._by_store(scan, missing, avoiding=store)
             await asyncio.gather(*(self._read(scan, rows, *group, bands) for group in groups.items()))
             if lacking := [scan.slots[position] for position in positions if position not in bands]:

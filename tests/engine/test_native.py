@@ -214,3 +214,35 @@ def test_phase_is_only_retrieved_with_tables_and_buffers_that_fit(changes):
     _native.retrieve(*retrieve_arguments())
     with pytest.raises(ValueError, match=r"fit|must"):
         _native.retrieve(*retrieve_arguments(**changes))
+
+
+def bundle_arguments(side=0, kernel=(6, -1.7, PLAN["kernel"]), slots=0, scratch=1000, **changes):
+    team, plan = _native.new_team(2), _native.new_plan(*PLAN.values())
+    sheet = team, "portable", plan, kernel, 1, side, np.array([slots], np.int32), floats(SUM_FLOATS)
+    bundle = {"sheets": (sheet,), "factors": floats(32, 2), "kept": floats(2, 8), "is_again": False}
+    bundle |= {"parts": bytes([0, 1]), "totals": np.zeros((2, 3, 16)), "first_row": 2, "rows": 3} | changes
+    row = {"frames": floats(2, 1, 16), "dark": floats(16), "gain": floats(16), "ceiling": floats(1), "weights": b""}
+    row |= {"histories": np.zeros(1, HISTORY), "readings": np.zeros(2, READING), "sums": floats(scratch)}
+    return *add_arguments(team=team, plan=plan, **row), False, True, tuple(bundle.values())
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"side": 2},
+        {"kernel": (6, np.nan, PLAN["kernel"])},
+        {"kernel": (6, -1.7, bytes(64))},
+        {"slots": 1},
+        {"scratch": 100},
+        {"factors": floats(31, 2)},
+        {"kept": floats(2, 66)},
+        {"parts": bytes([0, 2])},
+        {"parts": bytes(1)},
+        {"first_row": 3},
+        {"rows": 0},
+    ],
+)
+def test_a_bundle_is_only_added_to_with_buffers_that_fit(changes):
+    _native.add(*bundle_arguments())
+    with pytest.raises(ValueError, match="must fit"):
+        _native.add(*bundle_arguments(**changes))

@@ -52,7 +52,8 @@ class Footprint(NamedTuple):
     def of(cls, settings: ScanSettings, origin: Origin | None = None) -> "Footprint":
         """Each line that is read, in a margin or not, holds its darks and flats, and needs scratch space at times.
 
-        A slice's own line also holds the first projections, until they are judged.
+        A slice's own line also holds the first projections, until they are judged,
+        and those near the ends of a measured turn.
         """
         columns, references = settings.columns // settings.bin, settings.darks + settings.flats
         exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
@@ -63,7 +64,8 @@ class Footprint(NamedTuple):
             held_bytes += settings.angles // group_size(settings) * max(exposure_bytes, 2 * columns)
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
-        opening_bytes = 2 * min(OPENING, settings.angles) * (4 * columns if settings.paganin else exposure_bytes)
+        held_angles = 2 * min(OPENING, settings.angles) + bool(settings.measured_angles) * settings.angles // 8
+        opening_bytes = held_angles * (4 * columns if settings.paganin else exposure_bytes)
         line_bytes, one_sum_bytes = (
             held_bytes + scratch_bytes,
             max(sum_bytes(some, 1) + _more_for_sectors(some) for some in (settings, as_summed(settings))),

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.full_turn import check_geometry
@@ -69,6 +71,7 @@ def _slices(
     found: Sequence[float] = (),
 ) -> Iterator[np.ndarray]:
     """Each batch reads its margins anew, which is worth up to four times the memory."""
+    settings = replace(settings, measured_angles=UNSET) if settings.measured_angles else settings  # No others come.
     usual = max(4, SUM_BYTES // sum_bytes(settings, 1) // settings.bin**2 // 4 * 4)
     height = max(usual, min(4 * usual, 4 * settings.margin_rows))
 

@@ -4,6 +4,7 @@
 #define WIDENED _mm256_cvtps_pd
 #define LESSER _mm256_min_ps
 #define GREATER _mm256_max_ps
+#define LESSER_INT(a, b) _mm256_min_epi32((__m256i)(a), (__m256i)(b))
 #define STREAM _mm256_stream_ps
 #define FUSED _mm256_fmadd_ps
 #define KERNELS avx2_kernels

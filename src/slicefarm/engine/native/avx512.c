@@ -4,6 +4,7 @@
 #define WIDENED _mm512_cvtps_pd
 #define LESSER _mm512_min_ps
 #define GREATER _mm512_max_ps
+#define LESSER_INT(a, b) _mm512_min_epi32((__m512i)(a), (__m512i)(b))
 #define STREAM _mm512_stream_ps
 #define FUSED _mm512_fmadd_ps
 #define KERNELS avx512_kernels

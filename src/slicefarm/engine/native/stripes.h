@@ -23,45 +23,60 @@ TARGET static void total_kept_lines(const void *totalling, size_t row, void *wor
     }
 }
 
-/* The power of the difference between a line and a shifted other, within `POWER_REACH` of each column. */
-INLINE void misfit_of(const float *own, const float *other, float shift, int columns, float *restrict power) {
-    const float whole = floorf(shift), share = shift - whole;
-    float squares[MAX_COLUMNS + 2 * POWER_REACH], threes[MAX_COLUMNS + 2 * POWER_REACH];
-    own += SPARE, other += SPARE + (int)whole;
-    for (ptrdiff_t at = 0; at < columns + 8; at++) {
-        const float gap = own[at] - (other[at] + share * (other[at + 1] - other[at]));
+/* The power of the difference between a line and a shifted other, within `POWER_REACH` of LANES columns. */
+INLINE Floats misfit_of(const float *own, const float *other, float shift) {
+    const int whole = (int)floorf(shift);
+    const float share = shift - (float)whole;
+    Floats squares[2 * POWER_REACH + 1], threes[3];
+    own += SPARE, other += SPARE + whole;
+    UNROLLED for (int at = 0; at <= 2 * POWER_REACH; at++) {
+        const Floats left = load(other + at), gap = load(own + at) - (share ? left + share * (load(other + at + 1) - left) : left);
         squares[at] = gap * gap;
     }
-    for (ptrdiff_t at = 0; at < columns + 6; at++) threes[at] = squares[at] + squares[at + 1] + squares[at + 2];
-    for (ptrdiff_t at = 0; at < columns; at++) power[at] = threes[at] + threes[at + 3] + threes[at + 6];
+    UNROLLED for (int at = 0; at < 3; at++) threes[at] = squares[3 * at] + squares[3 * at + 1] + squares[3 * at + 2];
+    return threes[0] + threes[1] + threes[2];
 }
 
-/* Compares part `now` with part `then`. */
-TARGET static void match_parts(const Matching *task, int now, int then) {
+INLINE bool any_lane(Ints marks) {
+    uint64_t pairs[LANES / 2], any = 0;
+    memcpy(pairs, &marks, sizeof marks);
+    UNROLLED for (int at = 0; at < LANES / 2; at++) any |= pairs[at];
+    return any;
+}
+
+/* The first `count` floats, and zeros. */
+INLINE const float *whole_vectors(const float *from, int count, int room, float *copy) {
+    return count == room ? from : memcpy(memset(copy, 0, room * sizeof *copy), from, count * sizeof *copy);
+}
+
+/* Compares up to LANES columns of part `now` with part `then`. In most, nothing has changed that needs explaining. */
+INLINE void match_columns(const Matching *task, int now, int then, ptrdiff_t first, const int count) {
+    enum { SIDES = 2 * (POWER_REACH + SPARE) };
     const ptrdiff_t columns = task->columns, width = padded_width(task->columns);
-    const float *own = task->shapes + now * width, *other = task->shapes + then * width, *least = task->least + now * columns;
-    float limit[MAX_COLUMNS], misfit[MAX_COLUMNS], best[2][MAX_COLUMNS];
-    misfit_of(own, other, 0, columns, limit);
-    for (ptrdiff_t at = 0; at < columns; at++) {
-        limit[at] = limit[at] > least[at] ? limit[at] : 0;
-        best[0][at] = best[1][at] = INFINITY;
-    }
-    for (ptrdiff_t at = 0; at < columns; at++) limit[at] /= BETTER;
+    float copies[3][LANES + SIDES];
+    const float *own = whole_vectors(task->shapes + now * width + first, count + SIDES, LANES + SIDES, copies[0]);
+    const float *other = whole_vectors(task->shapes + then * width + first, count + SIDES, LANES + SIDES, copies[1]);
+    const Floats change = misfit_of(own, other, 0), none = (Floats){0} + INFINITY;
+    const Ints changed = change > load(whole_vectors(task->least + now * columns + first, count, LANES, copies[2]));
+    if (!any_lane(changed)) return;
+    const Floats limit = (Floats)(changed & (Ints)change) / (float)BETTER;
+    Floats best[2] = {none, none};
     for (int k = 0; k < task->shift_count; k++) {
-        const float *most = task->most + ((ptrdiff_t)k * task->most_parts + now % task->most_parts) * columns;
-        float *restrict kept = best[fabsf(task->shifts[k]) >= FAR];
-        misfit_of(own, other, task->shifts[k], columns, misfit);
-        for (ptrdiff_t at = 0; at < columns; at++) {
-            const float bound = limit[at] < most[at] ? limit[at] : most[at], fit = misfit[at] < bound ? misfit[at] : INFINITY;
-            misfit[at] = fit;
-        }
-        for (ptrdiff_t at = 0; at < columns; at++) kept[at] = misfit[at] < kept[at] ? misfit[at] : kept[at];
+        const float *most = task->most + ((ptrdiff_t)k * task->most_parts + now % task->most_parts) * columns + first;
+        const Floats misfit = misfit_of(own, other, task->shifts[k]), left = load(whole_vectors(most, count, LANES, copies[2]));
+        const Floats bound = LESSER(limit, left), fit = CHOSEN(misfit < bound, misfit, none);
+        Floats *kept = best + (fabsf(task->shifts[k]) >= FAR);
+        *kept = LESSER(fit, *kept);
     }
-    uint8_t *restrict any = task->matches + now * columns, *restrict far = any + task->parts * columns;
-    for (ptrdiff_t at = 0; at < columns; at++) {
-        any[at] += (best[0][at] < INFINITY) | (best[1][at] < INFINITY);
-        far[at] += best[1][at] < best[0][at];
-    }
+    uint8_t *any = task->matches + now * columns + first, *far = any + task->parts * columns;
+    const Ints matches = (best[0] < none) | (best[1] < none), is_far = best[1] < best[0];
+    for (int lane = 0; lane < count && any_lane(matches); lane++) any[lane] -= matches[lane], far[lane] -= is_far[lane];
+}
+
+TARGET static void match_parts(const Matching *task, int now, int then) {
+    int first = 0;
+    for (; first + LANES <= task->columns; first += LANES) match_columns(task, now, then, first, LANES);
+    if (first < task->columns) match_columns(task, now, then, first, (unsigned)task->columns % LANES);
 }
 
 /* Whole numbers that sort as the floats do, with NaN last. It is its own inverse. */

@@ -2,7 +2,7 @@
  *
  *   TARGET, LANES     the functions' attribute, and the size of a register
  *   EACH_LANE(f)      f(0), f(1) and so on
- *   WIDENED, LESSER, GREATER, STREAM, FUSED     its instructions for these, if it has them
+ *   WIDENED, LESSER, GREATER, LESSER_INT, STREAM, FUSED     its instructions for these, if it has them
  *
  * Lanes are only ever moved, never combined, so their number changes no result.
  */
@@ -69,11 +69,12 @@ INLINE Floats stretched(Floats vector, const int times) {
     return times == 1 ? vector : times == 2 ? SHUFFLE(vector, vector, TWICE) : SHUFFLE(vector, vector, FOUR_TIMES);
 }
 
-#ifndef LESSER
 #define CHOSEN(mask, a, b) (Floats)(((mask) & (Ints)(a)) | (~(mask) & (Ints)(b)))
+#ifndef LESSER
 #define LESSER(a, b) CHOSEN((a) < (b), a, b)
 #define GREATER(a, b) CHOSEN((a) > (b), a, b)
 #define FUSED(a, one, b) ((a) + (b))
+#define LESSER_INT LESSER
 #define STREAM store
 #define END_STREAM()
 #else
@@ -86,7 +87,7 @@ INLINE Floats within(Floats value, float least, float most) {
     return LESSER(raised, high);
 }
 
-INLINE Ints least_of(Ints a, Ints b) { return ((a < b) & a) | (~(a < b) & b); }
+INLINE Ints least_of(Ints a, Ints b) { return (Ints)LESSER_INT(a, b); }
 
 /* For values below 2^22, as in round.c. */
 INLINE Floats nearest_whole(Floats value) { return value + 0x1.8p23f - 0x1.8p23f; }

@@ -28,7 +28,7 @@ _OWN, _OF_THE_BULK = 1e-6, 0.1
 """The exact pass has errors of its own. They grow with the root of the angles, and with the slice's detail."""
 _OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
 """Of the shifted cells, since their window is not quite flat."""
-_NARROW = 0.003
+_NARROW = 0.0025
 """Of the cells that the narrow kernel spreads."""
 _AT_RIM = 0.08
 """Binning leaves this share of that, since the rim cuts it off."""

@@ -94,7 +94,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free))
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
-            deletions = Deletions(ledger)
+            deletions = Deletions(ledger, intake.ingest.name_of)
             readers = ReaderService(
                 config,
                 disk,

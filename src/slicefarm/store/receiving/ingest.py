@@ -68,6 +68,10 @@ class Ingest:
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", SCAN_PATH + "/{kind}/{index}", self._put_frames)]
 
+    def name_of(self, scan_id: str) -> str:
+        """Empty unless frames of it have come lately."""
+        return next((name for name, scan in self._scans.items() if scan.header.id == scan_id), "")
+
     async def _put_frames(self, request: Request) -> Pieces:
         name = f"{request.match_info['group']}/{request.match_info['name']}"
         self._lanes.usual.gate.count_work(1)

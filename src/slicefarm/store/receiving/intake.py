@@ -55,13 +55,13 @@ class Intake:
         self.gate, self._saver = lanes.usual.gate, Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, keys.links).holder_of, stores.handshake)
-        self._ingest = Ingest(ledger, self._saver, lanes, self.urgency, self.tally, self._packers, stores)
+        self.ingest = Ingest(ledger, self._saver, lanes, self.urgency, self.tally, self._packers, stores)
         self.receiver = Receiver(lanes, self.tally, writer, self._packers)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())))
         self.context = answering(node, keys) if node.uses_tls else None
 
     def front(self, more_routes: Iterable[web.RouteDef]) -> Front:
-        routes = [*self._ingest.routes(), *self.receiver.routes(), greeting_route(), *more_routes]
+        routes = [*self.ingest.routes(), *self.receiver.routes(), greeting_route(), *more_routes]
         return Front(routes, [self.meter.measure, *checks(self._guard)], self._crowd)
 
     def obey(self, orders: StoreOrders) -> None:

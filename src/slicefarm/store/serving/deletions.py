@@ -6,6 +6,7 @@ Readers who come together share one read.
 
 import asyncio
 import itertools
+from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
@@ -27,15 +28,16 @@ class _Standing(msgspec.Struct):
 
 
 class Deletions:
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger, self._names = ledger, dict[str, str]()
+    def __init__(self, ledger: Ledger, name_of: Callable[[str], str] = lambda _: "") -> None:
+        """`name_of` may know a scan's name by its id, which spares its first reader one of two reads."""
+        self._ledger, self._names, self._name_of = ledger, dict[str, str](), name_of
         self._wanted: dict[str, asyncio.Future[dict[str, bytes] | Problem]] = {}
         self._is_wanted = asyncio.Event()
 
     async def require_kept(self, scan_id: str) -> None:
         """Raises a 410 if the scan is deleted, a 404 if the ledger has lost it, and a 503 if that cannot be known."""
         scan_id = outer_id(scan_id)
-        name = self._names.get(scan_id) or (await self._read(NAMES_PREFIX + scan_id)).decode()
+        name = self._names.get(scan_id) or self._name_of(scan_id) or (await self._read(NAMES_PREFIX + scan_id)).decode()
         value = await self._read(HEADERS_PREFIX + name) if name else b""
         if not value or (header := msgspec.msgpack.decode(value, type=_Standing)).id != scan_id:
             raise Problem(404, "unknown_scan", "The scan of this link is not known.")

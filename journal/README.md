@@ -48,7 +48,7 @@ showed, its cause, its fix and its test.
 - [read-lease](read-lease.md): Serving a published slice without a ledger write.
 - [ranges](ranges.md): Frames' records in blocks and slices' in runs, with one winner for each slot.
 - [series](series.md): Segments hold a series' records, and its volumes live only in memory.
-- [measured-angles](measured-angles.md): Angles that come with the projections, and why such a scan is summed at its end.
+- [measured-angles](measured-angles.md): Angles that come with the projections, and how they are summed before the last is known.
 - [coordinator-seams](coordinator-seams.md): The leader's parts, who may change the catalog, and where old formats are read.
 - [history](history.md): Keeping ten years of scans out of memory and out of the ledger.
 - [reruns](reruns.md): Why a re-run is a scan, and who searches for a centre.

@@ -69,6 +69,18 @@ No right centre of these became wrong.
 
 **Cost.** Such a search reads one block of up to 720 projections, and takes up to about 1.1 s of CPU instead of 0.1. Admission does not foresee that.
 
-**Still open.** Laminates that are edge on at both ends are about as sharp about every rival, and noise hides the difference for some arrays.
-
 **Tests.** `test_half_a_turn_of_a_wide_array_gets_its_centre_from_its_slices` and the one after it, and `test_a_cluster_finds_the_centre_of_a_wide_array_as_reconstruct_does`.
+
+## Half a turn of a wide laminate
+
+Plates that are edge on at both ends are about as sharp about every rival. But the correlation of slopes hardly sees the sample's overall thickness, which does not repeat. About a wrong centre, the two end views differ by a ramp.
+`center/outline.py` takes the variance of their difference, blurred beyond a period. In nine of ten wrong cases that was 50 times as large at the search's centre as at the true one, or more.
+
+| Wrong centres of 40 laminates, all with a doubt (seeds 9000 to 9039) | Before | Now |
+|---|---|---|
+| In a steady beam | 8 | 1 |
+| With stripes, in a beam that tilts by up to 3% | 8 | 4 |
+
+Those four were wrong before too. A refusal was not chosen, since four in five of the doubted centres were right even then.
+
+**Still open.** A beam that tilts leaves a ramp too. In 15 full turns of such laminates it also drew three centres 1.3 to 1.5 columns aside, with no doubt. The earlier search did so as often.

@@ -41,6 +41,17 @@ A formula for the streaks in the decoder would save the rest. It needs a line th
 A late centre turns the two halves' phases opposite ways, so each half gets its own cells, which doubles the bytes. Searching at halfway would avoid that, but the search would lose three of its four directions, and its result would depend on when it ran.
 Golden angles finish no cell early. They take sectors only to be spared the wait for a centre, since with a given one layers serve them better.
 
+## Half acquisitions
+
+Their width and their weights depend on the centre, so it cannot be applied late. A steady whole turn is therefore first searched in its first five eighths. That share is fixed, and later blank frames are ignored, so the result does not depend on when it runs.
+An axis off the middle stands if there is no doubt. Workers then drop their sectors, keep their frames, and have three eighths of the scan to catch up. A centred turn is searched again at its end, as before.
+
+Of 110 half acquisitions of layers, fibres, plates and rocks, as many were right, doubted and refused as with the whole turn. On the small cluster of [measured-angles.md](measured-angles.md), where a scan takes 6 s to compute, these were the tails of single runs.
+
+| A half acquisition without a centre | Golden angles without one | `tolerance` 0, with rings and closing flats |
+|---|---|---|
+| 1.7 s | 0.8 s | 0.4 s |
+
 ## The exact pass
 
 Without phase retrieval, closing flats are exactly linear. So wide scans now always sum with the opening flats, and add the two late lines and the rings in one more pass, where there were two.
@@ -65,6 +76,6 @@ The estimates are fitted, and no proof. Every breach that was found with a late 
 ## What is left
 
 - **Flats that all come last** still wait. Sums could begin with a made-up flat, but a bad pixel is not a fixed line, so most rows of a real detector would be summed again. Previews and the screening would have no flat either.
-- **A half acquisition without a centre** is summed as a centred turn, in vain. Its width and its weights depend on the centre.
+  Above all, bytes may not depend on the order of arrival. So *every* scan would have to begin with that made-up flat, and a plain one would trade its tolerance for a 30th of the noise.
 - Ring strengths over 1 wait for closing flats, and rows beside a slit wait if others in their task are not.
 - Four interlaced passes have more bytes than the link carries in their last pass.

@@ -9,7 +9,7 @@ The engine sums a slice's spectrum on a grid, and each projection touches only t
 
 ## The stored form
 
-A *sector* is some finished cells of one row's grid, rounded and coded. The engine cuts about ten, at projections that follow from the angles alone, and they shrink towards the end. Each cell is in one sector, so no byte crosses twice.
+A *sector* is some finished cells of one row's grid, rounded and coded. The engine cuts up to 17, at projections that follow from the angles alone, and they shrink towards the end. Each cell is in one sector, so no byte crosses twice.
 A *closing* record ends the slice. It has the slice's width, the table that undoes the grid's window, the pixels' step, and any late corrections. The pixels are the inverse transform of all cells, rounded to that step.
 
 - A blob of this form has the magic `SFC1`. Its blocks are sectors, and then the closing record. As with layers, their checksums are seeded with the row alone, so parts are joined by writing an index.
@@ -29,7 +29,7 @@ A *closing* record ends the slice. It has the slice's width, the table that undo
 3. At the end the worker decodes the slice, which gives its digest, and sends the last part with whatever is still unsent. Each store appends it, writes the index, and syncs. From here on the commit rule is unchanged, and repair, audits and the archive see an ordinary slice.
 4. If whole pixels would be fewer bytes than what is unsent, the slice goes whole. So a scan that gets no early window takes no more disk than before.
 
-A Kestrel scan has 20,000 parts. The last three of each row have 20 to 200 kB, and all fall due within two seconds. So parts of several rows must share a request and a sync.
+A Kestrel scan has up to 37,000 parts. The last five of each row have 100 to 200 kB, and all fall due within two seconds. So parts of several rows must share a request and a sync.
 The worker calls `Stores.put_parts` and `Stores.join_parts` with the parts of several rows that have the same two stores. Each part succeeds or fails by itself.
 
 The coordinator gives a scan in sectors an early window from its first projection, and not only near its end. It counts such a scan as computing while it runs, even without its centre or closing flats.
@@ -73,7 +73,7 @@ The final change was 0.97 to 0.99 of what is allowed, and the worst pixel 2.1 to
 
 **Flattening.** 17 taps leave the window flat to 3%, which is enough for rounding, and cost 9 ms. A late centre gets 57 taps, for 0.02% and 22 ms.
 
-**The codec** gives each block of 128 numbers a width, leaves their top four bits to zstd's Huffman coder, and packs the rest raw. Unlike a Rice coder it needs no `pext`, so one source serves all instruction sets.
+**The codec** gives each patch of 512 numbers a width, leaves their top four bits to zstd's Huffman coder, and packs the rest raw. Unlike a Rice coder it needs no `pext`, so one source serves all instruction sets.
 
 **Closing flats and rings.** A formula in the decoder cannot be right for few angles, for bad frames, or along the scan's first and last ray. So it is only a predictor: the worker spreads the two late lines exactly, and codes the residual to a 90th of the noise.
 With 390 angles of 640 columns, the closing part then has 180 kB in place of 41, and the error stays at 0.009 of the noise. That pass cost 63 ms after the last frame. For an even, dense scan it now covers only the patches near those rays and the origin, in 12 to 15 ms.
@@ -100,6 +100,23 @@ On a scaled cluster, with 900 angles of 160 x 640 in 30 s, six capped workers an
 | Plain | 4.5 | 1.6, 1.7 | 2 |
 | Ordinary | 23 | 3.1, 3.4 | 3 |
 | With phase retrieval | 28 | 12.0, 8.9 | 6 |
+
+## Their size
+
+Sectors take 1.44 times the bytes of whole pixels, mostly since they also code the grid's corners and margin, which are 38% of its area. None of these was worth its price.
+
+| Option | Gain | Price |
+|---|---|---|
+| Feeding each cell's error to its neighbours, to push it out of the circle. By calculation, with 4; 12; 24 neighbours in a patch | 1.5%; 2.8%; 3.9% | The last is nearly as much arithmetic as flattening along one axis |
+| Giving the cells 0.8 of the tolerance, where they use 0.5 to 0.6. By calculation | 4 to 6% | Whole pixels grow as much, and a region of a wide sample would need the eased promise |
+| A width for each 128 numbers, as at first | 0.3 to 0.6% | Patches could not be coded in any order |
+
+A store could turn a published slice into pixels, with the same digest, and win back all of the disk. That was not built.
+
+## Large slices
+
+One row of 16,384 columns and 4,000 angles changed by 0.98 of its tolerance, and took 423 MB as sectors and 329 as pixels. Summing and closing it took 7 s, in a process of 3.3 GB. As an ordinary scan it was corrected late.
+With 100,000 angles of 1,024 columns, the change was also 0.98. The ordinary scan had too little noise, and took the exact pass.
 
 ## Wrong guesses
 

@@ -84,13 +84,30 @@ def test_a_row_whose_closing_flats_show_another_bad_pixel_takes_the_exact_pass(f
     farm.run(scan)
 
 
-@pytest.mark.parametrize("recipe", [{}, ORDINARY | {"off_middle": 30}], ids=["plain", "exact-pass"])
-def test_sums_beyond_the_memory_are_added_before_the_last_frame(start_farm, recipe):
+def short_of_memory(start_farm, scan):
     if not scratch_bytes(scratch_folder(), 1):
         pytest.skip("TMPDIR is not on a disk.")
-    scan = scan_of(**recipe)
     row_mb = Footprint.of(msgspec.convert(scan.settings, ScanSettings)).row_bytes / 1e6
-    farm = start_farm(workers=1, worker_settings=WorkerSettings(memory_mb=2.9 * row_mb))
+    return start_farm(workers=1, worker_settings=WorkerSettings(memory_mb=2.9 * row_mb))
+
+
+def test_a_disk_that_fails_the_sums_costs_their_scan_only_time(start_farm, tmp_path, monkeypatch):
+    (folder := tmp_path / "scratch").mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    farm = short_of_memory(start_farm, scan := scan_of(**ORDINARY))
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-1])
+    eventually(lambda: farm.total("updates") >= 0.9 * scan.updates)
+    folder.rename(tmp_path / "gone")
+    farm.send(scan, scan.slots[-1:])
+    farm.check(scan)
+    eventually(lambda: farm.total("updates") > 1.5 * scan.updates)
+    assert not farm.cluster()["counters"].get("failed_tasks")
+
+
+@pytest.mark.parametrize("recipe", [{}, ORDINARY | {"off_middle": 30}], ids=["plain", "exact-pass"])
+def test_sums_beyond_the_memory_are_added_before_the_last_frame(start_farm, recipe):
+    farm = short_of_memory(start_farm, scan := scan_of(**recipe))
     farm.open(scan)
     farm.send(scan, scan.slots[:-1])
     eventually(lambda: farm.total("updates") >= 0.9 * scan.updates)

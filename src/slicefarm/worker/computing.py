@@ -29,7 +29,7 @@ from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.forks import ROOM_BYTES, Fork, ForkedSums
 from slicefarm.worker.job import LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.pieces import Finished, LocalSums, Order
-from slicefarm.worker.spilling import FiledMemory, SectorFile
+from slicefarm.worker.spilling import FiledMemory, Scratch, SectorFile
 from slicefarm.worker.witness import Witness
 
 _SPEED_MEMORY_S = 1.5
@@ -87,10 +87,10 @@ class Computer:
         gups: float | None,
         usage: Usage,
         stack: contextlib.ExitStack,
-        scratch_dir: str | None = None,
+        scratch: Scratch | None = None,
         forks: Sequence[Fork] = (),
     ) -> None:
-        self.witness, self._scratch_dir, self._forks = Witness(), scratch_dir, forks
+        self.witness, self._scratch, self._forks = Witness(), scratch, forks
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
@@ -205,7 +205,7 @@ class Computer:
         slices = piece.rows if scan.sweep else scan.whole_slices(_task_of(job, piece))
         exact = [row - job.task.start for row in job.exact_rows]
         order = Order(detector_of(job.settings, scan.origin), slices, scan.sweep, scan.centers_by_value, exact)
-        folder = self._scratch_dir if scan.spills else None
+        folder = self._scratch.folder if scan.spills and self._scratch else None
         if piece.fork:
             return ForkedSums(order, piece.fork, folder)
         threads = Threads(1) if piece.is_bundle else copy.copy(self._threads)

@@ -56,7 +56,7 @@ from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
-from slicefarm.worker.spilling import scratch_bytes, scratch_folder
+from slicefarm.worker.spilling import Scratch
 from slicefarm.worker.stages import Stage, keep_stepping
 from slicefarm.worker.testimony import LastWords
 
@@ -132,11 +132,8 @@ class _Worker:
         self._usage, self._news, self._orders = Usage(), Bell(), Bell()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
-        self._measure_scratch = partial(scratch_bytes, scratch_dir := scratch_folder(), settings.limit_share)
-        self._scratch_bytes = self._measure_scratch()
-        self._computer = Computer(
-            self._cores, settings.gups, self._usage, stack, scratch_dir if self._scratch_bytes else None, forks
-        )
+        self._scratch = Scratch(settings.limit_share)
+        self._computer = Computer(self._cores, settings.gups, self._usage, stack, self._scratch, forks)
         self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
@@ -233,6 +230,8 @@ class _Worker:
             ended = {scan.id for scan in self._conveyor.scans.values() if not scan.left_s}
             for task, error in self._conveyor.orders_received(orders).items():
                 self._drop(task, error)
+            if report.scratch_bytes and not self._scratch.size_bytes:  # These orders still count on its disk.
+                self._give_back_spilled_tasks()
             self._checker.take_over(self._conveyor.jobs.values(), time.monotonic())
             for scan in (scan for scan in self._conveyor.scans.values() if scan.id not in ended):
                 self._hops.passed(scan, "heard")
@@ -399,8 +398,8 @@ class _Worker:
         for rest_s in itertools.chain(_FIRST_CALIBRATIONS_S, itertools.repeat(_CALIBRATE_EVERY_S)):
             computed_s = self._usage.compute_s
             await asyncio.sleep(rest_s)
-            if self._scratch_bytes and not any(scan.spills for scan in self._conveyor.scans.values()):
-                self._scratch_bytes = max(1, await asyncio.to_thread(self._measure_scratch))
+            if not any(scan.spills for scan in self._conveyor.scans.values()):
+                await asyncio.to_thread(self._scratch.measure)
             has_room = not self._conveyor.jobs or self._memory.returning_bytes > _CALIBRATION_BYTES
             if has_room and self._conveyor.may_calibrate((self._usage.compute_s - computed_s) / rest_s):
                 await self.own_test.calibrates()
@@ -410,8 +409,21 @@ class _Worker:
         try:
             await take(step)
         except Exception as error:
-            if self._conveyor.holds(step.job):
+            if not self._conveyor.holds(step.job):
+                return
+            if isinstance(error, OSError) and step.job.scan.spills and (folder := self._scratch.folder):
+                log.warning("Cannot keep sums in %s: %s.", folder, error, extra={"event": "scratch_failed"})
+                self._scratch.fail()
+                traceback.clear_frames(error.__traceback__)
+                self._give_back_spilled_tasks()
+            else:
                 self._drop(step.job.task, error)
+
+    def _give_back_spilled_tasks(self) -> None:
+        """The leader then gives it only what its memory holds."""
+        for task in [task for task, job in self._conveyor.jobs.items() if job.scan.spills]:
+            self._conveyor.task_failed(task)
+            self._failures.append(Failure(task, "", secrets.token_hex(8), is_own_fault=True))
 
     def _drop(self, task: Task, error: Exception) -> None:
         log.error("%s failed.", task, exc_info=error)
@@ -442,7 +454,7 @@ class _Worker:
             cpus=own_cpus(),
             memory_bytes=self._memory.sums_bytes,
             staging_bytes=self._memory.staging_bytes,
-            scratch_bytes=self._scratch_bytes,
+            scratch_bytes=self._scratch.size_bytes,
             speed=self._computer.speed,
             cpu_s=self._computer.cpu_s,
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],

@@ -4,12 +4,15 @@ Rays in order touch only a thin edge of the grid, and a finished sector is not n
 has to be in memory at a time. The files have no names, and go with their arrays or with the process.
 """
 
+import contextlib
+import math
 import mmap
 import os
 import resource
 import shutil
 import tempfile
 import threading
+import time
 import weakref
 from pathlib import Path
 from typing import cast
@@ -20,7 +23,7 @@ import psutil
 from slicefarm.engine.sums_memory import SumsMemory
 from slicefarm.net.memfd import memfd_create
 
-_DISK_SHARE = 0.5
+_DISK_SHARE, _SHUNNED_S = 0.5, 600.0
 _LEAST_FILE_BYTES = 1 << 27
 """Only what is written takes room."""
 
@@ -41,6 +44,29 @@ def scratch_bytes(folder: str, share: float) -> float:
     kinds = [mount.fstype for mount in sorted(mounts, key=lambda mount: len(mount.mountpoint))]
     is_on_disk = kinds and kinds[-1] not in ("tmpfs", "ramfs", "rootfs") and os.access(folder, os.W_OK | os.X_OK)
     return shutil.disk_usage(folder).free * min(share, _DISK_SHARE) if is_on_disk and may_map_files() else 0
+
+
+class Scratch:
+    """A worker's room for sums in files."""
+
+    def __init__(self, share: float) -> None:
+        self._share, self._size_bytes, self._failed_at_s = share, 0.0, -math.inf
+        self.measure()
+
+    @property
+    def size_bytes(self) -> float:
+        return self._size_bytes if time.monotonic() > self._failed_at_s + _SHUNNED_S else 0
+
+    @property
+    def folder(self) -> str | None:
+        return scratch_folder() if self.size_bytes else None
+
+    def measure(self) -> None:
+        with contextlib.suppress(OSError):
+            self._size_bytes = scratch_bytes(scratch_folder(), self._share)
+
+    def fail(self) -> None:
+        self._failed_at_s = time.monotonic()
 
 
 class SectorFile:

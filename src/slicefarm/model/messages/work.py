@@ -43,6 +43,8 @@ class Failure(msgspec.Struct, frozen=True):
     error: str
     id: str
     """Tells a second try from a repeated report."""
+    is_own_fault: bool = False
+    """The worker's disk has failed it, so it only gives the task back."""
     killed_for_memory: bool = False
 
 

@@ -218,7 +218,7 @@ class Leasing:
     def _take_back(self, worker: Worker, failure: Failure) -> None:
         worker.leases.pop(failure.task, None)
         worker.has_news = True
-        if not (scan := self._catalog.leasable.get(failure.task.scan_id)):
+        if failure.is_own_fault or not (scan := self._catalog.leasable.get(failure.task.scan_id)):
             return
         scan.searchers.pop(worker.report.boot, None)
         name = worker.report.name

@@ -34,17 +34,33 @@ These are from `perf`, with AVX-512 on a busy machine, so each is uncertain by a
 
 Summing a slice's squares as it is written saves a pass of 1.4 ms. Rounding in place was not timed by itself.
 
+### Fewer calls, less memory, and a narrower kernel
+
+Threads of one worker were on a CPU for half of their time. A counter in `PyEval_SaveThread` showed that 16 ordinary rows gave up the interpreter's lock 7,971 times, and held it for 205 ms.
+With one native call for each chunk, one for each cut, one call to zstd for all rows, and the stripes of eight rows at once, that became 3,371 times and 120 ms. Workers have since put each core's bundles in a process of its own.
+
+These figures are from `perf` on a machine whose load doubled times at random. So they are scaled by functions that had not changed, and are uncertain by a fifth.
+
+| Change, for an ordinary slice | Before, ms | After |
+|---|---|---|
+| Totalling stripes from the logarithms of the pass, in place of taking them twice. AVX-512 | 5.5 | 3.7 |
+| Coding each patch as it is flattened, so its floats never reach memory. AVX-512 | 5.3 | 3.5 |
+| Flattening without spilled registers, and moving a column while it is cached. AVX-512 | 12.0 | 8.8 |
+| Letting the multipliers do a quarter of the flattening's additions, which changes no bit. AVX2 | 15.7 | 12.7 |
+| **A window of 6 cells** for all but a late centre's core, and for residuals: spreading. AVX2 | 36 | 21 |
+| Constant shifts and shorter chains in decoding. AVX2 | 8.9 | 5.3 |
+| Writing a large slice past the caches. AVX2 | 4.8 | 2.8 |
+| Matching only those columns of a part that changed. AVX-512 | 2.1 | 0.9 |
+
+Passes of 4 projections in place of 16 gain nothing on one core. They and the first four rows together took 28 crowded processes from 253 ms to between 201 and 235, and one alone from 136 to 138.
+
+**The narrow kernel** lets 0.3% wrap into the slice, which is thirty times the tolerance. But a late centre's outer cells hold little besides noise, and may be off by a 30th of that. Its errors were up to 0.0026 of those cells' RMS, and the estimate counts 0.0025.
+The price is that about 13 more of 308 awkward scans take the exact pass, nearly all with a wire along the rim or over 60,000 photons. Phase retrieval leaves too little noise, and keeps the wide kernel.
+With 41 taps in place of 49, a wire along the rim gave 0.064 of the noise when binned.
+
 ## Results
 
-The targets are missed. Three runs in turn, at a load of over 100 and with AVX-512, gave these ms for a slice, without unpacking the frames.
-
-| | Before | After | Target |
-|---|---|---|---|
-| Plain | 104 to 119 | 89 to 106 | 55 |
-| Ordinary | 205 to 219 | 129 to 155 | 80 |
-| Of that, after the last frame | 77 to 89 | 45 to 54 | |
-
-The best single runs on the way, at a load of about 50, were 65 and 99. On a Zen 3 an ordinary slice took 143 at best.
+The targets are missed. [The manual](../docs/sectors.md#cost) has the figures.
 
 ## What failed, or was not built
 
@@ -52,6 +68,9 @@ The best single runs on the way, at a load of about 50, were 65 and 99. On a Zen
   Doubles with a check for ties were still seven times slower than the exact pass. The code is in `experiments/fused_sectors.patch`. Intel's cores were not tried, and should gain.
 - **Other variants on that Zen 3** were all within its noise. The best of eight runs for an ordinary slice, against 150 ms: passes of 8 angles 148, of 32 angles 144; a rolled loop 146, and with no prefetching 153; stores that bypass the cache 150; two strips at once 145; bundles of 8, 154.
 - **Asking for the grid's lines beside the flattening's arithmetic** moved 2 ms from one function to the other.
+- **With 28 processes at once**, against 235 ms, and all within that machine's noise: passes of 16 projections 241, of 2, 231; bundles of 8, 221; eight strips at once 223; the half-inverted grid past the caches 225, which is `experiments/streamed_strips.patch`.
+- **Flattening as a cascade** of 17 near taps and up to 15 far ones would halve its arithmetic. The best fit was flat to 8e-4, against 1e-4.
+- **Telling stripes from what moves before the closing flats** took about 40 ms out of a bundle's tail. But it found other stripes than a flat for each projection does. The code is in `experiments/early_survey.patch`.
 - **Bundles of 8** fit the first cache, but were no quicker with AVX2, and slower with AVX-512.
 - **Half the samples**, from lines that are padded by an eighth, would save nearly half of the multiplications. So would spreading along one axis only, and more. But either changes what wraps into the slice by about 1e-4, which is all of the tolerance.
   They need a new exact pass too.

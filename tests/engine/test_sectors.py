@@ -353,3 +353,11 @@ def test_the_footprint_covers_the_sums_and_their_sectors(order):
         summing.needs_exact_pass(0)
         held_bytes = threads.memory.mapped_bytes / 32 + sum(map(len, summing.sectors(31)))
     assert held_bytes < Footprint.of(settings).row_bytes
+
+
+@pytest.mark.parametrize("recipe", [{"remove_rings": True}, ORDINARY | {"center_guess": 255.5}], ids=str)
+def test_a_sharp_filter_keeps_the_bound_with_many_angles(recipe):
+    phantom = Phantom("pin", angles_deg=np.arange(1800) / 10, photons=1000, drift=0.005)
+    assert (
+        late_error(phantom, phantom.settings(sharp=True, filter="ramlak", **recipe), phantom.frames()) < 1 / 30
+    ).all()

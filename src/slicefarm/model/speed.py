@@ -52,7 +52,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         side, flats = settings.slice_columns, bool(late_flats(settings))
         late = flats * 1.0
         if in_sectors(settings) and is_corrected_late(settings):
-            has_streaks = settings.angles < passes(settings) * side
+            has_streaks = settings.angles < passes(settings) * side or bool(settings.sharp or settings.measured_angles)
             late = _CORRECTING + (_WOBBLE if flats and settings.paganin else has_streaks * _STREAKS)
         return (side + late * settings.angles) * side / self.samples_per_s
 

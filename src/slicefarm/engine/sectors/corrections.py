@@ -126,7 +126,11 @@ class Corrections:
         return plan_for(self._settings.columns, self._settings.slice_columns, (0.0,) * 2 * bounds.PAIRS, False, 1.0)
 
     def _schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
-        """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks."""
+        """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks.
+
+        Their formula cannot follow a sharp filter's cut at the grid's rim.
+        """
+        usual &= not self._settings.sharp
         plan, reach, seams = self._plan, bundle.narrow.reach, seams_of(self._plan) if usual else ()
         disc = core_samples(plan.samples) * plan.step_cells + bundle.flattening.reach
         radius = max(disc, streaks_from(plan)) if seams else disc

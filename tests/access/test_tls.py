@@ -99,7 +99,7 @@ def test_a_client_that_cannot_verify_the_cluster_says_so_without_waiting(secure,
 )
 async def test_the_browsers_authority_vouches_only_for_the_clusters_hosts(host, vouched, accepted):
     credentials = Credentials(SECRET)
-    authority = authority_pem(credentials, vouched).decode()
+    authority = authority_pem(credentials, only_for=vouched).decode()
     async with _echoing(host) as config, open_session(_token(host), authority=authority) as session:
         session.connector._ssl.verify_flags |= ssl.VERIFY_X509_STRICT  # As Python 3.13 has it.
         with contextlib.nullcontext() if accepted else pytest.raises(Problem, match="subtree"):

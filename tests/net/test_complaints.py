@@ -16,3 +16,13 @@ def test_an_error_that_goes_on_is_logged_now_and_then_and_hides_no_other(caplog,
     assert caplog.messages == ["a: 0", "b: 2", "a: 3"]
     with pytest.raises(KeyError), complaints.noting("a"):
         raise KeyError
+
+
+def test_a_withdrawn_complaint_leaves_the_others_and_returns_at_once():
+    complaints = Complaints(logging.getLogger("test"))
+    complaints.add("Expired", "renew it")
+    complaints.add("Cannot record", "no answer")
+    complaints.withdraw("Cannot record")
+    assert complaints.recent == "Expired: renew it"
+    complaints.add("Cannot record", "still none")
+    assert complaints.recent == "Cannot record: still none"

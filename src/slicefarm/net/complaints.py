@@ -17,20 +17,25 @@ class Complaints:
     def __init__(self, log: logging.Logger) -> None:
         self._log = log
         self._quiet_until: dict[str, float] = {}
-        self._latest = -math.inf, ""
+        self._latest: dict[str, tuple[float, str]] = {}
 
     @property
     def recent(self) -> str:
         """The last one that was logged, if that was in the last minute."""
-        at, text = self._latest
+        at, text = next(reversed(self._latest.values()), (-math.inf, ""))
         return text if time.monotonic() - at < _RECENT_S else ""
 
     def add(self, what: str, cause: object) -> None:
         """`what` names the kind, so it may hold a node's name but not a scan's."""
         if (now := time.monotonic()) >= self._quiet_until.get(what, now):
             self._quiet_until[what] = now + _QUIET_S
-            self._latest = now, f"{what}: {cause}"
+            self.withdraw(what)
             self._log.warning("%s: %s", what, cause)
+        self._latest.setdefault(what, (now, f"{what}: {cause}"))
+
+    def withdraw(self, what: str) -> None:
+        """That works again, so it is no longer `recent`."""
+        self._latest.pop(what, None)
 
     @contextlib.contextmanager
     def noting(self, what: str, kind: type[Exception] = Problem) -> Iterator[None]:

@@ -22,6 +22,7 @@ from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.drains import names_in
 
 _MOST_RECORDS = 8192
+_CANNOT_RECORD = "Cannot record frames"
 _GATHERED_FRAMES_PER_S, _GATHERED_BYTES_PER_S = 500, 1e9
 """The ledger's pauses leave at least this to a sender that waits for its answers."""
 _GATHERING = 0.7
@@ -76,10 +77,12 @@ class Committer:
 
     async def _commit_all(self, commits: list[Commit]) -> Sequence[Saved | Problem]:
         try:
-            return await self._commit_together(commits)
+            saved = await self._commit_together(commits)
         except Problem as problem:
-            self._outbox.complaints.add("Cannot record frames", problem)
+            self._outbox.complaints.add(_CANNOT_RECORD, problem)
             return [Problem(problem.status, problem.code, problem.detail) for _ in commits]  # Without the traceback.
+        self._outbox.complaints.withdraw(_CANNOT_RECORD)
+        return saved
 
     async def _commit_together(self, commits: list[Commit]) -> list[Saved | Problem]:
         """It takes every scan to be open, and the seals to be as they were. Only if that is wrong does it read."""

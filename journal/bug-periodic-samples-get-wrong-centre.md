@@ -83,4 +83,7 @@ Plates that are edge on at both ends are about as sharp about every rival. But t
 
 Those four were wrong before too. A refusal was not chosen, since four in five of the doubted centres were right even then.
 
-**Still open.** A beam that tilts leaves a ramp too. In 15 full turns of such laminates it also drew three centres 1.3 to 1.5 columns aside, with no doubt. The earlier search did so as often.
+**Still open.** A beam that tilts leaves a ramp too.
+
+That also drew the centres of 3 of 15 full turns 1.3 to 1.5 columns aside, with no doubt. From 48 directions, the most blurred match had the highest correlation, and ruled out the sharp ones that were right.
+A match with a correlation over 0.85 may now be an eighth of that blur away.

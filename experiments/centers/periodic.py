@@ -127,6 +127,14 @@ def random_scan(sample: Callable[[np.random.Generator, float], list[Part]], view
     return Rods(sample(rng, radius), angles, columns, float(center), rng.choice([2000, 18_000, 18_000]))
 
 
+def in_a_tilting_beam(view: str, seed: int, drift: float) -> Rods:
+    scan = random_scan(plates, view, seed)
+    frames, across = scan.frames["projections"], np.linspace(-1, 1, scan.columns)
+    tilts = np.outer(np.linspace(0, drift, len(frames)), across + np.sin(7 * across + seed) / 4)
+    frames[:] = frames * (1 + tilts[:, None])
+    return scan
+
+
 def outcomes(scan: Rods) -> list[str]:
     """Of the search, and of the report with the true centre and with one that is 4 columns off."""
     try:

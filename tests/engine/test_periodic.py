@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from experiments.centers.periodic import SAMPLES, Rods, outcomes, random_scan
+from experiments.centers.periodic import SAMPLES, Rods, in_a_tilting_beam, outcomes, random_scan
 from slicefarm.engine import find_center
 from slicefarm.engine.center import matching
 from slicefarm.engine.center.mirror import Match, Mirroring
@@ -99,3 +99,8 @@ def test_half_a_turn_of_a_noisy_array_gets_its_centre_although_another_is_nearly
 def test_half_a_turn_of_a_wide_laminate_gets_its_centre_from_its_outline(sample, seed):
     made = random_scan(SAMPLES[sample], "wide half turn", seed)
     assert find_center(made.settings, made.read_band).center == pytest.approx(made.center, abs=0.5)
+
+
+def test_a_beam_that_tilts_does_not_draw_the_centre_of_a_full_turn_aside():
+    made = in_a_tilting_beam("wide full turn", 9005, -0.02)
+    assert find_center(made.settings, made.read_band).center == pytest.approx(made.center, abs=0.2)

@@ -13,14 +13,10 @@ from tests.known_issues.expecting import open_bug, the_bug
 
 
 @open_bug
-@pytest.mark.parametrize(("view", "seed", "drift"), [("wide half turn", 9038, -0.027), ("wide full turn", 9005, -0.02)])
-def test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts(view, seed, drift):
-    made = periodic.random_scan(periodic.SAMPLES["plates"], view, seed)
-    frames, across = made.frames["projections"], np.linspace(-1, 1, made.columns)
-    frames[:] = frames * (
-        1 + np.linspace(0, drift, len(frames))[:, None, None] * (across + np.sin(7 * across + seed) / 4)
-    )
+def test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts():
+    made = periodic.in_a_tilting_beam("wide half turn", 9038, -0.027)
     search = engine.find_center(made.settings, made.read_band)
+    assert search.doubt or search.center == pytest.approx(made.center, abs=1)
     with the_bug():
         assert search.center == pytest.approx(made.center, abs=1)
 

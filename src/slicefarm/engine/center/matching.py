@@ -154,10 +154,16 @@ def _most_precise(matches: list[Match]) -> Match | None:
 
 
 def _clearest(matches: list[Match]) -> Match | None:
-    clearest = max(matches, key=lambda match: match.correlation, default=None)
-    return clearest and _most_precise(
-        [m for m in matches if abs(m.center - clearest.center) <= max(0.5, clearest.error)]
-    )
+    """A beam that drifts draws a blurred match aside. So one that is clear by itself may be further from it."""
+    if not (clearest := max(matches, key=lambda match: match.correlation, default=None)):
+        return None
+
+    def agrees(match: Match) -> bool:
+        return abs(match.center - clearest.center) <= max(
+            0.5, clearest.error, (match.correlation > BORNE_OUT) * clearest.blur / 8
+        )
+
+    return _most_precise(list(filter(agrees, matches)))
 
 
 def _first_precise(matches: list[Match]) -> Match | None:

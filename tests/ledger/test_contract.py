@@ -73,8 +73,8 @@ async def test_large_values_come_in_small_pages(ledger, monkeypatch):
     records, sizes, apply = {f"p/{index}": os.urandom(100_000) for index in range(60)}, [], ledger._apply
     await eventually(lambda: ledger.transact(put=records))
 
-    async def measured(txn):
-        sizes.append(sum(map(len, (applied := await apply(txn)).values.values())))
+    async def measured(*call):
+        sizes.append(sum(map(len, (applied := await apply(*call)).values.values())))
         return applied
 
     monkeypatch.setattr(ledger, "_apply", measured)

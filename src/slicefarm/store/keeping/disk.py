@@ -29,7 +29,7 @@ from slicefarm.store.keeping.pulse import Pulse
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
-_GROWING_S, _KEEP_INDEX_S, _LONGEST_RECALL_S = 0.5, 20.0, 3600.0
+_KEEP_INDEX_S, _LONGEST_RECALL_S = 20.0, 3600.0
 _QUICK_S, _QUICK_BYTES_PER_S, _WRITES_REMEMBERED = 0.02, 200e6, 8
 _TINY_BYTES = 1 << 15
 """Such blobs always go through the page cache. They need little of it, and their bands are a fraction of a page."""
@@ -122,11 +122,6 @@ class Disk(BlobSource):
         for name in names if self._damaged else ():
             self._note_sound(scan_id, name)
         self._on_write(scan_id)
-
-    def is_growing(self, scan_id: str) -> bool:
-        """It never blocks."""
-        pack = self._packs.get(scan_id)
-        return pack is not None and time.monotonic() - pack.written_at < _GROWING_S
 
     def has(self, scan_id: str, name: str) -> bool:
         """It never blocks. While a scan's index is not in memory, its folder is taken to have every blob."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import time
 from collections import deque
@@ -58,7 +57,7 @@ async def keep_scrubbing(disk: Disk, is_short_of_cpu: Callable[[], bool] = lambd
     while True:
         began = time.monotonic()
         with disk.complaints.noting("Cannot list the scans to scrub"):
-            for scan_id in itertools.filterfalse(disk.is_growing, await asyncio.to_thread(disk.scans)):
+            for scan_id in await asyncio.to_thread(disk.scans):
                 with disk.complaints.noting("Cannot scrub a scan"):
                     prove = scan_id not in disk.proven
                     disk.proven.add(scan_id)

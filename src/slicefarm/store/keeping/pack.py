@@ -13,7 +13,6 @@ import fcntl
 import functools
 import itertools
 import logging
-import math
 import os
 import re
 import secrets
@@ -114,7 +113,6 @@ class Pack:
         """When it was last read."""
         self._end = self._index_end = self._appending = 0
         self._folder_synced = self._has_unknown_bytes = self._has_appended = False
-        self.written_at = -math.inf
         self.has_unread_bytes = False
         """The index lacks them and the pack fails there, so they may be copies."""
         self._rooms: set[Line] = set()
@@ -314,7 +312,7 @@ class Pack:
             raise
         with self._lock:
             self._end_append()
-            self._has_appended, self.written_at = True, time.monotonic()
+            self._has_appended = True
             named = {entry.label: entry for entry in entries}
             replaced = [self._entries[name] for name in named if name in self._entries]
             self._entries.update(named)

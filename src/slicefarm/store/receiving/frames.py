@@ -54,19 +54,22 @@ class Layout:
 
     async def frames(self, slots: list[str], body: Body, threads: Threads) -> list[Frame]:
         """Small frames are hashed here, since a thread would wait for the interpreter's lock after each."""
-        ends = itertools.pairwise(itertools.accumulate(self._sizes, initial=0))
-        pieces = body if isinstance(body, list) else [memoryview(body)[start:end] for start, end in ends]
         if self._encoding in _PACKED or self._frame_bytes > _SMALL_BYTES:
-            return await threads.run_briefly(lambda: self._packed(slots, pieces), self.takes_s)
-        digests = list(map(digest_of, pieces))
+            return await threads.run_briefly(lambda: self.packed(slots, body), self.takes_s)
+        digests = list(map(digest_of, pieces := self._pieces(body)))
         pack = functools.partial(pack_frames, list(map(blob_name, slots, digests)), pieces, self._shape)
         return list(map(Frame, slots, digests, await threads.run_briefly(pack, self.takes_s)))
 
-    def _packed(self, slots: list[str], pieces: Sequence[Bytes]) -> list[Frame]:
+    def packed(self, slots: list[str], body: Body) -> list[Frame]:
+        pieces = self._pieces(body)
         if self._encoding == AS_STORED:
             return [self._checked(Frame(*each)) for each in zip(slots, self._digests, pieces, strict=True)]
         unpacked = map(self._unpacked, pieces) if self._encoding == "bslz4" else pieces
         return [Frame.of(slot, pixels, self._shape) for slot, pixels in zip(slots, unpacked, strict=True)]
+
+    def _pieces(self, body: Body) -> Sequence[Bytes]:
+        ends = itertools.pairwise(itertools.accumulate(self._sizes, initial=0))
+        return body if isinstance(body, list) else [memoryview(body)[start:end] for start, end in ends]
 
     def _checked(self, frame: Frame) -> Frame:
         try:

@@ -94,7 +94,8 @@ showed, its cause, its fix and its test.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
 - [sectors-at-full-size](sectors-at-full-size.md): Whether the scaled tails hold on 64 machines.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
-- [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, and what page faults and the interpreter cost a worker.
+- [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, in processes and not threads, and what page faults and the interpreter cost a worker.
+- [sums-in-files](sums-in-files.md): Adding a scan as it comes when its sums are ten times the workers' memory.
 - [layers](layers.md): Sending most of each slice before the scan ends, and workers in the tier.
 - [crowding](crowding.md): Slow stores, windows that did not bind, and a second cut that lost.
 - [sums-memory](sums-memory.md): Making the memory for sums ready when a worker starts.

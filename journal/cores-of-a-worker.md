@@ -23,11 +23,55 @@ Jobs with margins, the exact pass, and jobs too short to give every core 16 rows
 
 - **Huge pages for the heap.** A later scan had no page faults, but the first took 30 core-seconds in place of 22. This virtual machine seems to hand free huge pages back to its host. The code is in `experiments/huge_heap.patch`.
 - **Large workers.** I guessed that threads would scale once each had its own rows. With six cores each, workers on an ordinary Kestrel scan were adding for 87% of their time, but on a CPU for 45%.
-  The likely cause is the interpreter's lock. That run came before the tables were shared, and was not repeated.
+  The next section has the cause.
+
+## Threads against processes
+
+The quarter scan has four workers of five cores. These runs took turns on 32 cores without AVX-512, on noisy hosts. Each first run was also its machine's first.
+
+| | Core-seconds | Tail, s | First look, s |
+|---|---|---|---|
+| 0.8.0 | 448, 296, 333 | 20.4, 12.2, 21.0 | |
+| Sectors on threads | 215, 220, 218 | 12.5, 11.7, 13.5 | |
+| a2399b4d, the last commit with layers by default | 333, 237, 216 | 11.8, 6.9, 6.0 | 8.8, 2.3, 1.0 |
+| Sectors on threads | 196, 196, 206 | 8.5, 7.4, 10.7 | 5.0, 4.5, 4.2 |
+
+So sectors saved CPU, and yet lost to layers in time. `experiments/thread_states.py` looks at what each thread sleeps on, and knows the interpreter's lock by its address.
+In one such worker, **the lock was held for only 2.8 s of 10, but threads waited 26 s for it**, and were woken 69,000 times. Each short call to numpy lets go of it, and a thread that finds it taken sleeps. Waking a virtual core is slow.
+The holding was timed in another run than the waiting.
+
+These are single runs of an ordinary scan of 128 rows at 400 frames a second, on seven cores of a busy machine with AVX-512. Adding and cutting were one native call each by then.
+
+| | Tail, s | First look, s | Waiting for the lock, s | Workers' core-seconds |
+|---|---|---|---|---|
+| One worker with five threads | 3.8 | 2.3 | 16.3 | 28.8 |
+| Four workers of one core | 2.3 | 1.2 | 1.2 | 28.2 |
+| **One worker with a fork for each of five cores** | 2.7 | 1.3 | 3.6 | 28.9 |
+
+The long native calls alone took a plain scan's waiting from 26 s to 12. But the closing flats and the late corrections are many short calls, and eight bundles went through them one after the other.
+
+| Question | Choice | What lost, on paper |
+|---|---|---|
+| What gets a process | Only a bundle's sums | A whole worker for each core repeats margins, reports and requests, and gives operators 32 names for one machine |
+| Frames in | Unpacked into shared memory, so there is no further copy | A socket copies them twice |
+| Sectors out | One file in memory that both map | A copy in each process doubles 6 MB a row |
+| Uneven counts | A spare fork for each core, with only as many at work as there are cores | Six bundles on five forks take two rounds |
+| A fork's death | The worker dies of the same signal, so the witness and the leader need no new rule | Restarting it needs a judge of whom to blame |
+
+A shorter switch interval showed no gain. One event loop still moves all of a worker's bytes, at about 20 ms for a Kestrel slice. So one worker can take about 1,500 rows of that scan, however many cores it has.
+
+**A wrong measurement.** My first tracer imported numpy before the command line had limited BLAS to one thread. Its idle threads then spun for a third of the workers' CPU, which spoiled three runs.
+
+## The whole Kestrel scan on 24 cores
+
+With forks and the release's other changes, its tail went from 39 s to 15.9, in one run each. Frames were saved by 1.1 s and added by 9.6, and the closing took until 15.9.
+The nodes took 947 core-seconds, and 24 cores have 864 in 36 s. The closing cannot begin before the centre and the last flats, and takes 6 s there by itself. **So a tail of 6 s needs a cheaper closing, and not only cheaper adding.**
 
 ## What is left
 
-**The target is missed.** This is a plain slice in the quarter scan, on a quiet machine without AVX-512, before the tables were shared. 0.8.0 took 388 ms there.
+**The target is missed.** Without AVX-512, two-core workers take 275 ms for an ordinary slice. With it, a plain one takes 140 to 175 on a busy machine. Fresh pages cost up to a sixth of that on these virtual machines.
+
+This is a plain slice in the quarter scan, on a quiet machine without AVX-512, before the tables were shared. 0.8.0 took 388 ms there.
 
 | Spreading | Other kernels | The operating system | Python | Copies and `malloc` | numpy | zstd | All |
 |---|---|---|---|---|---|---|---|

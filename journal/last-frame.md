@@ -34,6 +34,39 @@ With phase retrieval, four shares with their margins need 33 s of the link for a
 When all four ended together, their last parts then queued for 2.3 s. Letting the edge shares end first did not help, since the others then lag further, and their cores never make that up.
 A worker that had to lag by three windows before it gained one gave 6.2, 6.6 and, with small chunks, 6.0 s. With one window it was 5.8.
 
+## At the Kestrel scan's width
+
+[The runs at full size](sectors-at-full-size.md) showed sums that lagged the detector by 2 to 4 s, and a way back that carried 0.3 to 0.6 GB/s. `experiments/tracing` followed two workers with 64 of those rows.
+
+| Loss | Cause | Change |
+|---|---|---|
+| One slow store stopped a worker's fetching | A chunk filled the window until its last store had answered | Frames leave the window as they come. A store that took over twice the usual time is passed over for 5 s, and the last second has its own budget of hedges |
+| The way back idled | A part spends more time at two stores than on the link, and the window was halved near the end | Parts set out at the window's rate, and two windows may be under way |
+| The search ended after 1.1 s | It began with the last projection, and shared the interpreter with the sums | It begins 3 s early and waits for its frames, on two workers if there are eight. Fetching ahead by a second list of its frames was not needed |
+| The last fetch seemed to take 0.16 s | I blamed the link. It was [the report's rows](bug-closing-flats-held-up-the-report.md), on the event loop | They are fed during the scan |
+| A new leader cost 0.8 s more | Its first orders called the search off | A search that has its frames goes on. A silent searcher is replaced after 0.75 s |
+| Rows were not closed while their last sector was on its way | The last part needs its base | It counts on that sector, and waits only to be sent |
+| With four passes the link idled for 1.6 s | The early window shuts when the sums end, and the first correction took 2.1 s | Sectors use what last parts leave of their window. The tail went from 6.3 to 5.9 s |
+
+The first four together took that scan's tail from 2.1 to 1.7 s, and its first look from 1.65 to 1.2, though the second run also had even shares and twice the rate. They were not timed apart.
+With [forks](cores-of-a-worker.md#threads-against-processes) and a quicker engine, [an eighth of the scan](../docs/performance.md#an-eighth-of-the-kestrel-scan) went like this on a quiet machine, on its median worker:
+
+| Heard | Fetched | Centre | Added | The awaited slice stored; read | All stored | Tail |
+|---|---|---|---|---|---|---|
+| 0.04 | 0.10 | 0.16 | 0.35 | 0.56; 0.66 | 1.25 | 1.49 |
+
+These are single runs of ordinary scans, with about 32 rows for each two-core worker, on seven cores of a busy machine. The first four had two workers at 150 frames a second. The faults had three at 200, and came before the forks and the last three changes.
+
+| | Tail, s |
+|---|---|
+| A full turn; 1,500 angles of 2,448 columns; four passes, each behind 47 MB/s | 2.0; 2.2; 5.9 |
+| Phase retrieval with margins of 20 rows, behind 70 MB/s | 3.9 |
+| A store killed; paused | 2.2; 2.9 |
+| The leader killed; paused | 3.9; 3.5 |
+| A worker paused, whose rows two others had to repeat | 5.2 |
+
+Not built: `Client.slice` could fetch its row's early parts while it waits, as `Client.volume` does. At full size 0.4 s pass from the stored slice to the reader, and I do not know how much of that is its 6 MB.
+
 ## Faults at the end
 
 These have 900 angles of 128 x 640 in 10 s, with four uncapped workers behind 17.5 MB/s. The lost worker held half of the rows, and their frames need 2.9 s of that link.
@@ -54,6 +87,7 @@ They took 6% more disk and link than layers, and 44% more than pixels. The worke
 A reader now ends 2.2 s after the tail, and not 0.6 s. It can unpack no sector early, and the rest of that gap was not traced.
 
 **Layers stay for the scans that sectors cannot take.** A half acquisition of 1,200 angles of 64 x 512, behind 8 MB/s, had a tail of 5.4 s with them and 6.8 s without, in one run each.
+One of 1,500 angles of 32 x 1024 behind 16 MB/s had 5.3, 5.6 and 5.4 s with them, and 7.2, 7.2 and 7.3 without, in turn (`experiments/no_layers`). 0.8.0 cuts layers for such scans, so they would be a third slower without.
 
 Disk is won back only where a slice goes as pixels: in re-runs, in small scans, and in rows that the link has no time for. A row now begins its parts only while those that have begun are up to date.
 With four interlaced passes, 89 MB returned became 82, and the tail 3.2 s in place of 3.5. The engine changed between those two runs too.

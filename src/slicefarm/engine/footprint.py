@@ -40,13 +40,12 @@ class Footprint(NamedTuple):
     margins_bytes: int
     """However many rows there are."""
     row_bytes: int
-    sums_bytes: int = 0
-    """The part of `row_bytes` that can be in files."""
+    resident_bytes: int = 0
+    """What a row takes if its sums are in files. Without margins, bundles then take turns with the scratch space."""
 
     def spilled(self, stretch: float) -> "Footprint":
         """For so many times the rows, or as near to that as their other needs allow."""
-        least_bytes = self.row_bytes - (1 - _IN_USE) * self.sums_bytes
-        return self._replace(row_bytes=int(max(self.row_bytes / stretch, least_bytes)))
+        return self._replace(row_bytes=int(max(self.row_bytes / stretch, self.resident_bytes)))
 
     @classmethod
     def of(cls, settings: ScanSettings, origin: Origin | None = None) -> "Footprint":
@@ -72,7 +71,8 @@ class Footprint(NamedTuple):
         )
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
         if not (sweep := origin and origin.asked.sweep):
-            return cls(margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes), one_sum_bytes)
+            resident_bytes = max(line_bytes if margins else held_bytes, opening_bytes) + int(_IN_USE * one_sum_bytes)
+            return cls(margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes), resident_bytes)
         lines = 1 + margins
         if sweep.setting:  # Each value has a sum, and so margins, of its own. They take turns with the scratch space.
             return cls(lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)

@@ -46,6 +46,11 @@ class MemoryBudget:
         wanted_bytes = cores * _RESERVE_BYTES_A_CORE if settings.reserve_mb is None else settings.reserve_mb * 1e6
         return int(min(wanted_bytes, self.most_reserve_bytes))
 
+    @property
+    def spare_bytes(self) -> float:
+        """The cores either add or finish slices, so sums in files can borrow this for a moment."""
+        return min(self.returning_bytes, _RETURNING_SHARE * psutil.virtual_memory().total)
+
     def can_return_more(self, slices_bytes: float) -> bool:
         """Whether another slice may set out while these are on their way. One always may."""
         return slices_bytes * _COPIES_OF_A_SLICE < self.returning_bytes

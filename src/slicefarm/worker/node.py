@@ -132,7 +132,7 @@ class _Worker:
         self._usage, self._news, self._orders = Usage(), Bell(), Bell()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
-        self._scratch = Scratch(settings.limit_share)
+        self._scratch, self._spare_bytes = Scratch(settings.limit_share), self._memory.spare_bytes
         self._computer = Computer(self._cores, settings.gups, self._usage, stack, self._scratch, forks)
         self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
@@ -455,6 +455,7 @@ class _Worker:
             memory_bytes=self._memory.sums_bytes,
             staging_bytes=self._memory.staging_bytes,
             scratch_bytes=self._scratch.size_bytes,
+            spare_bytes=self._spare_bytes,
             speed=self._computer.speed,
             cpu_s=self._computer.cpu_s,
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],

@@ -62,6 +62,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     staging_bytes: float = math.inf
     scratch_bytes: float = 0
     """On its disk, for sums that its memory cannot hold."""
+    spare_bytes: float = math.inf
+    """Of its memory, for what such sums need only while a core works on them."""
     speed: Speed
     cpu_s: float = 0
     tasks: list[Progress] = []

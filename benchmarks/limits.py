@@ -165,7 +165,8 @@ def measure(arguments: argparse.Namespace) -> str:
         with _step("reconstruct"):
             _run("reconstruct", file, "--out", folder / "expected.npy")
         expected = np.load(folder / "expected.npy", mmap_mode="r")
-        print(f"It is {_error(expected[row], (row + 0.5) / (scan.rows / 2) - 1):.2%} off the phantom.", flush=True)
+        if expected.shape[1] >= _SAMPLES:
+            print(f"It is {_error(expected[row], (row + 0.5) / (scan.rows / 2) - 1):.2%} off the phantom.", flush=True)
         (folder / "archive").mkdir()
         worker = WorkerSettings(memory_mb=scan.worker_memory_mb)
         plan = LocalPlan(workers=1, worker_settings=worker, group_share=1, archive_dir=folder / "archive")

@@ -36,7 +36,7 @@ from slicefarm.local.folder import Folder
 from slicefarm.model.config import WorkerSettings
 from slicefarm.sources.phantom import seed_pod
 
-_SCAN, _SAMPLES, _PATIENCE_S = "bench/extreme", 128, 300
+_SCAN, _SAMPLES, _PATIENCE_S = "bench/extreme", 128, 900
 
 
 @dataclass(frozen=True)

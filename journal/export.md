@@ -103,7 +103,15 @@ one only if anything was clipped. With a quarter of headroom at each end, the sy
 least value was -0.00282, and the guess ended at -0.00271. Half at each end costs one bit, and the same scan then took 4.4 s
 beside 4.2 s for floats, at 10 Gbit/s. That scan is the only large one that the headroom was tried on.
 
+## Grey levels at the stores
+
+A packed slice takes 1 to 1.5 bytes a pixel, so whole slices gain nothing from travelling as levels. A crop or a binned volume does. But levels hide the true extremes and the clipped voxels, which the metadata and the second pass need.
+So the stores send those three numbers after the levels.
+
 ## What is still slow
+
+- The command wrote 256 slices of 2048² to HDF5 at 1,311 MB/s on six cores without AVX-512, with its start, as the median of three. The disk took 4,536. With AVX-512 a slice costs 27 to 40 ms, of which decoding is about half.
+  Keeping freed memory cut the page faults for a slice from 300 to under 70, once the heap had grown. Allocating the file first, or dropping each slice's sync, showed no gain on a busy machine.
 
 - One interpreter's lock limits large slices. Writing from several processes is the next step. Three
   stores on one machine gave 2.5 to 3.5 GB/s to a reader that kept nothing, so they would be the limit after that.

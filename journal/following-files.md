@@ -45,6 +45,16 @@ Both versions ran three times at once, each on four cores of an otherwise idle m
 | Before | 0.89, 0.88, 0.82 | 1.45, 1.49, 1.46 | 2.32, 2.22, 2.40 |
 | After | 0.88, 0.83, 0.78 | 1.43, 1.46, 1.44 | 1.81, 1.95, 2.03 |
 
+Three more changes shortened the last check. Their gains are from profiles, which double every time.
+
+| Change | Less, s |
+|---|---|
+| Each name is parsed when its frame is sent | 0.41 |
+| No garbage is collected during the check | 0.12 |
+| Angles with no unit are not also tried as radians if the frames show nothing against degrees | About 0.1, by its share |
+
+On three cores of a busy machine with AVX-512, the tails were then 0.58, 0.58 and 0.50 s for a stream, 0.86, 0.95 and 1.18 for an SWMR file, and 1.24, 1.18 and 1.41 for a folder. The earlier version was not run beside it.
+
 ## Left to do
 
 - Frames of full size have not been timed. One thread reads them, which may not keep up with compressed ones.

@@ -66,16 +66,65 @@ stores had 16 threads in place of 8, and the viewers' own processes were niced. 
 | A window for 16 viewers, p99 | 2; 5 | | 1.1; 17 | |
 | What they add to a tail | 0.5 | 1.9, 0.6 | 0.0, 0.2 | |
 
+## The first look
+
+A first look costs one decoding of every slice, which is 80 to 90 core-seconds with AVX2. These ways round that were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| A sketch stored with each slice | Exact sums take 130 kB a slice, and are known only after the last frame. That adds 0.27 s of the link to every scan's tail, whether or not anyone looks |
+| Inverting only the low frequencies | A block's mean has some of every frequency, and the circle and the rounding apply to pixels. The levels would not be the means that they claim to be |
+
+So the work around each decoding was cut. These are ms for one slice, on one core of a busy machine with AVX-512:
+
+| | Before | After | How |
+|---|---|---|---|
+| Its plane, in a first look | 7.7, or up to 36 in new pages | 0 | The window is cut from the decoded image, and planes are made afterwards |
+| Its sketch | 3.9 | 3.0 | From the image, eight lines at once |
+| Waking the ten chunks that wait for it | Most of the time that the interpreter's lock was held | | They share the slices out, and each then cuts all its sketches in one native call |
+
+The first coarse chunk also sets every store to sketching the whole volume, behind whatever a viewer waits for. Before, the cores idled while each cut travelled.
+
+## A home for each layer
+
+Workers choose a pair of stores for every eight rows. So nearly every chunk needed pieces from two other stores, each through four HTTP hops.
+
+| Option | Verdict |
+|---|---|
+| Workers keep a layer on one pair | Not built. They pass over crowded stores to keep the tail short, which matters more |
+| Ask the fewest stores that cover the layer | Not built. It would leave about one piece with four stores, and three or more with many |
+| **Each layer has a home, which fetches the packed slices that it lacks and keeps their planes** | Chosen. Until it has them, or if it has no room, it asks for pieces as before |
+
+On three busy cores, the stores and their viewing processes took 3.8 to 5.5 ms for a chunk before, and 2.5 after. Cutting a chunk's 48 planes in one native call came with it.
+
+## Planes against bricks, on a cluster
+
+`experiments/bricks/cache.py` puts a cache of bricks in the stores. Each column is one run, with four stores of eight threads on 32 cores without AVX-512. The last two had the same host and data.
+The engine's decoder also became quicker after the first.
+
+| Seconds | Target | No planes in a first look | With shared sketching and homes | Bricks |
+|---|---|---|---|---|
+| Three cuts of 256 by Zarr, just final; cold | 3 | 6.0; 6.0 | 4.5; 4.3 | 4.4 |
+| The first vertical cut | 5 | 4.7 | 3.9 | 13.4 |
+| A window by `region` | 1 | 0.06 to 0.08 | 0.08 to 0.12 | 0.10 to 0.19 |
+| By Zarr | 2.5 | 1.8 to 2.8 | 1.8 to 2.2 | 1.2 to 1.8 |
+| A block by `region`; by Zarr | 1; 2.5 | 0.6; 0.9 | 0.8; 1.3 | 0.7; 0.9 |
+| A window for 16 viewers, p99 | 2; 5 | 0.7; 9.3 | 0.6; 8.7 | Not run |
+| A block for them | 2; 5 | 2.0; 7.0 | 2.5; 6.0 | |
+| What they add to a tail | 0.5 | 0.35 | 0.27 | |
+
+Bricks serve a warm Zarr window a fifth sooner, but the first vertical cut takes over three times as long. So planes stay.
+
 ## Left to do
 
-- **The first look misses its targets.** With all 32 threads busy on AVX2, a slice cost about 50 ms and not 17. That is 100 core-seconds, or 3.2 s at best. The cores were also only about half used, for a reason that was not found.
-  Reaching 3 s there needs less work: a worker could return each slice's sketch with it, or a store could invert only the low frequencies, at the price of means that are not exact.
-- The coarse cuts cost 135 core-seconds, probably since decoding ahead went over their slices again meanwhile. It now waits for that look. This came after the second run, and was not timed.
-- **Many Zarr viewers beside a scan are slow.** They got about 650 chunks a second between them, while the viewing processes used under two cores. Two causes are likely, and neither was checked:
-  each request takes a step at the store's gate, which rests between steps while the store is strained; and the viewers ran at the lowest priority on the same machine.
+- **The coarse cuts miss their target.** Each viewing process uses five cores at most, whether it has 8 threads or 16, and ten of the 32 stay idle. What its threads wait for was not found.
+- **So do 16 Zarr viewers.** They get about 950 chunks a second between them. The busiest store used 1.5 cores, its viewing process 1.0 and the coordinator 0.5.
+  A store's one event loop, or its gate, is the likely limit. A chunk is just large enough to be lent to a thread at each hop. Neither was checked.
 
 ## Wrong guesses
 
+- Homes halved the CPU for a chunk, and were expected to double what 16 viewers get. They changed that by under a tenth.
+- Sixteen threads a store were expected to fill the idle cores. The coarse cuts then took 6.5 to 6.7 s in place of 6.0.
 - Each slice first went to whichever of its holders came next in a ring of all stores, from a start that moved with the layer. That is even only while slices are scattered. With a scan on one pair of four stores, the first gets up to three quarters of the rows.
   The holders now take turns.
 - The viewing process shared its channel with its parent, and its event loop made that non-blocking for both. So after one crash the parent ended too. A test that kills the process found it.

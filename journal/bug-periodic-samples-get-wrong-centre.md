@@ -86,4 +86,4 @@ Those four were wrong before too. A refusal was not chosen, since four in five o
 **Still open.** A beam that tilts leaves a ramp too.
 
 That also drew the centres of 3 of 15 full turns 1.3 to 1.5 columns aside, with no doubt. From 48 directions, the most blurred match had the highest correlation, and ruled out the sharp ones that were right.
-A match with a correlation over 0.85 may now be an eighth of that blur away.
+A match with a correlation over 0.85 may now be an eighth of that blur away. That mends two. The third has two plates and hardly any detail in view, and is still 1.4 columns off with no doubt.

@@ -104,7 +104,7 @@ TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row
     const float *dark = frames->dark + row * columns, *gain = frames->gain + row * columns;
     const float least = least_signal(frames->pixel_type), ceiling = frames->ceiling[row];
     const char *pixels = frames->pixels + angle * frames->frame_stride + row * frames->row_stride;
-    const uintptr_t next = (uintptr_t)pixels + (row + 1 < frames->rows ? frames->row_stride : frames->frame_stride - row * frames->row_stride);
+    const uintptr_t next = (uintptr_t)pixels + frames->row_stride; /* Mostly the next line, which is asked for meanwhile. */
     const int pixel_bytes = frames->pixel_type == UINT8 ? 1 : frames->pixel_type == UINT16 ? 2 : 4;
     read_counts(pixels, frames->pixel_type, columns, counts);
     char suspect[MAX_COLUMNS];

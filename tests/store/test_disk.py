@@ -373,3 +373,13 @@ def test_a_scan_at_rest_is_summarised_from_its_index_again_only_once_its_files_c
     assert (disk.summary("5c"), parse.call_count) == (first, parsed)
     Disk(tmp_path, print, print).write("5c", {"slices.1.a": b"two"})
     assert first != disk.summary("5c") == disk.listing("5c").summary
+
+
+@pytest.mark.parametrize(("queued_bytes", "is_direct"), [(0, False), (100 << 20, True)])
+def test_a_write_that_only_waits_behind_others_does_not_make_its_disk_slow(disk, monkeypatch, queued_bytes, is_direct):
+    monkeypatch.setattr(_native, "append", append := Mock(wraps=_native.append))
+    monkeypatch.setattr("slicefarm.store.keeping.disk.time", Mock(monotonic=lambda: 0.1 * append.call_count))
+    with disk.taking_room(queued_bytes)():
+        for number in range(8):
+            disk.write("5c", {f"projections.{number}.cd": bytes(1 << 20)})
+    assert append.call_args.args[-1] == is_direct

@@ -90,10 +90,11 @@ class Disk(BlobSource):
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
         sizes, began_s = list(map(len, blobs.values())), time.monotonic()
         is_large = max(sizes) >= DIRECT_BYTES or sum(sizes) >= max(DIRECT_BYTES, _TINY_BYTES * len(sizes))
+        queued_bytes = self._promised_bytes + sum(sizes)  # A quick disk with a long queue is not slow.
         with self.refusing():
             self.pack_to_write(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
         if is_large:
-            slowness = (time.monotonic() - began_s) / (_QUICK_S + sum(sizes) / _QUICK_BYTES_PER_S)
+            slowness = (time.monotonic() - began_s) / (_QUICK_S + queued_bytes / _QUICK_BYTES_PER_S)
             self._slowness += (slowness - self._slowness) / _WRITES_REMEMBERED
         self.note_written(scan_id, blobs)
 

@@ -198,10 +198,47 @@ One batch for all scans would save about a third. Passing would take a front for
 
 **A bridge's CPU** is still twice that of 0.8.0. That is [the copy which lets frames outlast a kill](spool-drafts.md), and the cheapest way that was tried there saves an eighth.
 
+## The third pass
+
+### A profile by symbol
+
+`experiments/profiling/by_perf.py` took a quarter scan on Zen 3, on commit 3d26e48b. The stores used 64 core-seconds during the scan, and 80 with their start and the reading back of every slice. The host was noisy.
+
+| | Core-seconds |
+|---|---|
+| AES-GCM itself; the rest of OpenSSL; copying and clearing, mostly for it | 15.5; 3.7; 6.6 |
+| Sending and receiving, in the kernel | 10.5 |
+| Writing to tmpfs | 10.4 |
+| Python | 10.9 |
+| Waking threads, and the interpreter's lock | 7.2 |
+| Checking | 4.2 |
+| Page faults; reading back | 2.0; 1.6 |
+
+The first three rows and the checking come to 51, and grow with the bytes. **So the floor of 29 above was too low for a loaded machine of this kind, and no change to requests can reach 25.** Only fewer bytes, a real disk or a newer processor can.
+In the machine's first run, writing took 52, since the host had to supply each page. Writes to one pack then wait for its inode's lock, and acknowledgements took 8 s.
+
+### What changed
+
+| Change | Gain |
+|---|---|
+| A reader who follows a scan gets up to 16 early parts to a request | In a scan of 128 rows, its requests fell from 1,330 to 153. They had been half of all, and each needs a read of the ledger |
+| Convoys, with frames packed in one call | On four shared cores, 10 kB frames went from 6,090 to 7,650 a second, and 100 kB from 2,430 to 3,080, in one run each |
+| A frame's digest is checked 2 MB at a time, and not 0.5; heads that differ only in their length are parsed once; thin bands are joined up to 16 kB | Not timed alone. One run of `data_path` with all of them gave 6.1, 5.8 and 11.0 core-seconds a GB, which is no gain |
+| Scrubbing passes over growing scans | Taken out again. Scrubbing still took 6% of a run, and a pass must read every copy |
+
+**Convoys** undid the loss for small plain requests. The front gathers requests whose heads differ only in the frame's number, and hands them to the guard and the handler as one request of several frames.
+So no check is written twice, as it would be in a native front. If that request is refused, each is handled alone. [Performance](../docs/performance.md#from-a-sender-to-the-workers) has three turns with 0.8.0.
+The gain there is larger than on four cores, where the senders and the worker took half of the CPU. At first a convoy was also a batch. That halved the median wait, but made over twice as many batches and saved no CPU.
+
+These ran once each on 32 quiet Zen 3 cores:
+
+- One sender passed a series of 500 x 1,000 frames at 1 kHz to three stores, with TLS and the data in RAM. Acknowledgements took 47 ms at p50 and 85 at p99. No worker fetched them.
+- One reader on six cores got 127, 144 and 154 slices a second, or 2,130 to 2,580 MB/s. On Zen 5, clearing the fresh volume's pages was 38% of its CPU, decoding 35% and the network with TLS under a tenth. So nothing was changed for it.
+
 ## What is left
 
-- **A native front** for plain frames and for bands, or a stream of bands that a store pushes.
+- **Requests that form no convoy** still cost a store twice as much of its one core. A stream of bands that a store pushes was not built either.
 - **A cipher that uses VAES on Zen 3**, and a `BIO` of our own, which would save two of OpenSSL's three copies each way. `Binding` offers neither.
-- **Plain senders** still pay for a batch with each frame that packs to 512 kB or more, since the store gathers only smaller ones.
+- **Plain senders** still pay for a batch with each frame of over 1 MB.
 - **One queue** does not cover workers' bands, the allowances of memory or the bound on connections. The gate keeps its rules for slow bodies, for senders who hang up and for kept room.
-- AVX2 has no wide CRC. Admission's costs and the manual's sizing are those of 0.8.0, and so have slack.
+- AVX2 has no wide CRC.

@@ -113,6 +113,9 @@ The slow disk above limits only writes, which hid what direct writes cost later.
 about eight. CPU is not what such a store lacks. The same reading then takes 0.34 to 0.36 s, and writing takes 2.1 s either way. Drafts stay direct.
 The runs in the tables above were not repeated with this rule.
 
+A write's time was at first compared with its own bytes alone. So a quick disk at its limit passed for slow, because of its queue, and was then written through the page cache.
+The bytes that are ahead of a write now count too. Two overloaded stores on a shared virtual disk synced 400 MB/s before and 617 after, in one run each. `experiments.raw_disk 2` got 690 to 885 from that disk.
+
 ## Wrong guesses, and what is left
 
 - Direct writes would halve a store's CPU. They do so on fresh memory, and on used memory the gain is within the noise of these runs of five seconds. They mostly

@@ -73,7 +73,7 @@ None is as quick, so `Binding` and its pin stay. These are two runs of `experime
 | rustls, through `rtls` 2026.10.3 | 1.06, 1.02 | 1.02, 0.98 | Yes. Each piece is copied to and from `bytes` |
 | Python's `ssl` | 1.27, 1.15 | 1.47, 1.65 | Yes |
 
-The stores cross 29 GB in a quarter scan, so the best of the others would add about 10 core-seconds to their 60. `boring-ssl2` needs Python 3.14. The wheel of `awscrt` exports the C functions of s2n-tls,
+The stores cross 29 GB in a quarter scan, so the best of the others would add about 10 core-seconds. `boring-ssl2` needs Python 3.14. The wheel of `awscrt` exports the C functions of s2n-tls,
 but using those would be no more supported than `Binding`. wolfSSL was not tried. Once the systems that the manual names have an OpenSSL with VAES, the native loop should take its six addresses from `libssl`.
 
 ## aiohttp's undocumented parts

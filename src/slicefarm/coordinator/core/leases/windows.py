@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.costs import goes_in_parts
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S, Windows
 from slicefarm.model.speed import CORE_BYTES_PER_S
 
@@ -72,13 +73,19 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
                 waiting[scan_id, way].append(min(size_bytes, most_bytes))
     rates, has_room = fleet.transfer_rates(), slack.has_room(scans, fleet)
     left_bytes = [WINDOW_S * rate for rate in rates]
+    unheard_bytes = HEARTBEAT_S * rates[0]
+    """Fetched since the workers reported. If that still counted, the link would idle before each next scan."""
 
     def window_bytes(scan: Scan, way: int) -> float:
+        nonlocal unheard_bytes
         sizes, budget = waiting[scan.id, way], 0 if fleet.meters.link_is_shared else way
         # A team's sums end together, and the first few to say so must not set the window of all.
         workers = (not way and sum(map(bool, sizes))) or len(sizes) or 1
         granted = max(left_bytes[budget] / workers, float(has_room[way]))
-        left_bytes[budget] = max(0, left_bytes[budget] - math.fsum(sizes))
+        needed_bytes = math.fsum(sizes)
+        if not (way or scan.unsaved) and max(sizes, default=0) < WINDOW_S * CORE_BYTES_PER_S:
+            needed_bytes, unheard_bytes = max(0, needed_bytes - unheard_bytes), max(0, unheard_bytes - needed_bytes)
+        left_bytes[budget] = max(0, left_bytes[budget] - needed_bytes)
         return granted
 
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}

@@ -49,12 +49,13 @@ def _trace(node: str) -> None:
     if node.startswith("worker"):
         from slicefarm.worker.computing import Computer
         from slicefarm.worker.node import _Worker
+        from slicefarm.worker.outbox import Outbox
 
         watch(_Worker, "_fetch", lambda _, chunk: f"{chunk.job.task.rows} {len(chunk.positions)}")
         watch(Computer, "_add", lambda _, chunk, piece, *rest: f"{piece.rows} {len(chunk.frames)} {chunk.kind}")
         watch(Computer, "final_slice", lambda _, job, row: row)
         watch(_Worker, "_deliver", lambda _, parcel: f"{len(parcel.sectors)} rows {parcel.size_bytes}")
-        watch(_Worker, "_report_results", lambda _, results: len(results))
+        watch(Outbox, "report", lambda _, results: len(results))
         watch(_Worker, "_search")
         for name in ("_pack", "_send"):
             watch(_Worker, name, lambda _, batch: f"{batch.rows} {batch.size_bytes}" + " awaited" * batch.is_awaited)

@@ -7,7 +7,6 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 import heapq
 import itertools
 import math
-from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
@@ -22,6 +21,7 @@ from slicefarm.model.sectors import can_go_on, is_corrected_late, late_flats, wi
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
+from slicefarm.worker.seats import seat_bundles
 
 Pixels = TypeVar("Pixels")
 
@@ -186,7 +186,7 @@ class Conveyor(Generic[Pixels]):
                 continue
             if coming and coming[0][1] in job.staged and job.computable:
                 if not start:
-                    self._seat_bundles(job)
+                    seat_bundles(job, self.jobs.values(), self._settings)
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
                 if not job.bundles:
                     affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
@@ -361,21 +361,6 @@ class Conveyor(Generic[Pixels]):
         awaited = job.scan.awaited.intersection(job.task.rows) - job.started_rows - job.scan.published
         packing = (each for each in self.returns if each.job is job and not each.slices)
         return job.scan.to_search or bool(awaited) or any(each.is_awaited for each in packing)
-
-    def _seat_bundles(self, job: Job[Pixels]) -> None:
-        """If there are bundles for most cores. A cap on updates holds for all cores, so it keeps them in a team.
-
-        Each core has a seat, and a spare one for what does not divide evenly. So no seat has more than a core's share.
-        """
-        cores, others = self._settings.cores or 1, [each for each in self.jobs.values() if each is not job]
-        bundles = sum(len(each.possible_bundles) for each in self.jobs.values() if not each.summed)
-        job.bundles = job.possible_bundles * (cores == 1 or (2 * bundles > cores and not self._settings.gups))
-        taken, seats = Counter(seat for each in others if not each.summed for seat in each.seats), list[int]()
-        for _ in job.bundles:
-            spare = cores > 1 and min(taken[seat] for seat in range(cores)) >= max(1, bundles // cores)
-            seats.append(min(range(cores * (1 + spare)), key=taken.__getitem__))
-            taken[seats[-1]] += 1
-        job.seats = seats
 
     def _room_bytes(self) -> float:
         return self._settings.staging_mb * 1e6 - sum(

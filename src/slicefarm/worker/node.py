@@ -30,7 +30,7 @@ from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Result, Searched, Task
-from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders, WorkerReport, results_gap_s
+from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders, WorkerReport
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
 from slicefarm.net.calls import node_session
@@ -50,6 +50,7 @@ from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
+from slicefarm.worker.outbox import Outbox
 from slicefarm.worker.own_test import OwnTest
 from slicefarm.worker.pairs import Pairs
 from slicefarm.worker.previewing import Previewer
@@ -65,7 +66,6 @@ log = logging.getLogger(__name__)
 _FETCH_LANES = 3
 """So many chunks may be on their way from the stores, and as many from the archive. From the stores, a chunk counts
 by the share that is still to come, so that a slow one holds up no others."""
-_PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _CALIBRATION_BYTES = 100e6
@@ -145,10 +145,7 @@ class _Worker:
         self._hops, self._unchecked = Hops(), deque[_Stored]()
         parts = self._conveyor, self._fetcher, self._computer, self._returner
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
-        self._results: list[msgspec.Raw] = []
-        """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
-        self._unanswered = 0
-        """How many results are waiting, on their way or put off."""
+        self._outbox = Outbox(leader, self._news)
         self._parts: list[Part] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
@@ -190,7 +187,7 @@ class _Worker:
             of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
             of_jobs(MOST_SENDS, lambda: conveyor.next_cut(self._cores), self._cut),
             of_jobs(MOST_PARCELS, self._next_parcel, self._deliver),
-            Stage(1, lambda: take_call(self._results) or None, self._report_results),
+            Stage(1, self._outbox.next_call, self._outbox.report),
             Stage(1, conveyor.next_search, self._search),
             Stage(1, self._next_failures, self._blame),
             Stage(1, self._next_probe, self._probe_the_link),
@@ -217,7 +214,7 @@ class _Worker:
 
     async def _keep_in_touch(self) -> None:
         while True:
-            report, answered = self._report(), {} if self._unanswered else self._conveyor.told_rows()
+            report, answered = self._report(), {} if self._outbox.unanswered else self._conveyor.told_rows()
             orders = await self._leader.call("/workers", report, WorkerOrders)
             for failure in report.failures:
                 self._failures.remove(failure)
@@ -226,18 +223,12 @@ class _Worker:
             self._stores.crowded, self._stores.homes = orders.crowding, orders.homes
             self._stores.members.change(orders.members)
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
-            uncentred = [scan for scan in self._conveyor.scans.values() if scan.settings.center is None]
-            ended = {scan.id for scan in self._conveyor.scans.values() if not scan.left_s}
-            for task, error in self._conveyor.orders_received(orders).items():
-                self._drop(task, error)
+            with self._hops.hearing(lambda: self._conveyor.scans):
+                for task, error in self._conveyor.orders_received(orders).items():
+                    self._drop(task, error)
             if report.scratch_bytes and not self._scratch.size_bytes:  # These orders still count on its disk.
                 self._give_back_spilled_tasks()
             self._checker.take_over(self._conveyor.jobs.values(), time.monotonic())
-            for scan in (scan for scan in self._conveyor.scans.values() if scan.id not in ended):
-                self._hops.passed(scan, "heard")
-            for scan in uncentred:
-                self._hops.passed(scan, "centre")
-            self._hops.log_all_but(self._conveyor.scans)
             self._conveyor.return_lost_rows(answered)
             self._conveyor.begin_other_passes()
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
@@ -341,8 +332,7 @@ class _Worker:
         job, row, record = stored
         noted = replace(record, flaws=self._computer.flaws(job, row))
         result = Result(self._boot, job.scan.id, row, job.scan.inputs, self.own_test.engine, noted, check)
-        self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
-        self._unanswered += 1
+        self._outbox.add(result)
         job.told_rows.add(row)
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
@@ -351,17 +341,6 @@ class _Worker:
                 return records
             await self._pack(batch)  # On the parts that did land, and after that whole.
         return await self._returner.store_slices(batch.job.scan.home_id, batch.slices, priority)
-
-    async def _report_results(self, results: list[msgspec.Raw]) -> None:
-        has_backlog = bool(self._results)
-        if put_off := [results[place] for place in await self._leader.call("/results", results, list[int])]:
-            asyncio.get_running_loop().call_later(_PUT_OFF_S, self._report_again, put_off)
-        self._unanswered -= len(results) - len(put_off)
-        await asyncio.sleep(0 if has_backlog else results_gap_s(self._leader.hold_s))
-
-    def _report_again(self, results: list[msgspec.Raw]) -> None:
-        self._results += results
-        self._news.ring()
 
     async def _search(self, scan: KnownScan) -> None:
         try:

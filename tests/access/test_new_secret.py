@@ -71,6 +71,13 @@ def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_a
         with beamline(after) as sent_later:
             restart_all_with(operator, secret=NEW, previous_secret=old)
             new_links = links_to(after, early) + links_to(operator, early)
+            for holder in (before, first):
+                url, headers = f"{scan_path(early.name)}/slices/0", holder.http.headers
+                old_links += [operator.ask("GET", url, headers=headers, allow_redirects=False).headers["Location"]]
+                chunk = (
+                    operator.ask("POST", f"{scan_path(early.name)}/links", headers=headers).json()["zarr"] + "/0/0/0/0"
+                )
+                old_links += [chunk, operator.ask("GET", "", [chunk], allow_redirects=False).headers["Location"]]
             assert answers(before, old_links) == answers(first, []) == {200}
             restart_all_with(operator, secret=NEW)
             after.send(long, long.slots[8:])

@@ -40,7 +40,8 @@ async def serving_clients(
 
     async with contextlib.AsyncExitStack() as stack:
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
-        credentials, guard = config.credentials, Guard(keys, register, unsealed, handshake)
+        credentials = config.credentials
+        guard = Guard(keys, register, unsealed, handshake, credentials[0] if config.previous_secret else None)
         routes += token_routes(credentials, register, ledger)
         stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
         async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner, handshake):

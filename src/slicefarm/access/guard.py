@@ -14,47 +14,72 @@ all else               nodes, by their roles
 import re
 import time
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import Holder, Scope, seal, unseal_with_any
-from slicefarm.model.credentials import Keys
+from slicefarm.access.tokens import Holder, Scope, seal, unseal
+from slicefarm.model.credentials import Credentials, Keys, LinkKey, fingerprint
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import signed_text
 from slicefarm.net.handshake import Handshake
 from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token, is_public, matches, unauthorized
 
+
+class Caller(NamedTuple):
+    holder: Holder | None
+    """None for those whom nothing limits where they are asking."""
+    key: str
+    """The fingerprint of the key for its links. So they end with the secret that let it in."""
+
+
 GUARD = web.RequestKey["Guard"]("guard")
-HOLDER = web.RequestKey[Holder | None]("holder")
+CALLER = web.RequestKey[Caller]("known caller")
 _FOR_EVERY_GROUP = ("/v1/scans", "/v1/events", "/v1/whoami", "/v1/openapi.json")
 _SIGNED_LINK = re.compile(r"(?P<start>(?<!/)/(?P<kind>links|looks|volumes)/(?P<link>[^/]+)/)[^/?]+")
 
 
 class Guard:
     def __init__(
-        self, keys: Keys, register: Register, holder_of: Callable[[str], Awaitable[Holder | None]], handshake: Handshake
+        self,
+        keys: Keys,
+        register: Register,
+        holder_of: Callable[[str], Awaitable[Holder | None]],
+        handshake: Handshake,
+        previous: Credentials | None = None,
     ) -> None:
-        """`holder_of` tells whose a token is, if the cluster made it."""
-        self._keys, self._links, self._register, self._holder_of = keys, keys.links, register, holder_of
-        self._handshake = handshake
-        self._known: dict[str, Holder | None] = {}
+        """`holder_of` tells whose a token is, if the cluster made it. The `previous` secret is about to end."""
+        self._keys, self._register, self._holder_of = keys, register, holder_of
+        self._handshake, self._previous = handshake, previous
+        self._links = {fingerprint(key.text): key for key in keys.links}
+        self._unlimited = Caller(None, fingerprint(keys.link_key))
+        self._known: dict[str, Caller] = {}
         """By the header that showed them, the tokens that the cluster made. That saves hashing one for each frame."""
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         return await self.admit(await self._identify(request), request, handler)
 
-    async def admit(self, holder: Holder | None, request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def admit(self, caller: Caller, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Handles a request in the name of a token that has been shown, here or to a standby."""
-        request[GUARD], request[HOLDER], request[GROUP] = self, holder, holder.group if holder else None
-        if not holder:
+        holder = caller.holder
+        request[GUARD], request[CALLER], request[GROUP] = self, caller, holder.group if holder else None
+        if caller == self._unlimited:
             return await handler(request)
+        if not (key := self._links.get(caller.key)):
+            raise unauthorized()
+        request[BIND] = lambda url: _bound(url, key, holder)
+        response = await (self._within_limits(holder, request, handler) if holder else handler(request))
+        if location := response.headers.get("Location"):
+            response.headers["Location"] = _bound(location, key, holder)
+        return response
+
+    async def _within_limits(self, holder: Holder, request: web.Request, handler: Handler) -> web.StreamResponse:
         # A sender's liveness probe has no route, and must not wait.
         scope = "full" if request.match_info.http_exception else await self._scope_of(holder)
         if "signature" not in request.match_info and (refusal := _refusal(holder.group, scope, request)):
             raise Problem(403, "forbidden", refusal)
-        request[BIND] = lambda url: self._bound(url, holder)
         request[RECHECK] = lambda: self._require_in_force(holder)
         try:
             response = await handler(request)
@@ -64,35 +89,39 @@ class Guard:
             raise
         if not response.prepared and not request.match_info.http_exception:  # It may have been held for minutes.
             await self._require_in_force(holder)
-        if location := response.headers.get("Location"):
-            response.headers["Location"] = self._bound(location, holder)
         return response
 
-    async def _identify(self, request: web.Request) -> Holder | None:
-        """None for those whom nothing limits where they are asking. Raises 401 for strangers."""
+    async def _identify(self, request: web.Request) -> Caller:
+        """Raises 401 for strangers."""
         path = request.path
         if "signature" in request.match_info:
             link = signed_text(path.split("/")[1], request.match_info["link"])
-            signature = request.match_info["signature"]
-            if any(matches(signature, key.sign(link)) for key in self._links):
-                return None
-            holder = unseal_with_any(self._links, signature, f"link {link}")
-        elif path.startswith("/v1/") or path == "/metrics":
+            return self._by_signature(link, request.match_info["signature"])
+        if path.startswith("/v1/") or path == "/metrics":
             if (shown := request.headers.get("Authorization", "")) in self._known:
                 return self._known[shown]
-            is_operator = self._keys.caller(token := bearer_token(request)) == "operator"
-            holder = None if is_operator else await self._holder_of(token)
-            if (is_operator or holder) and shown == f"Bearer {token}":
-                self._known[shown] = holder
-            if is_operator:
-                return None
-        else:
-            if not is_public(path):
-                admit_node(request, self._keys, self._handshake)
-            return None
-        if not holder:
+            caller = await self._by_token(token := bearer_token(request))
+            if shown == f"Bearer {token}":
+                self._known[shown] = caller
+            return caller
+        if not is_public(path):
+            admit_node(request, self._keys, self._handshake)
+        return self._unlimited
+
+    def _by_signature(self, link: str, signature: str) -> Caller:
+        for name, key in self._links.items():
+            if (holder := unseal(key, signature, f"link {link}")) or matches(signature, key.sign(link)):
+                return Caller(holder, name)
+        raise unauthorized()
+
+    async def _by_token(self, token: str) -> Caller:
+        is_operator = self._keys.caller(token) == "operator"
+        holder = None if is_operator else await self._holder_of(token)
+        if not (is_operator or holder):
             raise unauthorized()
-        return holder
+        if (previous := self._previous) and (matches(token, previous.operator_token) or unseal(previous, token)):
+            return Caller(holder, fingerprint(previous.links.text))
+        return Caller(holder, self._unlimited.key)
 
     async def _require_in_force(self, holder: Holder) -> None:
         await self._scope_of(holder)
@@ -104,13 +133,15 @@ class Guard:
             raise unauthorized(f"Token {holder.id} of group {holder.group!r} {fate}. Ask the operator for another.")
         return record.scope
 
-    def _bound(self, location: str, holder: Holder) -> str:
-        """Signs a link anew, so that it ends with the holder's token."""
 
-        def signed(found: re.Match[str]) -> str:
-            return found["start"] + seal(self._links[0], holder, f"link {signed_text(found['kind'], found['link'])}")
+def _bound(location: str, key: LinkKey, holder: Holder | None) -> str:
+    """Signs a link anew, so that it ends with the key and with the holder's token."""
 
-        return _SIGNED_LINK.sub(signed, location)
+    def signed(found: re.Match[str]) -> str:
+        link = signed_text(found["kind"], found["link"])
+        return found["start"] + (seal(key, holder, f"link {link}") if holder else key.sign(link))
+
+    return _SIGNED_LINK.sub(signed, location)
 
 
 def _refusal(group: str, scope: Scope, request: web.Request) -> str | None:

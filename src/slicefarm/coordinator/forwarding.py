@@ -12,8 +12,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from slicefarm.access.guard import GUARD, HOLDER
-from slicefarm.access.tokens import Holder
+from slicefarm.access.guard import CALLER, GUARD, Caller
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.ledger.protocol import ROLLED_BACK
@@ -35,7 +34,7 @@ class _Asked(msgspec.Struct, array_like=True):
     path: bytes
     query: bytes
     """Apart, and as they came. Parsed again as one URL, they could name another scan."""
-    holder: Holder | None
+    caller: Caller
     body: bytearray
 
 
@@ -72,7 +71,7 @@ class Forwarder:
         path, query = (
             part.encode(errors=_RAW) for part in (request.rel_url.raw_path, request.rel_url.raw_query_string)
         )
-        asked = _Asked(request.method, path, query, request[HOLDER], request.get(BODY, bytearray()))
+        asked = _Asked(request.method, path, query, request[CALLER], request.get(BODY, bytearray()))
         answer = await self._connections[node].call("", asked, _Answer, wait_s(request) + _ANSWER_S)
         return web.Response(status=answer.status, headers=answer.headers, body=answer.body)
 
@@ -98,7 +97,7 @@ async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResp
         request = cast(web.Request, _PassedOn(clone, await connection.app.router.resolve(clone)))
         request[BODY] = asked.body
         try:
-            response = await connection[GUARD].admit(asked.holder, request, request.match_info.handler)
+            response = await connection[GUARD].admit(asked.caller, request, request.match_info.handler)
         except Problem as problem:
             if problem.status == 503:  # A standby that is taking over may answer it itself.
                 raise
@@ -112,6 +111,7 @@ async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResp
 
     async def answer(_: str, message: msgspec.Raw) -> _Answer:
         asked = decode(message, _Asked)
-        return await turns.run(asked.holder.group if asked.holder else None, lambda: handle(asked))
+        holder = asked.caller.holder
+        return await turns.run(holder.group if holder else None, lambda: handle(asked))
 
     return await serve_rpc(connection, answer)

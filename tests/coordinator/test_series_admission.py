@@ -64,6 +64,8 @@ def test_a_series_has_only_the_cores_that_the_stores_on_the_workers_machine_leav
     stage.stores = {"cpus": (stores_on, 12), "cores": 4}
     stage.wait(0.2)
     assert refusal(stage, "g/a", fast)["resource"] == "compute" if stores_on == "this" else stage.accept("g/a", fast)
+    if stores_on == "this":
+        assert stage.accept("g/sparse", series(600, stride=500_000, deadline_s=10))
 
 
 def test_a_volume_of_one_tiny_slice_still_costs_a_task():

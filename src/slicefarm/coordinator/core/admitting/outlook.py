@@ -48,7 +48,7 @@ _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 _SURELY_SAVED_S, _SURELY_RECORDED_S = 6.0, 30.0
 """A store's CPU and the ledger serve all frames alike, in no order of scans. So beside a scan that is still sending,
 frames may wait for them only `DELAY_S`, unless all the work takes under these times, and so must be accepted."""
-_SERIES_MARGIN = 1.5
+_SERIES_MARGIN, _LEAST_LEFT = 1.5, 0.1
 """A series that costs a little more than was thought falls ever further behind. Costs were seen to be this far off."""
 _SURELY_RECORDED_S = 30.0
 """That second time for the ledger. The promise to accept work that fits sets it."""
@@ -198,7 +198,7 @@ class Outlook:
         needed = max(0, windowing.projections_of(windowing.count - 1).stop - saved) * (series.volumes_due < count)
         coming, unsaved = len(series.unsaved) or needed, len(series.unsaved) / settings.frames
         first, last = (min(1, frames / max(1, coming)) for frames in (max(0, windowing.first - saved), needed))
-        one = self._doubted(one, unsaved / count) if self.bad_data else one
+        one = self._doubted(one, unsaved) if self.bad_data else one
         return replace(
             one,
             acquiring_s=one.acquiring_s or coming / settings.fps,
@@ -210,15 +210,17 @@ class Outlook:
             due=min(1, series.volumes_due / count),
         )
 
-    def _doubted(self, volume: Demand, of_frames: float) -> Demand:
-        """Its CPU time with a margin. Where nodes share cores, its share `of_frames` is saved on the workers' too."""
+    def _doubted(self, volume: Demand, unsaved: float) -> Demand:
+        """Its CPU time with a margin. Where nodes share cores, it has what saving its `unsaved` share leaves."""
         saving, fetching, returning = (
             {**costs, "stores": _SERIES_MARGIN * costs["stores"]}
             for costs in (volume.saving, volume.fetching, volume.returning)
         )
         computing_s, sharing = _SERIES_MARGIN * volume.computing_s, self._sharing
-        serving_s = (of_frames * saving["stores"] + fetching["stores"] + returning["stores"]) * self._store_cores
-        computing_s = max(computing_s, sharing.workers * computing_s + sharing.stores * serving_s)
+        at_stores = sharing.stores * self._store_cores
+        left = max(_LEAST_LEFT, 1 - at_stores * unsaved * saving["stores"] / max(1, volume.acquiring_s))
+        shared_s = sharing.workers * computing_s + at_stores * (fetching["stores"] + returning["stores"])
+        computing_s = max(computing_s, shared_s / left)
         return replace(volume, saving=saving, fetching=fetching, returning=returning, computing_s=computing_s)
 
     def _demand(self, scan: Scan) -> Demand:

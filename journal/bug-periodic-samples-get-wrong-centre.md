@@ -81,7 +81,7 @@ Plates that are edge on at both ends are about as sharp about every rival. But t
 | In a steady beam | 8 | 1 |
 | With stripes, in a beam that tilts by up to 3% | 8 | 4 |
 
-Those four were wrong before too. A refusal was not chosen, since four in five of the doubted centres were right even then.
+Those four were wrong before too. Asked about *any* doubt, the outline took a furnace's tube for the sample, so it is asked only if another peak is left. A refusal was not chosen, since four in five of the doubted centres were right even then.
 
 **Still open.** A beam that tilts leaves a ramp too.
 

@@ -228,7 +228,7 @@ def _search(
         search = found(inner.center, reason)
     if not search.doubt and (reason := _drawn_aside(search.center, seen, shifts, turning)):
         search = found(search.center, reason, search.spread, search.by_row)
-    is_open = (search.doubt or rival is not None) and not (is_short or settings.is_full_turn)
+    is_open = rival is not None and not (is_short or settings.is_full_turn)
     if is_open and (center := by_outline(together, search.center)):
         search = found(center, f"the sample's outline gives it, and its details also match about {search.center:.1f}")
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival

@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 _LEAST_REST_S, _REST_FACTOR = 5.0, 1000
 _TRIMMED_BYTES_PER_S = 10e6
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: 0)  # Only glibc has it.
+malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: 0)  # Only glibc has it.
 
 
 def run_loop(main: Coroutine[Any, Any, T]) -> T:
@@ -42,7 +42,7 @@ def keep_trimming() -> None:
     them resident for its whole life, so a node that seldom trims grows for hours (journal/history.md).
     """
     had_bytes = (process := psutil.Process()).memory_info().rss
-    _malloc_trim(0)
+    malloc_trim(0)
     rest_s = max(1, (had_bytes - process.memory_info().rss) / _TRIMMED_BYTES_PER_S)
     asyncio.get_running_loop().call_later(rest_s, keep_trimming)
 

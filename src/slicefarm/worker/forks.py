@@ -31,6 +31,7 @@ from slicefarm.engine import Threads
 from slicefarm.engine.sums_memory import SumsMemory
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind
+from slicefarm.net.event_loop import malloc_trim
 from slicefarm.worker.pieces import Finished, LocalSums, Order
 from slicefarm.worker.spilling import FiledMemory, SectorFile, may_map_files
 
@@ -38,7 +39,8 @@ log = logging.getLogger(__name__)
 
 ROOM_BYTES = 1 << 25
 """A bundle's rows of any one frame fit."""
-_IDLE_S = 1.0
+_IDLE_S, _LONG_IDLE_S = 1.0, 10.0
+"""After these, a fork lends its sums' memory to the system, and gives back its heap."""
 _LEAST_BYTES_A_CORE = 1e9
 
 _Places = list[slice | bytes]
@@ -204,6 +206,9 @@ def _serve(channel: socket.socket, room: memoryview, reserve_bytes: int) -> None
         if not ready:
             latest.clear()
             memory.lend()
+            ready += wait([channel, *served], _LONG_IDLE_S)
+        if not ready:
+            malloc_trim(reserve_bytes // 2)
             ready += wait([channel, *served])
         for each in ready:
             if each in served:

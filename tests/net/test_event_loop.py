@@ -27,7 +27,7 @@ def test_trimming_rests_for_as_long_as_the_bytes_that_it_returned_are_worth(monk
     monkeypatch.setattr("slicefarm.net.event_loop.asyncio", SimpleNamespace(get_running_loop=lambda: loop))
     monkeypatch.setattr("slicefarm.net.event_loop.psutil.Process.memory_info", lambda _: memory)
     monkeypatch.setattr(
-        "slicefarm.net.event_loop._malloc_trim", lambda _: setattr(memory, "rss", memory.rss - next(freed))
+        "slicefarm.net.event_loop.malloc_trim", lambda _: setattr(memory, "rss", memory.rss - next(freed))
     )
     for _ in range(4):
         keep_trimming()

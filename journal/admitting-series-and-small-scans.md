@@ -49,6 +49,9 @@ and a worker takes one only when it has room for three quarters of that height. 
 `overload --scarce memory` keeps every promise on four cores that it has to itself. Three checks that shared those cores all failed, mostly for refusals that named `stores`.
 Their stores then got 0.13 of a core each, so the check's premise was false.
 
+`compute` and `disk` passed too. `link` at first never refused its rush, which is sized by a timed batch. The link had idled between that batch's scans, since a window opened only by reports that were as old as a window is long.
+Allowing for their age took a scan in the rush from 1.2 to about 1.07 s, and the check then passed. It was run once after that change.
+
 `--scarce stores` still breaks `earlier_scans_undelayed`, and nothing else. It compares three scans of 8 s with their twins in a rush, and so needs 114 frames a second from 0.15 of a core.
 
 | Three stores on 0.15 of a core | Frames a second |

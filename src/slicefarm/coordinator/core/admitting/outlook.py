@@ -218,7 +218,8 @@ class Outlook:
         )
         computing_s, sharing = _SERIES_MARGIN * volume.computing_s, self._sharing
         at_stores = sharing.stores * self._store_cores
-        left = max(_LEAST_LEFT, 1 - at_stores * unsaved * saving["stores"] / max(1, volume.acquiring_s))
+        taking_s = _SERIES_MARGIN * at_stores * unsaved * saving["stores"]  # Its sender is likely to be there too.
+        left = max(_LEAST_LEFT, 1 - taking_s / max(1, volume.acquiring_s))
         shared_s = sharing.workers * computing_s + at_stores * (fetching["stores"] + returning["stores"])
         computing_s = max(computing_s, shared_s / left)
         return replace(volume, saving=saving, fetching=fetching, returning=returning, computing_s=computing_s)

@@ -19,6 +19,16 @@ Frames of 500 x 1,000 at 1 kHz were accepted on 32 cores, and fell far behind. W
 So admission had counted on seven cores of a machine with four. Each node now names the set of cores that it runs on. For a series, stores' work on the workers' cores counts as computing, and such a machine loses one core to the other roles.
 The stores' bytes count twice as much as they did, as was measured. And since an error in a rate grows with a series' length, its CPU time counts 1.5 times in the unlucky forecast. The price is that long series can fill only two thirds of the workers.
 
+I first added a stride's saving to its volume's computing. That refused sparse series, and offered no stride for a short deadline. Saving now only slows the volumes.
+These are single runs of 20 s on four busy cores, near the least stride that was accepted:
+
+| Frames | Deadline, s | Stride | Worst tail, s |
+|---|---|---|---|
+| 64 x 128 at 2 kHz, by that first rule | 60 | 26 | 31.4 |
+| The same, by the second | 6 | 93 | 0.9 |
+| 48 x 1,000 at 1 kHz | 6 | 900 | **6.2** |
+| The same, once the sender was counted too, at half of the saving | 6 | 1,114 | 4.5 |
+
 Weighed and not built: shared cores as a supply of their own, for all scans. The forecast serves earlier scans first, so a backlog of computing would seem to stop later scans' frames, which the kernel does not let it do.
 Learning a series' cost from its own volumes would come too late for the series itself.
 

@@ -102,3 +102,18 @@ Five runs on a quiet machine, in turns with commit 5a4a4a9, whose figures are in
 | Publishing slices | 37 to 45 (38 to 53) | 120 to 186 (94 to 210) |
 
 The coordinator used 0.37 to 0.41 cores (0.46 to 0.53).
+
+## A facility that loses a rack
+
+`benchmarks.facility` runs eight beamlines on 100 stores and 1,000 workers in five racks, and stops the leader's rack at the peak. These came first, from profiles of a fifth of that and of the core alone. Their gains were not measured apart.
+
+| Found | Remedy |
+|---|---|
+| Each report of a series' frames added up every worker's speed: 8% of the coordinators' time with 200 workers | Eight workers stand for all |
+| The judge looked at every idle worker for each scan: over half of a tick | It looks at the teams |
+| Idle workers made most of the calls | They report every 2 s, and are missed after 5 |
+| Every worker kept a TLS connection to every store. With 15 stores, 1,000 workers never got ready on four cores | Beyond 32 stores, each greets eight |
+
+The first whole run, on a quiet machine, had no late scan and no wrong slice. But tails went from at most 2.0 s before the loss to 12.5 after it, and the leader used 0.89 of a core.
+A quarter of the three coordinators' time was in TLS handshakes. A connection to a standby was closed after 15 s of silence, and greeted every 20 s. So they were opened again all the time, and many were closed when the standby took over.
+They are now greeted every 12 s. Also, the leader calls 25 stores a second back and not all, and a crowd's idle workers count towards the length of a tick.

@@ -24,4 +24,3 @@ These were weighed on paper. A layout notes when only one rack answered. Such sc
 
 ## Left to do
 
-- What a lost rack costs a tail has not been measured.

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import BUNDLE, in_sectors, is_corrected_late, late_flats, passes
+from slicefarm.model.sectors import BUNDLE, assumed_center, in_sectors, is_corrected_late, late_flats, passes
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
@@ -15,6 +15,8 @@ _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row in the exact pass. See benchmarks/sectors.py."""
 _SECTORS, _LATE, _WATCHING, _A_BUNDLE = 0.75, 0.2, 0.1, 1.6
 """Likewise in sectors: adding and coding, getting ready for late corrections, watching stripes, and each bundle."""
+_NARROW = 0.1
+"""What a late centre saves instead, by its narrower kernel."""
 _CORRECTING, _STREAKS, _WOBBLE = 0.35, 0.7, 1.5
 """After the last frame: late corrections, those of few or unordered angles, and at worst those of phase retrieval."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
@@ -39,7 +41,9 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         work = rows * (1 + correcting)
         if sectored:
             bundles = rows // BUNDLE + math.ceil(rows % BUNDLE).bit_count()
-            work = rows * (_SECTORS + _LATE * is_corrected_late(settings) + correcting) + bundles * _A_BUNDLE
+            is_narrow = assumed_center(settings) is not None and not settings.paganin
+            late = -_NARROW if is_narrow else _LATE * is_corrected_late(settings)
+            work = rows * (_SECTORS + late + correcting) + bundles * _A_BUNDLE
         if settings.paganin:
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)
         if settings.bin > 1 or settings.tilt_deg:

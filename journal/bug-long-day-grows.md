@@ -102,3 +102,7 @@ It ran on b9f4d4ef, on four cores that tests also used, and was stopped while it
 
 I had guessed that the audit was most of it. With the day's 1,300 headers in 14 groups the smaller pages changed nothing, since a page already ended with each group.
 Shorter headers would save about 1 MB over the long day, and were not built.
+
+With those two changes the day then ran for 30 minutes on five cores, and was stopped unjudged. The members were sampled once a minute. In the second and third minutes they had 150 to 153 MB, and the one that all nodes call 156 to 158.
+In the last three they had 162 to 165, and 180 to 183. The rule allows about 176 and 183. So **the full day would probably still fail, by that one member.**
+Go's heap stayed level from the tenth minute on, and the database grew by 4 MB. But that member's Python process went from 94 to 107 MB, while the others' gained 1. Its cause was not looked for.

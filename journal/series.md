@@ -65,8 +65,35 @@ The last row also has a ledger member gather a flood for up to 40 ms in place of
 - I expected the scheduler to spread tiny volumes once its first choices had a few each. Its model has no cost for a task as such, and most workers stayed idle.
 - The first version failed the whole series when one volume failed. A stage that sticks for one window is enough for that.
 
-## Left to do
+## Large frames at 1 kHz
 
-- Frames of 500 x 1,000 at 1 kHz fell far behind on 32 cores, and used 850 core-seconds in 70 s without ending. On a busy core one such slice took 14 ms to add, 6 to close and 16 to 22 to pack as pixels. That run was not profiled.
-- At 58,000 frames a second the leader is the limit. Over half of its time goes into segments' audits and manifests.
-- Tiny slices are limited by the workers, at about 0.7 ms each.
+Frames of 500 x 1,000 with a window of 300 and a stride of 900 need 555 slices a second. Such a series was accepted on 32 cores, and had not ended after 60 s. Profiles at an eighth of the rows showed this:
+
+| Cause | Figures | Change |
+|---|---|---|
+| A row that waited for its consistency check held a lane for returning. Volume 0 has eight or more | One worker of four cores returned 13 rows a second for 4 s | The lane is freed first |
+| Each slice was coded as sectors, decoded, and then packed again as pixels, since a quick link made parts seem needless | With AVX2: 15 ms to add, 8 to close and 9 to pack. Sending the sectors takes 1, for 38% more bytes | Volumes return their sectors, unless the stores are busy or full |
+| Admission gave the workers all their cores, although the stores use the same | The stores took 7 to 12 of the 32 | It counts shared cores |
+
+The exact pass would cost as little as unpacked sectors, with 7.5, 7 and 10 ms. It was not chosen, since a volume would no longer have the bytes of an ordinary scan.
+A stride that is no whole number of turns needs new tables for each volume, which adds a quarter to a share of 16 rows.
+
+| On 32 cores without AVX-512, one run each | Slices a second | Worst tail, s | Cores of stores; of workers |
+|---|---|---|---|
+| The second change alone: 12 s, 22 workers of one core, 8 stores | 248 | 16 | 12.5; 12.4 |
+| All three, and a quicker engine: 20 s, 6 workers of four cores, 6 stores, memory that had been touched before | 288 | 20 | 7.2; 10.2 |
+| The same with 24 workers of one core | Stopped after 65 s, start-up included | | |
+
+**The aim of 2 s is missed, and the cause of what is left is not known.** In the second run nearly half of the cores were idle, so a lack of CPU is not all of it, as I had concluded from the first.
+The suspects are the windows, which follow a measured disk speed that admission also found too low, and the stores' gate.
+
+## Tiny frames and slices
+
+A tiny slice cost a worker 0.56 ms on a busy core, of which the engine and packing are 0.21. Choosing the next rows and listing a sum's parts both walked over all of a task's rows,
+and the witness was told twice for each row. Without those it costs 0.39 ms. On 32 cores that gained nothing: 20 workers used 9 cores and made 12,000 slices a second,
+while the coordinators used 0.9 of a core, gave 133 backups, and made third copies of the ended segments. That run was not profiled.
+
+A volume of 8 tiny rows costs a worker 12 to 15 ms, so admission now counts 5 ms for a task as such. Of twelve series of 50 such volumes a second that were offered to two workers, it took two, and their worst tail was 0.5 s.
+
+At 61,700 frames a second the coordinators used 1.2 cores and the ledger 1.6. Most of the leader's share of a frame goes into segments' audits and manifests.
+Comparing the stores' summaries first would spare the listings. That is not built.

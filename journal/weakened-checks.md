@@ -263,3 +263,31 @@ These are **as strict as before**.
 | The tests of tails and of re-runs from the archive | Stricter. They demand a figure and an alarm where they allowed none |
 | The rush onto slow disks is an ordinary test | Stricter than its expected failure, though it still runs only with `SLICEFARM_LONG` |
 | The test of closing idle connections shortens the sweep too | Its assertion and its 15 s are the same |
+
+## From ebd5ab56 to 0bbe9d2d
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every change to the checker and to the page of promises, and every line that another test lost or changed, apart from imports.
+It also ran four of the coordinator's old tests on the new code.
+
+**No rule, limit, seed or workload of the checker is weaker, and neither is the page of promises.** The checker only gains the kind `mixed_versions`.
+The page loses two exceptions: a running series' older segments, and fast series that run late. Those two fixes were not tested for this review.
+
+These tests **no longer hold in their old form**.
+
+| Change | Verdict |
+|---|---|
+| A crowd's idle workers need not report twice within a lease | **Weaker.** They are held for up to 2 s in place of 1 s, and given up on after 5 s in place of 2.5 s. The old test fails. Workers with leases keep the old bound. The test also has 500 workers in place of 2,000. So among more than about 160 workers, an idle one's death can show later than the 4 s of `outages_show`. That follows from the code, and was not run |
+| Tiny slices are not free | The deadline is 12.5 s in place of 25, and the old test fails. A slice's least cost was halved too, so the test is as strict about the new cost. That cost was not measured for this review |
+| A publication no longer ends the gathering of polls | The test now demands that it waits, and that the leader does not vouch for it meanwhile. Another change must still go at once. This trades time, and no promise |
+| Limits on columns, angles, a body's values and the largest scan's records | They grew with the largest scan. The records may take 7 MB in place of 5, which is 60 bytes for each frame and row in place of 131 |
+| The engine's fingerprint and two golden files of sectors | They are of the unreleased `fourier-8`. The files keep their pixels' digests |
+| A job is split if most cores get a bundle, and not only if all do | A change of design, with a case on either side of the new rule |
+
+These are **as strict as before, or stricter**.
+
+| Change | Verdict |
+|---|---|
+| A worker that began to return late | It allows no backup while the worker is late, but drops the bound of 32 on the whole run. The old test still passes |
+| Workers whose first slices are held up, and one that falls silent | Stricter: no backups, and a tail under 1.6 s in place of 2.5 |
+| The expected failure for a wide laminate has another sample | The old sample is now an ordinary test. The new one still must be right or have a doubt |
+| `serve-without` after a power cut | It must now succeed at the first try. The 503 is checked with one member up in place of two, so this test no longer shows that two wait. `test_etcd_disks.py` still does |

@@ -20,3 +20,16 @@ A declaration is answered with at least four stores, since a sender must get pas
 The Python client sends a run of frames to one pair before it turns to the next, [as long as that pair is quick](slow-stores.md). Workers return slices to the scan's pairs, and a routine audit asks only the stores that were written to.
 
 With four stores or fewer, a scan uses all in turn, as before. Its list would name them all anyway.
+
+## Measured
+
+`python -m benchmarks.placement` sends scans of 64 x 256 x 300, and takes the idle cluster's CPU off. These are core-seconds a scan, in three runs in turn on three cores of a busy machine.
+
+| | 4 stores | 64 stores, with third copies |
+|---|---|---|
+| Stores | 0.36, 0.52, 0.37 | 0.50, 0.42, 1.13 |
+| Leader | 0.06, 0.09, 0.06 | 0.17, 0.14, 0.14 |
+| Ledger | 0.05, 0.07, 0.06 | 0.06, 0.06, 0.07 |
+
+So the stores' median grows 1.4 times where it grew 18 times, and the third copy is part of that. The 64 idle stores use a whole core, several times the scans' own cost, so their figures are noisy.
+The leader's cost still grows. A third copy takes two more audits and a new manifest.

@@ -51,7 +51,7 @@ A small frame used to cost a request of its own, and a plan of its own. Now one 
 | Passing over the copies that stay, by sets: the two plans of 24,000 records | 171 and 243 ms | 110 and 161 ms |
 | That, a stream for each source, and no second proof of slices: the stores' core-s for a lost GB, half of it slices | 7.9, 8.7, 7.4 | 7.6, 6.2, 6.5 |
 | The same runs, in MB/s on three cores | 258, 235, 279 | 277, 353, 303 |
-| The same changes with frames of 11 kB, in MB/s on eight cores | 106, 131 | 117, 148 |
+| The same changes with frames of 16 kB, in MB/s on eight cores | 106, 131 | 117, 148 |
 
 The new planning gave the same plans as the old for 20,000 random cases.
 
@@ -63,5 +63,14 @@ The leader has one core, so repair of such frames stops growing at about 20,000 
 
 Quick repair could make scans late, so the copier rests between requests. It works 70% of the time beside running scans, and 10% while they queue.
 Third copies and moves also get 10% from a second before a scan's last frame until 5 s after. Without that limit, a queue of scans would keep each other's third copies away.
+
+| On a quiet machine, with a core for each store; three runs | |
+|---|---|
+| A small scan's tail on eight stores: alone; straight after another, s | 0.44, 0.43, 0.69; 0.33, 0.42, 0.34 |
+| With a drain; a repair, begun a second before its last frame | 0.35, 0.42, 0.39; 0.43, 0.41, 0.42 |
+| Repairing 0.7 GB of frames of 260 kB on six stores; on twelve, MB/s | 909, 802, 819; 788, 797, 738 |
+
+The last row shows no growth. Each repair took under a second, so it may show only the fixed cost of twice as many audits. The tails were not measured without the new rule, so its own gain is unknown.
+An empty fourth store came within ten points of the others in 4.6 s, at 70 MB/s on three busy cores. Balancing moves one scan at a time, and reads every copy that stays.
 
 A longer comparison on a quiet machine was mostly lost, since its runs with large frames passed their time limit while they were still filling the stores.

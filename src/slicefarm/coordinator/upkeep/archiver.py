@@ -11,7 +11,15 @@ import random
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.upkeep.archiving import Batch, described, has_more_of, plan_batches, size_in
+from slicefarm.coordinator.core.upkeep.archiving import (
+    MOST_BUNDLED,
+    MOST_FILES,
+    Batch,
+    described,
+    has_more_of,
+    plan_batches,
+    size_in,
+)
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.salvage import WENT_FURTHER
 from slicefarm.coordinator.term import Term
@@ -93,7 +101,8 @@ class Archiver:
                 inherited.difference_update(slots)  # The file system may have been replaced by an empty one.
 
         before = len(checked)
-        batches = plan_batches(left, self._farm.fleet.members, stores, size_in(scan), random.Random())
+        most = MOST_BUNDLED if self._farm.config.s3_access else MOST_FILES
+        batches = plan_batches(left, self._farm.fleet.members, stores, size_in(scan), random.Random(), most)
         await asyncio.gather(*map(copy, batches))
         if len(checked) == before:
             raise failure

@@ -20,7 +20,8 @@ from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
 
 BATCH_BYTES = 100e6
-_MOST_IN_A_BATCH, _NEIGHBOURS = 2048, 64
+MOST_FILES, MOST_BUNDLED, _NEIGHBOURS = 256, 2048, 64
+"""Of blobs in a batch. Files are synced one by one, so a request would not get through more."""
 
 
 @dataclass(frozen=True)
@@ -60,8 +61,8 @@ def size_in(scan: Scan) -> Callable[[str], float]:
     return lambda slot: slice_bytes if slot.startswith("slices") else frame_bytes
 
 
-def first_batch(blobs: Iterable[str], size_of: Callable[[str], float]) -> list[str]:
-    some = list(itertools.islice(blobs, _MOST_IN_A_BATCH))
+def first_batch(blobs: Iterable[str], size_of: Callable[[str], float], most: int = MOST_FILES) -> list[str]:
+    some = list(itertools.islice(blobs, most))
     return some[: max(1, bisect.bisect(list(itertools.accumulate(map(size_of, some))), BATCH_BYTES))]
 
 
@@ -71,6 +72,7 @@ def plan_batches(
     stores: Collection[str],
     size_of: Callable[[str], float],
     dice: random.Random,
+    most: int,
 ) -> list[Batch]:
     """One round for these running stores of the tier. Holders are drawn afresh, so a bad copy costs only a round.
 
@@ -82,7 +84,7 @@ def plan_batches(
             if writer not in holders or not len(offered[writer]) % _NEIGHBOURS:
                 writer = dice.choice(holders)
             offered[writer].append(slot)
-    slots = {store: first_batch(offered[store], size_of) for store in stores}
+    slots = {store: first_batch(offered[store], size_of, most) for store in stores}
     ring = dice.sample(sorted(stores), len(stores))
     batches = []
     for turn, writer in enumerate(ring):

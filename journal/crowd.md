@@ -111,7 +111,7 @@ The coordinator used 0.37 to 0.41 cores (0.46 to 0.53).
 |---|---|
 | Each report of a series' frames added up every worker's speed: 8% of the coordinators' time with 200 workers | Eight workers stand for all |
 | The judge looked at every idle worker for each scan: over half of a tick | It looks at the teams |
-| Idle workers made most of the calls | They report every 2 s, and are missed after 5 |
+| Idle workers made most of the calls | They report every 1.4 s, and are missed after 3.5. The first run had 2 and 5, which would break the promise that an outage shows in 4 s |
 | Every worker kept a TLS connection to every store. With 15 stores, 1,000 workers never got ready on four cores | Beyond 32 stores, each greets eight |
 
 The first whole run, on a quiet machine, had no late scan and no wrong slice. But tails went from at most 2.0 s before the loss to 12.5 after it, and the leader used 0.89 of a core.

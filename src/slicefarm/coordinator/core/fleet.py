@@ -34,7 +34,7 @@ STORE_LOST_S = 3.0
 """After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
 _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
-_LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 2.0
+_LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.4
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _MOST_WINDOWS = 3

@@ -290,4 +290,4 @@ These are **as strict as before, or stricter**.
 | A worker that began to return late | It allows no backup while the worker is late, but drops the bound of 32 on the whole run. The old test still passes |
 | Workers whose first slices are held up, and one that falls silent | Stricter: no backups, and a tail under 1.6 s in place of 2.5 |
 | The expected failure for a wide laminate has another sample | The old sample is now an ordinary test. The new one still must be right or have a doubt |
-| `serve-without` after a power cut | It must now succeed at the first try. The 503 is checked with one member up in place of two, so this test no longer shows that two wait. `test_etcd_disks.py` still does |
+| `serve-without` after a power cut | It must now succeed at the first try. The 503 is checked with one member up in place of two, so this test no longer shows that two sound members wait. `test_etcd_disks.py` shows it where one of them lagged |

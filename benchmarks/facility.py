@@ -53,7 +53,9 @@ class Facility(Workload):
         columns, window, stride = (math.ceil(size * self.scale) for size in (1000, 300, 900))
         seconds = max(scan.last_due_s for scan in self.series)
         rows = math.ceil(500 * self.beamlines)
-        return Trial(rows, columns, window, stride, fps=1000 * self.scale, seconds=seconds, batch=1)
+        return Trial(
+            rows=rows, columns=columns, window=window, stride=stride, fps=1000 * self.scale, seconds=seconds, batch=1
+        )
 
 
 class Figures(msgspec.Struct, kw_only=True):

@@ -51,7 +51,7 @@ The other is an eighth of the Kestrel scan behind 125 MB/s, on 14 cores of a qui
 | A store paused | 2.1 | 2.7 |
 | The leader and its ledger member paused | 2.9 | 3.3 |
 
-The slow worker's own slices had counted as a queue on the link, which lengthened its grace. Now only the others' do, and a doubt need not last once most of the team is done. That was not measured again at an eighth.
+The slow worker's own slices had counted as a queue on the link, which lengthened its grace. Now only the others' do, and a doubt need not last once most of the team is done. That left **5.6 s** at an eighth, which still misses the target of 5. A killed worker left 3.6 s.
 
 A backlog of 28.6 s on three capped workers took 29.2 s, in one run. That is a lost share of 1.9%, where it had been 3.5% on a busier machine. No change was aimed at it.
 

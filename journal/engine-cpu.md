@@ -56,6 +56,7 @@ Passes of 4 projections in place of 16 gain nothing on one core. They and the fi
 
 **The narrow kernel** lets 0.3% wrap into the slice, which is thirty times the tolerance. But a late centre's outer cells hold little besides noise, and may be off by a 30th of that. Its errors were up to 0.0026 of those cells' RMS, and the estimate counts 0.0025.
 The price is that about 13 more of 308 awkward scans take the exact pass, nearly all with a wire along the rim or over 60,000 photons. Phase retrieval leaves too little noise, and keeps the wide kernel.
+A model testing from outside then got 0.059 when binned, from thin plates with 150 angles of 513 columns. Few angles leave streaks at low frequencies too, so their binned estimate is now 2.5 times as large.
 With 41 taps in place of 49, a wire along the rim gave 0.064 of the noise when binned.
 
 ## Results

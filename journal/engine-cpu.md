@@ -55,13 +55,20 @@ These figures are from `perf` on a machine whose load doubled times at random. S
 Passes of 4 projections in place of 16 gain nothing on one core. They and the first four rows together took 28 crowded processes from 253 ms to between 201 and 235, and one alone from 136 to 138.
 
 **The narrow kernel** lets 0.3% wrap into the slice, which is thirty times the tolerance. But a late centre's outer cells hold little besides noise, and may be off by a 30th of that. Its errors were up to 0.0026 of those cells' RMS, and the estimate counts 0.0025.
-The price is that about 13 more of 308 awkward scans take the exact pass, nearly all with a wire along the rim or over 60,000 photons. Phase retrieval leaves too little noise, and keeps the wide kernel.
-A model testing from outside then got 0.059 when binned, from thin plates with 150 angles of 513 columns. Few angles leave streaks at low frequencies too, so their binned estimate is now 2.5 times as large.
+With any number of angles, about 13 more of 308 awkward scans took the exact pass, nearly all with a wire along the rim or over 60,000 photons. Phase retrieval leaves too little noise, and keeps the wide kernel.
+A model testing from outside then got 0.059 when binned, from thin plates with 150 angles of 513 columns. Few angles leave streaks at low frequencies too. An estimate 2.5 times as large still let 0.034 through, so scans with under one direction a column now keep the wide kernel.
 With 41 taps in place of 49, a wire along the rim gave 0.064 of the noise when binned.
 
 ## Results
 
-The targets are missed. [The manual](../docs/sectors.md#cost) has the figures.
+The targets are missed. These are three runs in turn of `times --processes 28`, on a quiet machine with 32 virtual cores and only AVX2, before and after the second table's changes. Plain scans gained nothing there.
+
+| ms for a slice | Before | After | Target |
+|---|---|---|---|
+| Plain | 162, 170, 168 | 167, 169, 160 | 55 |
+| Ordinary | 221, 230, 225 | 181, 180, 171 | 80 |
+| Of that, after the last frame | 69, 73, 69 | 59, 58, 55 | |
+| Reading it | 34, 33, 33 | 28, 28, 27 | |
 
 ## What failed, or was not built
 

@@ -69,6 +69,7 @@ The estimates are fitted, and no proof. Every breach that was found with a late 
 - **A core of 96 samples** saves 14 kB of a closing part at 640 columns, and its errors had seemed alike. Over more seeds a tube along the rim gave 0.093 when binned, and 0.042 even with 128.
   The wrap's estimate had been hiding that. The core is 128 again, and a wall at the rim has an estimate of its own.
 - Of 880 further seeds, a wire that circles along the rim gave 0.037 when binned. The estimate had taken the window's error to vanish in binning, but the rim cuts it off, which leaves some.
+  Another such wire later gave 0.034, at an estimate of 0.029. That term is now half as large again.
 - Raising the estimate of the exact pass's own error seemed a safe way to cover such cases. It sent all three tried rows of the Kestrel scan with phase retrieval to the exact pass, at an estimated 0.047 and a true 0.010.
   With the rim's own terms it is now half as large.
 - The tube's error was first blamed on the residual's rounding, since it grew with the late lines. A run with no late lines showed it unchanged.

@@ -361,3 +361,16 @@ def test_a_sharp_filter_keeps_the_bound_with_many_angles(recipe):
     assert (
         late_error(phantom, phantom.settings(sharp=True, filter="ramlak", **recipe), phantom.frames()) < 1 / 30
     ).all()
+
+
+def test_thin_plates_with_few_angles_keep_the_bound_when_binned(monkeypatch):
+    monkeypatch.setitem(SAMPLES, "plates", lambda _: [(x, 0.006, 0.7, 0, 1.5) for x in np.arange(-0.4, 0.4, 0.07)])
+    phantom = Phantom("plates", angles_deg=np.arange(150) * 1.2, off_middle=2.9, photons=2e5)
+    settings = phantom.settings(filter="ramlak", center_guess=255.5)
+    assert (late_error(phantom, settings, phantom.frames()) < 1 / 30).all()
+
+
+def test_rings_keep_the_bound_if_the_end_projections_stand_in_for_a_gap():
+    phantom = Phantom("pin", angles_deg=np.linspace(0, 171, 1200), photons=2000, drift=0.005)
+    error = late_error(phantom, phantom.settings(**ORDINARY, filter="hann"), phantom.frames())
+    assert (error < 1 / 90).all()  # The late lines' share of it.

@@ -79,9 +79,9 @@ def fingerprint(instruction_set: str | None = None) -> str:
 
 def _slice_of_sectors(threads: Threads) -> np.ndarray:
     """With every late correction."""
-    side, angles = sectors.LEAST_COLUMNS, sectors.LEAST_ANGLES
+    side = angles = sectors.LEAST_COLUMNS
     counts = (np.arange((angles + 4) * side, dtype=np.int64) ** 2 * 7919 % 4001 + 20_000).reshape(-1, 1, side)
-    angles_deg = tuple(index * 1.4 - 50 for index in range(angles))
+    angles_deg = tuple(index * 0.35 - 50 for index in range(angles))
     late: dict[str, Any] = {"center": 255.1, "center_guess": 255, "closing_flats": 2, "remove_rings": True}
     settings = ScanSettings(rows=1, columns=side, angles_deg=angles_deg, flats=4, **late)
     summing = SectorSum(settings, 1, threads)

@@ -97,6 +97,11 @@ def has_opposite_views(settings: ScanSettings) -> bool:
     return _about(settings)[1]
 
 
+def has_dense_angles(settings: ScanSettings) -> bool:
+    """A direction for each column. With fewer, even coarse detail leaves streaks, which a narrow kernel would wrap."""
+    return settings.chosen.angles >= (1 + has_opposite_views(settings)) * (settings.columns // settings.bin)
+
+
 def passes(settings: ScanSettings) -> float:
     return _about(settings)[0]
 

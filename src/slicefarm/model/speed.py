@@ -5,7 +5,15 @@ import math
 import msgspec
 
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import BUNDLE, assumed_center, in_sectors, is_corrected_late, late_flats, passes
+from slicefarm.model.sectors import (
+    BUNDLE,
+    assumed_center,
+    has_dense_angles,
+    in_sectors,
+    is_corrected_late,
+    late_flats,
+    passes,
+)
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
@@ -41,7 +49,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         work = rows * (1 + correcting)
         if sectored:
             bundles = rows // BUNDLE + math.ceil(rows % BUNDLE).bit_count()
-            is_narrow = assumed_center(settings) is not None and not settings.paganin
+            is_narrow = assumed_center(settings) is not None and has_dense_angles(settings) and not settings.paganin
             late = -_NARROW if is_narrow else _LATE * is_corrected_late(settings)
             work = rows * (_SECTORS + late + correcting) + bundles * _A_BUNDLE
         if settings.paganin:

@@ -30,9 +30,7 @@ _OUTER, _OUTER_PER_SHIFT = 1e-4, 0.03
 """Of the shifted cells, since their window is not quite flat."""
 _NARROW = 0.0025
 """Of the cells that the narrow kernel spreads."""
-_FEW_DIRECTIONS, _COARSE_STREAKS = 0.6, 2.5
-"""With fewer directions a column, even coarse detail leaves streaks, and binning keeps so many times more."""
-_AT_RIM = 0.08
+_AT_RIM = 0.12
 """Binning leaves this share of that, since the rim cuts it off."""
 
 
@@ -86,11 +84,11 @@ def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget,
     return np.stack([own + wrapped + outer, own + wrapped * (_OUTSIDE_CORE if is_moved else 1) + _AT_RIM * outer])
 
 
-def of_narrow_kernel(spent: budget.Budget, noise: np.ndarray, directions_a_column: float) -> np.ndarray:
-    """What it lets wrap into the slice is streaks and noise, so binning takes about as much of it as of the noise."""
-    shares = np.divide(noise, noise[0], np.ones_like(noise), where=noise[0] > 0)
-    shares[1] *= _COARSE_STREAKS if directions_a_column < _FEW_DIRECTIONS else 1
-    return np.asarray(_NARROW * np.sqrt(spent.outer) * shares)
+def of_narrow_kernel(spent: budget.Budget, noise: np.ndarray) -> np.ndarray:
+    """What it lets wrap into the slice is streaks and noise, so binning takes as much of it as of the noise."""
+    return np.asarray(
+        _NARROW * np.sqrt(spent.outer) * np.divide(noise, noise[0], np.ones_like(noise), where=noise[0] > 0)
+    )
 
 
 def of_wall(plan: Plan, shift: float, lines: np.ndarray, centers: list[float]) -> np.ndarray:

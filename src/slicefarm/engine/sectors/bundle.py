@@ -26,6 +26,7 @@ from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import BUNDLE as BUNDLE
+from slicefarm.model.sectors import has_dense_angles
 
 Tables = tuple[np.ndarray, np.ndarray]
 """The filter's responses, and the columns' shares."""
@@ -79,8 +80,10 @@ class Bundle:
         self.flattening = flattening_for(
             plan.slice_columns, shifts or settings.remove_rings or bool(settings.closing_flats)
         )
-        self.narrow = narrow_flattening(plan.slice_columns)
-        self.is_narrow = shifts and not settings.paganin  # Which leaves too little noise to hide its errors in.
+        self.narrow = (
+            narrow_flattening(plan.slice_columns) if (is_dense := has_dense_angles(settings)) else self.flattening
+        )
+        self.is_narrow = shifts and is_dense and not settings.paganin  # That leaves too little noise for its errors.
         self._of_rays = self.narrow if self.is_narrow else self.flattening
         schedules = course.schedules(self._of_rays.reach, shifts)
         self._sheets = [self._sheet(schedule, self._of_rays, side) for side, schedule in schedules.items()]

@@ -20,7 +20,6 @@ from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import has_opposite_views
 
 _GROUPS_AT_ONCE = 16
 
@@ -88,8 +87,7 @@ class Corrections:
         lines = self._lines[:, self._row_of[sums]] * self._good[self._pairs, sums, None]
         shifting = bounds.of_shift(shift, len(plan.sides), lines, bundle.budget, bundle.movable_from is not None)
         shifting += bounds.of_wall(plan, shift, lines, centers)
-        directions = len(plan.sides) / (1 + has_opposite_views(self._settings))
-        narrow = bounds.of_narrow_kernel(bundle.budget, noise, directions / plan.slice_columns) * bundle.is_narrow
+        narrow = bounds.of_narrow_kernel(bundle.budget, noise) * bundle.is_narrow
         errors = np.sqrt(np.square(shifting) + np.square(narrow) + np.square(self._errors[:, sums]))
         hopeless |= ~bounds.are_within(errors, noise)
         if not late or hopeless.all():

@@ -66,7 +66,8 @@ def arcs_of(plan: Plan, shares: np.ndarray) -> bytes:
             continue
         half_step, middle = span / (len(rays) - 1) / 2, math.fsum(directions) / len(rays)
         start, stop, offsets = directions.min() - half_step, directions.max() + half_step, directions - middle
-        density = math.fsum(plan.weights[rays]) / math.pi / (stop - start)
+        inner = plan.weights[rays[1:-1] if len(rays) > 2 else rays]  # The two seams may stand in for a gap.
+        density = math.fsum(inner) / len(inner) * len(rays) / math.pi / (stop - start)
         slope = math.fsum(offsets * shares[rays]) / math.fsum(offsets * offsets)
         changing = math.fsum(shares[rays]) / len(rays) + slope * (start - middle)
         arcs.append((start, stop, plan.sides[rays[0]], density, density * changing, density * slope))

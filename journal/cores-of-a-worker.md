@@ -58,6 +58,9 @@ The long native calls alone took a plain scan's waiting from 26 s to 12. But the
 | Uneven counts | A spare fork for each core, with only as many at work as there are cores | Six bundles on five forks take two rounds |
 | A fork's death | The worker dies of the same signal, so the witness and the leader need no new rule | Restarting it needs a judge of whom to blame |
 
+With forks and the release's other changes, [the quarter scan](../docs/performance.md#a-quarter-scan-on-one-machine) has tails of 7.4, 2.2 and 3.2 s, in turn with 10.5, 5.2 and 7.6 for 0.8.0. Its sums now end within 0.9 s of the last saved frame.
+It was not run against a2399b4d again. **The reader is now the limit.** It had the volume 5 to 6 s after the tail, and in two runs its awaited slice 1 and 2 s after that was stored. I did not trace why.
+
 A shorter switch interval showed no gain. One event loop still moves all of a worker's bytes, at about 20 ms for a Kestrel slice. So one worker can take about 1,500 rows of that scan, however many cores it has.
 
 **A wrong measurement.** My first tracer imported numpy before the command line had limited BLAS to one thread. Its idle threads then spun for a third of the workers' CPU, which spoiled three runs.

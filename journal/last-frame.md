@@ -82,7 +82,7 @@ In each, 78 or 79 MB were returned, so a successor repeats no saved sector. A wo
 
 ## Sectors against layers
 
-[An eighth of the Kestrel scan](../docs/performance.md#an-eighth-of-the-kestrel-scan) ran once in layers, on 0.8.0, and once in sectors. Sectors had a quarter of the tail, the same first look, and the volume in hand 1.9 s sooner.
+A plain eighth of the Kestrel scan ran once in layers, on 0.8.0, and once in sectors. The tails were 4.7 and 1.1 s, the first looks both 0.5, and the volume was in hand after 5.2 and 3.3 s.
 They took 6% more disk and link than layers, and 44% more than pixels. The workers' CPU fell by a third, but that has the release's other changes in it.
 A reader now ends 2.2 s after the tail, and not 0.6 s. It can unpack no sector early, and the rest of that gap was not traced.
 

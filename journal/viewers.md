@@ -115,11 +115,27 @@ The engine's decoder also became quicker after the first.
 
 Bricks serve a warm Zarr window a fifth sooner, but the first vertical cut takes over three times as long. So planes stay.
 
+## With eight stores
+
+Each had eight threads, on another such host. The second run reopened the first one's data.
+
+| Seconds | Target | First run | Second |
+|---|---|---|---|
+| Three cuts of 256 by Zarr, just final; cold | 3 | 5.8; 7.2 | 4.0, 4.0 |
+| The first vertical cut | 5 | 4.3 | 3.6, 3.9 |
+| A window by `region` | 1 | 0.08 to 0.12 | 0.06 to 0.16 |
+| By Zarr | 2.5 | 2.5, 3.4, 2.7 | 2.4, 3.6, 1.9, 1.6, 0.9, 1.7 |
+| A window for 16 viewers, p99 | 2; 5 | 0.4; 5.5 | |
+| A block for them | 2; 5 | 1.4; 4.0 | |
+| What they add to a tail | 0.5 | 0.03 | |
+
 ## Left to do
 
-- **The coarse cuts miss their target.** Each viewing process uses five cores at most, whether it has 8 threads or 16, and ten of the 32 stay idle. What its threads wait for was not found.
-- **So do 16 Zarr viewers.** They get about 950 chunks a second between them. The busiest store used 1.5 cores, its viewing process 1.0 and the coordinator 0.5.
-  A store's one event loop, or its gate, is the likely limit. A chunk is just large enough to be lent to a thread at each hop. Neither was checked.
+- **The coarse cuts miss their target.** They cost about 90 core-seconds, which is 2.8 s on all 32 cores, so decoding must get cheaper. And the viewing processes use only 24 cores at best, with four stores or eight. What they wait for was not found.
+- **So do 16 Zarr viewers.** With four stores, the busiest used 1.5 cores, its viewing process 1.0 and the coordinator 0.5. Eight nearly meet the target, so the limit is in each store.
+  Its event loop or its gate is the likely cause, and a chunk is just large enough to be lent to a thread at each hop. Neither was checked.
+- One viewer's Zarr window is sometimes over its target too.
+- Nothing is decoded before the first look. So a volume that nobody has opened is still cold a minute after it is final.
 
 ## Wrong guesses
 

@@ -235,6 +235,13 @@ These ran once each on 32 quiet Zen 3 cores:
 - One sender passed a series of 500 x 1,000 frames at 1 kHz to three stores, with TLS and the data in RAM. Acknowledgements took 47 ms at p50 and 85 at p99. No worker fetched them.
 - One reader on six cores got 127, 144 and 154 slices a second, or 2,130 to 2,580 MB/s. On Zen 5, clearing the fresh volume's pages was 38% of its CPU, decoding 35% and the network with TLS under a tenth. So nothing was changed for it.
 
+These ran on commit a941ebd5, on 32 Zen 3 cores of a noisy host, and not in turn with an earlier commit:
+
+- **A disk near its limit.** Six stores with TLS, offered more than their one virtual disk can take, synced 1,750 MB/s. `experiments.raw_disk 6` got 2,063 before that and 2,072 after. That is one run.
+- **1,024 x 2,016 frames at 1,865 a second were not kept up with.** Eight senders and 16 stores shared the machine, with no TLS and the data in RAM. All of three seconds' frames were saved, but at a fifth of the rate, and the last 12 s late. It was not profiled.
+- **The quarter scan shows no gain.** The stores took 69.6 and 63.3 core-seconds, while the cores waited 547 and 209 s for the host. Acknowledgements took 7.4 and 0.77 s at p99.
+  The tails were 15.1 and 3.5 s, and one reader had the volume after 19.2 and 9.9 s. In the profiled runs above it was only 3 s behind the tail. Why it is further behind now was not found.
+
 ## What is left
 
 - **Requests that form no convoy** still cost a store twice as much of its one core. A stream of bands that a store pushes was not built either.

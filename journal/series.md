@@ -83,9 +83,11 @@ A stride that is no whole number of turns needs new tables for each volume, whic
 | The second change alone: 12 s, 22 workers of one core, 8 stores | 248 | 16 | 12.5; 12.4 |
 | All three, and a quicker engine: 20 s, 6 workers of four cores, 6 stores, memory that had been touched before | 288 | 20 | 7.2; 10.2 |
 | The same with 24 workers of one core | Stopped after 65 s, start-up included | | |
+| 6 workers of four cores again, with 12 stores | 289 | 19 | 16.2; 10.5 |
 
 **The aim of 2 s is missed, and the cause of what is left is not known.** In the second run nearly half of the cores were idle, so a lack of CPU is not all of it, as I had concluded from the first.
-The suspects are the windows, which follow a measured disk speed that admission also found too low, and the stores' gate.
+Twice the stores changed only their own CPU. Both times a worker made 48 slices a second on 1.7 of its four cores, so the next place to look is what a worker waits for, such as its windows.
+With a deadline of 2 s the series was refused, but for lack of disk speed, and so with no stride.
 
 ## Tiny frames and slices
 

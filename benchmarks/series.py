@@ -203,6 +203,7 @@ async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) 
 
     waiting = asyncio.Semaphore(64)
     async with AsyncClient.from_file(cluster) as client:
+        await client.open(trial.name, trial.settings)  # The senders may be later.
         timed = random.sample(range(windowing.count), min(windowing.count, int(_TIMED_A_SECOND * trial.seconds)))
         await asyncio.gather(weigh(), *map(time_volume, timed), *([kill()] if trial.kill else []))
         status, took_s = await client.wait(trial.name), time.time() - start_at

@@ -93,6 +93,7 @@ showed, its cause, its fix and its test.
 - [engine-cpu](engine-cpu.md): The engine's roofline, and what each change gained.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
 - [sectors-at-full-size](sectors-at-full-size.md): Whether the scaled tails hold on 64 machines.
+- [ten-gigabytes](ten-gigabytes.md): How near separate machines come to a facility at 10 GB/s.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
 - [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, in processes and not threads, and what page faults and the interpreter cost a worker.
 - [sums-in-files](sums-in-files.md): Adding a scan as it comes when its sums are ten times the workers' memory.

@@ -41,3 +41,9 @@ They do. These are single runs of adee58ed, on other machines of the same kind. 
 
 The re-run took 19.5 s, and no row was repeated. The plain scan took 804 core-seconds. The slowest machine now sets the ordinary scan's tail, with its closing work.
 The awaited slice reached its reader 0.4 s after it was stored. One task of the re-run failed on a request for no frames, and was done again.
+
+## Faults and other kinds of scan
+
+On one machine, with an eighth of the scan, a fault at the last frame gives tails of 2.7 to 3.8 s, and full turns, phase retrieval, interlaced passes and few angles give 2.0 to 5.9 s.
+The plain scan showed that such figures do not carry over, since the slowest of many unequal machines sets the tail. **Do those kinds and faults keep their targets on 64 workers, and if not, which hop is long?**
+That takes one run of each in the same layout, and one of Dask beside them.

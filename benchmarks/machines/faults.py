@@ -1,4 +1,4 @@
-"""One fault at a chosen moment, which hits every node on the victim's machine."""
+"""One fault at a chosen moment, which hits every node on the victim's machines."""
 
 import asyncio
 import json
@@ -24,7 +24,7 @@ _SLOW_PERIOD_S = 0.1
 class Fault:
     fault: str | None = flag(None, "kill, pause or slow (ten times slower)", str)
     victim: str = flag(
-        "worker", "worker (the one with most rows), store or coordinator (the leading one, with its ledger member)"
+        "worker", "worker (the one with most rows), store, coordinator (the leader and its ledger) or the leader's rack"
     )
     fault_at_s: float = flag(-0.05, "from when the first scan's last frame is due")
 
@@ -36,8 +36,8 @@ class Fault:
             return
         if layout.me == layout.observer:
             await asyncio.sleep(last_due_at + self.fault_at_s - 1 - time.time())
-            meeting.announcement.set_result(await self._choose_host(layout))
-        if await meeting.hear() != layout.me:
+            meeting.announcement.set_result(",".join(await self._choose_hosts(layout)))
+        if layout.me not in (await meeting.hear()).split(","):
             return
 
         def send(number: signal.Signals) -> None:
@@ -81,9 +81,12 @@ class Fault:
         worker = max(status.workers, key=lambda worker: worker.leased_rows).name
         return {"worker": worker, "store": status.stores[-1].name, "coordinator": status.leader}[self.victim]
 
-    async def _choose_host(self, layout: Layout) -> str:
+    async def _choose_hosts(self, layout: Layout) -> list[str]:
         async with AsyncClient.from_file(layout.cluster_file) as client:
             status = await client.cluster()
+        leader, racks = status.leader.removeprefix("coordinator-"), layout.rack_by_host
+        if self.victim == "rack":
+            return [host for host in layout.hosts if racks.get(host) == racks[leader]]
         if self.victim == "worker":
-            return layout.worker_hosts[self._choose_node(status)]
-        return {"store": layout.stores[-1], "coordinator": status.leader.removeprefix("coordinator-")}[self.victim]
+            return [layout.worker_hosts[self._choose_node(status)]]
+        return [{"store": layout.stores[-1], "coordinator": leader}[self.victim]]

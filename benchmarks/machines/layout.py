@@ -28,6 +28,7 @@ class Layout:
     senders: tuple[str, ...] = flag(None, "hosts that play the detector", _hosts)
     workers: tuple[str, ...] = flag(None, "hosts on the far side of the link", _hosts)
     workers_each: int = flag(1, "workers on each of those hosts; several get one core each")
+    racks: int = flag(0, "deal the hosts of each list to so many racks, in turn")
     port: int = flag(7100, "the first of five ports")
     placement: Placement = flag("tier", "tier or nodes")
     link_mb_s: float | None = flag(None, "tells admission the link's rate; cap the link from outside", float)
@@ -40,6 +41,11 @@ class Layout:
     @property
     def hosts(self) -> set[str]:
         return {self.observer, *self.control, *self.stores, *self.senders, *self.workers}
+
+    @property
+    def rack_by_host(self) -> dict[str, str]:
+        lists = (self.workers, self.stores, self.control) if self.racks else ()
+        return {host: f"rack-{number % self.racks}" for hosts in lists for number, host in enumerate(hosts)}
 
     @property
     def worker_hosts(self) -> dict[str, str]:
@@ -56,7 +62,8 @@ class Layout:
 
     def config(self, gups: float | None) -> ClusterConfig:
         def place(role: str, host: str, port: int) -> dict[str, object]:
-            return {"name": f"{role}-{host}", "host": host, "port": port, "data_dir": str(self.data_dir / role)}
+            where = {"host": host, "rack": self.rack_by_host.get(host), "port": port}
+            return {"name": f"{role}-{host}", "data_dir": str(self.data_dir / role), **where}
 
         stores = [place("store", host, self.port + 3) for host in self.stores]
         if self.placement == "nodes":

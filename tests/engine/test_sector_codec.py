@@ -38,6 +38,17 @@ def test_every_bit_of_the_golden_slice_is_the_same_on_every_cpu(instruction_set)
 
 
 @EACH_SET
+@pytest.mark.parametrize("fewer", [0, 3, 22])
+def test_block_sums_are_those_of_the_rounded_pixels(instruction_set, fewer):
+    sectors, closing = golden()
+    columns, step = closing.columns - fewer, float(decoded(sectors, closing).std() / 1000)
+    closing = replace(closing, columns=columns, step=step, unblur=closing.unblur[: 4 * (columns // 2 + 2)])
+    whole = decoded(sectors, closing)[: columns // 8 * 8, : columns // 8 * 8]
+    wanted = whole.reshape(columns // 8, 8, -1, 8).sum((1, 3), float)
+    assert wanted.any() and np.array_equal(codec.block_sums(sectors, closing, instruction_set), wanted)
+
+
+@EACH_SET
 @pytest.mark.parametrize("bits", [0, 2, 4, 5, 11, 20, 28])
 def test_cells_of_any_width_decode_to_their_fourier_transform(instruction_set, bits):
     rng = np.random.default_rng(bits)

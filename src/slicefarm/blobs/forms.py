@@ -52,6 +52,10 @@ class Form(abc.ABC):
         """Of which each pixel is a whole multiple. It is 0 if they are not rounded."""
         return 0
 
+    def block_sums(self, blocks: Blocks) -> np.ndarray | None:
+        """Of each whole square of 8 x 8 pixels, if this form gives them sooner than the pixels."""
+        return None
+
     def base(self, head: memoryview) -> str | None:
         """Of the part whose first block begins so. It is empty for a slice's first part, and None for no part."""
         return None
@@ -137,10 +141,16 @@ class _Sectors(Form):
         return codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).step
 
     def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+        codec.decode(*self._whole(blocks), image)
+
+    def block_sums(self, blocks: Blocks) -> np.ndarray:
+        return codec.block_sums(*self._whole(blocks))
+
+    def _whole(self, blocks: Blocks) -> tuple[list[memoryview], codec.Closing]:
         if self.base(blocks.at(0)):
             raise ValueError("It is not a whole slice")
         *sectors, closing = (blocks.at(place)[BASE_BYTES:] for place in range(blocks.length))
-        codec.decode(sectors, codec.closing_of(closing), image)
+        return sectors, codec.closing_of(closing)
 
     def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
         self.unpack(blocks, image := aligned(*self.shape(blocks)), "")

@@ -72,6 +72,13 @@ def describe_slice(name: str, blob: Bytes) -> tuple[tuple[int, int], float]:
         return form.shape(blocks), form.step(blocks)
 
 
+def block_sums(name: str, blob: Bytes) -> np.ndarray | None:
+    """As `Form.block_sums`. Raises `DamagedError`."""
+    form, blocks = _opened(name, blob)
+    with blob_format.decoding(name):
+        return form.block_sums(blocks)
+
+
 def _opened(name: str, blob: Bytes) -> tuple[Form, Blocks]:
     index = blob_format.read_index(name, read_at := blob_format.in_memory(blob))
     if not (form := FORMS.get(index.magic)):

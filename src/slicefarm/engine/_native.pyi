@@ -142,7 +142,8 @@ def decode_sectors(
     sectors: tuple[Sector, ...],
     table: np.ndarray,
     arcs: bytes,
-    image: np.ndarray,
+    out: np.ndarray,
+    is_summed: bool,
     /,
 ) -> float: ...
 def tabulate_rings(

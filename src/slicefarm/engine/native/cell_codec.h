@@ -122,5 +122,5 @@ TARGET static void decode(const Decoding *task, float *slice, void *workspace) {
         if (cell % PATCH == 0) decode_strip(task, cell / PATCH, strip);
         invert_strip(plan, strip + cell % PATCH / LANES * size, cells, pairs + cell);
     }
-    invert_columns(plan, pairs, FIRST_ACROSS, cells, strip, task->scale, task->step, slice, task->squares);
+    invert_columns(plan, pairs, FIRST_ACROSS, cells, strip, task->scale, task->step, slice, task->squares, task->sums);
 }

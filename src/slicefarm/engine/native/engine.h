@@ -71,6 +71,8 @@ typedef struct {
     const float *unblur; /* Undoes the kernel, by distance from the axis. */
 } Plan;
 
+enum { SUMMED_SIDE = 8 }; /* Of the blocks of pixels that decoding can add up, for coarse views. */
+
 typedef enum { UINT8, UINT16, UINT32, FLOAT32 } PixelType;
 
 /* Raw projections, and what corrects them. A line is one row of one projection. */

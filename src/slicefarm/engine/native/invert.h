@@ -63,24 +63,47 @@ TARGET static void complete_columns(const Plan *plan, const Pair *pairs, int fir
 
 static inline bool in_circle(int columns, int x, int y) { return 4 * (x * x + y * y) <= columns * columns; }
 
+/* One row of 2 * LANES columns. Those beyond the slice mean nothing. */
+INLINE void pixels_of(const Plan *plan, const Point *points, int row, int first_column, float scale, float step, float *pixels) {
+    const int columns = plan->slice_columns, size = plan->grid_fft.size;
+    const int x = first_column - columns / 2, y = columns / 2 - 1 - row, count = smaller(2 * LANES, columns - first_column);
+    Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
+    if (step) point = (Point){nearest_whole(point.re / step) * step, nearest_whole(point.im / step) * step};
+    if (!in_circle(columns, x > 0 ? x : smaller(0, x + count - 1), y)) {
+        store_zipped(pixels, (Floats){0}, (Floats){0});
+    } else {
+        store_zipped(pixels, point.re, point.im);
+        if (!in_circle(columns, x, y) || !in_circle(columns, x + count - 1, y))
+            for (int next = 0; next < count; next++) pixels[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
+    }
+}
+
+/* In place of the pixels, it writes the sum of each whole block: downwards first, and then from the left. */
+TARGET static void sum_columns(const Plan *plan, const Point *points, int first_column, float scale, float step, double *sums) {
+    const int blocks = plan->slice_columns / SUMMED_SIDE, first = first_column / SUMMED_SIDE;
+    for (int down = 0; down < blocks; down++, sums += blocks) {
+        double columns[2 * LANES] = {0};
+        float pixels[SUMMED_SIDE][2 * LANES];
+        for (int row = 0; row < SUMMED_SIDE; row++)
+            pixels_of(plan, points, down * SUMMED_SIDE + row, first_column, scale, step, pixels[row]);
+        for (int at = 0; at < 2 * LANES; at++)
+            UNROLLED for (int row = 0; row < SUMMED_SIDE; row++) columns[at] += pixels[row][at];
+        for (int block = 0; block < smaller(2 * LANES / SUMMED_SIDE, blocks - first); block++) {
+            double sum = 0;
+            for (int at = 0; at < SUMMED_SIDE; at++) sum += columns[block * SUMMED_SIDE + at];
+            sums[first + block] = sum;
+        }
+    }
+}
+
 TARGET static void write_columns(const Plan *plan, const Point *points, int first_column, float scale, float step,
                                  float *slice, float *squares) {
     Floats sums[2] = {0};
-    const int columns = plan->slice_columns, size = plan->grid_fft.size;
-    const int x = first_column - columns / 2, count = smaller(2 * LANES, columns - first_column);
+    const int columns = plan->slice_columns, count = smaller(2 * LANES, columns - first_column);
     const bool streams = columns >= LARGE_COLUMNS && columns % (2 * LANES) == 0 && (uintptr_t)slice % CACHE_LINE == 0;
     for (int row = 0; row < columns; row++) {
-        int y = columns / 2 - 1 - row;
-        Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
-        if (step) point = (Point){nearest_whole(point.re / step) * step, nearest_whole(point.im / step) * step};
         float *to = slice + (size_t)row * columns + first_column, pixels[2 * LANES];
-        if (!in_circle(columns, x > 0 ? x : smaller(0, x + count - 1), y)) {
-            store_zipped(pixels, (Floats){0}, (Floats){0});
-        } else {
-            store_zipped(pixels, point.re, point.im);
-            if (!in_circle(columns, x, y) || !in_circle(columns, x + count - 1, y))
-                for (int next = 0; next < count; next++) pixels[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
-        }
+        pixels_of(plan, points, row, first_column, scale, step, pixels);
         if (streams) {
             STREAM(to, load(pixels)), STREAM(to + LANES, load(pixels + LANES));
         } else if (count == 2 * LANES) {
@@ -103,13 +126,14 @@ TARGET static void invert_strip(const Plan *plan, Point *points, int cells, Pair
         turn_strip(plan, points, column, pairs, pairs + 2 * cells);
 }
 
-/* With a step, the pixels are rounded to it. Any `squares` get the sum for each column. */
+/* With a step, the pixels are rounded to it. Any `squares` get the sum for each column. With `sums`, no slice is written. */
 TARGET static void invert_columns(const Plan *plan, const Pair *pairs, int first_across, int cells, Point *points,
-                                  float scale, float step, float *slice, float *squares) {
+                                  float scale, float step, float *slice, float *squares, double *sums) {
     for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells) {
         complete_columns(plan, pairs, first_across, cells, points);
         transform(&plan->grid_fft, points);
-        write_columns(plan, points, column, scale, step, slice, squares);
+        if (sums) sum_columns(plan, points, column, scale, step, sums);
+        else write_columns(plan, points, column, scale, step, slice, squares);
     }
 }
 
@@ -121,5 +145,5 @@ TARGET static void invert(const Plan *plan, const float *sum, float scale, float
         gather_strip(plan, sum, cell - WINDOW, points);
         invert_strip(plan, points, cells, pairs + cell);
     }
-    invert_columns(plan, pairs, -WINDOW, cells, points, scale, 0, slice, NULL);
+    invert_columns(plan, pairs, -WINDOW, cells, points, scale, 0, slice, NULL, NULL);
 }

@@ -89,6 +89,7 @@ typedef struct {
     Sector *sectors, *end;
     Rings rings;
     float *squares; /* Of the pixels, for each column. */
+    double *sums;   /* Of their blocks. If these are wanted, nothing else is. */
 } Decoding;
 
 typedef struct {

@@ -303,17 +303,20 @@ PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
     Plan *plan = &task.plan;
     PyObject *twiddles, *sectors;
     Py_buffer unblur, table, arcs, slice;
-    if (!PyArg_ParseTuple(arguments, "O&iSy*ffO!y*y*w*", to_kernels, &kernels, &plan->slice_columns, &twiddles, &unblur,
-                          &task.scale, &task.step, &PyTuple_Type, &sectors, &table, &arcs, &slice))
+    int is_summed;
+    if (!PyArg_ParseTuple(arguments, "O&iSy*ffO!y*y*w*p", to_kernels, &kernels, &plan->slice_columns, &twiddles, &unblur,
+                          &task.scale, &task.step, &PyTuple_Type, &sectors, &table, &arcs, &slice, &is_summed))
         return NULL;
     plan->grid_fft = fft_of(twiddles), plan->unblur = unblur.buf;
     const int columns = plan->slice_columns, size = plan->grid_fft.size;
+    const int blocks = columns / SUMMED_SIDE, floats = is_summed ? 2 * blocks * blocks : columns * columns;
+    task.sums = is_summed ? slice.buf : NULL;
     const size_t count = PyTuple_Size(sectors);
     Py_buffer *held = calloc(4 * count + 1, sizeof *held);
     task.sectors = calloc(count + 1, sizeof(Sector));
     bool done = ((held && task.sectors) || PyErr_NoMemory()) &&
                 require(columns >= 2 && columns <= MAX_COLUMNS && suits_fft(size, larger(columns, LEAST_GRID)) &&
-                            holds_floats(&unblur, columns / 2 + 2) && holds_floats(&slice, columns * columns),
+                            holds_floats(&unblur, columns / 2 + 2) && holds_floats(&slice, floats) && floats,
                         "The tables and the slice must fit the columns") &&
                 describe_rings(&table, &arcs, size, 1, &task.rings);
     for (size_t at = 0; done && at < count; at++)
@@ -329,7 +332,7 @@ PyObject *decode_sectors(PyObject *module, PyObject *arguments) {
     free_workspace(workspace), free(task.sectors), free(held);
     release((Py_buffer *[]){&unblur, &table, &arcs, &slice, NULL});
     double total = 0;
-    for (int column = 0; done && column < columns; column++) total += squares[column];
+    for (int column = 0; done && !is_summed && column < columns; column++) total += squares[column];
     return done ? PyFloat_FromDouble(total) : NULL;
 }
 

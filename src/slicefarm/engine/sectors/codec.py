@@ -20,6 +20,8 @@ from slicefarm.model.output import MAX_SIDE
 
 PATCH, FIRST_ACROSS, MAX_RUN, NIBBLE_WORDS, FINE, KNOT_CELLS = 16, -32, 16, 64, 16, 8
 """As in native/sectors.h."""
+SUMMED_SIDE = 8
+"""As in native/engine.h."""
 PATCH_FLOATS = 2 * PATCH * PATCH
 HUFFMAN = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=21)
 """Repeats in noise are chance, and cost more than they save. So zstd gets its smallest table for finding them."""
@@ -120,11 +122,23 @@ def decode(
     sectors: Sequence[bytes | memoryview], closing: Closing, image: NDArray[np.float32], instruction_set: str = ""
 ) -> float:
     """Returns the sum of the pixels' squares. Raises `ValueError` for what is not of this form."""
+    return _decoded(sectors, closing, image, False, instruction_set)
+
+
+def block_sums(sectors: Sequence[bytes | memoryview], closing: Closing, instruction_set: str = "") -> np.ndarray:
+    """Of the pixels in each whole square of `SUMMED_SIDE`. This spares the memory a third of its traffic."""
+    _decoded(sectors, closing, sums := np.empty((closing.columns // SUMMED_SIDE,) * 2), True, instruction_set)
+    return sums
+
+
+def _decoded(
+    sectors: Sequence[bytes | memoryview], closing: Closing, out: np.ndarray, is_summed: bool, instruction_set: str
+) -> float:
     name, rings = instruction_set or instruction_sets()[0], closing.rings
     opened = _opened(sectors, closing)
     table, arcs = (rings.table(closing.size, name), rings.arcs) if rings else (_NO_TABLE, b"")
     tables = closing.columns, _twiddles(closing.size), closing.unblur
-    return _native.decode_sectors(name, *tables, closing.scale, closing.step, opened, table, arcs, image)
+    return _native.decode_sectors(name, *tables, closing.scale, closing.step, opened, table, arcs, out, is_summed)
 
 
 def _opened(chunks: Sequence[bytes | memoryview], closing: Closing) -> tuple["_native.Sector", ...]:

@@ -9,14 +9,14 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs.format import Bytes, DamagedError
-from slicefarm.blobs.slices import describe_slice, unpack_slice
+from slicefarm.blobs.slices import block_sums, describe_slice, unpack_slice
 from slicefarm.blobs.strips import npy_header
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.looking import Box, Held
@@ -28,6 +28,10 @@ from slicefarm.store.viewing.planes import SKETCH_BIN, Cache, Plane, Sketch
 
 Place = tuple[str, int, int]
 """A file, and a blob's offset and size in it. The size is 0 if the store knows of no such place."""
+
+_Need = Literal["sketch", "image", "plane"]
+"""Each includes those before it. An image is a plane that is not kept."""
+_Decoded = tuple[Plane | None, Sketch]
 
 _SKETCHES_SHARE = 1 / 12
 _PIXELS_PER_S = 1e9
@@ -91,7 +95,7 @@ class Cutter:
         self._lane = functools.cache(functools.partial(_Lane, threads, decoding_bytes))
         self._planes = Cache[Plane]((1 - _SKETCHES_SHARE) * cache_bytes)
         self._sketches = Cache[Sketch](_SKETCHES_SHARE * cache_bytes)
-        self._decoding: dict[str, asyncio.Task[tuple[Plane, Sketch] | Problem]] = {}
+        self._decoding: dict[str, asyncio.Task[_Decoded | Problem]] = {}
         self._ahead: dict[tuple[str, bool], asyncio.Task[None]] = {}
         self._threads_ahead, self._first_look_s = max(1, threads // 4), -math.inf
         self._few_ahead, self._progress = asyncio.Semaphore(self._threads_ahead), Bell()
@@ -141,7 +145,7 @@ class Cutter:
                 if not self._sketches.has_room(lane.width * size_bytes, time.monotonic() - _IN_USE_S):
                     return
                 self._first_look_s = time.monotonic()
-                await self._decoded(each, place, lane, lasts=False, is_needed=is_needed)
+                await self._decoded(each, place, lane, "sketch", is_needed)
 
         if lacking := [each for each in piece.slices if each.blob not in self._sketches]:
             jobs = zip(lacking, await self._find(lacking), strict=True)
@@ -169,10 +173,14 @@ class Cutter:
                 return window
             if is_first := is_coarse or (is_deep and not self._sketches.get(each.blob, now_s)):
                 self._first_look_s = now_s
-            if isinstance(decoded := await self._decoded(each, place, lane, lasts=not is_first), Problem):
-                failures[each.row] = decoded.detail
-                return None
-            if not all(await self._take([(decoded[is_coarse], 0)], box, window := room_for(box, 1))):
+            need: _Need = "sketch" if is_coarse else "image" if is_first else "plane"
+            kept = None
+            while not kept:  # The decoding that it shares may make only a sketch.
+                if isinstance(decoded := await self._decoded(each, place, lane, need), Problem):
+                    failures[each.row] = decoded.detail
+                    return None
+                kept = decoded[1] if is_coarse else decoded[0]
+            if not all(await self._take([(kept, 0)], box, window := room_for(box, 1))):
                 raise unavailable("This store has no memory to spare for viewers.")
             return window
 
@@ -196,7 +204,7 @@ class Cutter:
                             await asyncio.sleep(_QUIET_S)
                             continue
                         is_own = each.blob not in self._decoding
-                        await self._decoded(each, place, self._lane_of(piece), lasts=True, is_needed=False)
+                        await self._decoded(each, place, self._lane_of(piece), "plane", is_needed=False)
                         if is_own:
                             break
 
@@ -207,11 +215,11 @@ class Cutter:
             await all_of(work(jobs) for _ in range(self._threads_ahead))
 
     async def _decoded(
-        self, held: Held, place: Place, lane: _Lane, lasts: bool, is_needed: bool = True
-    ) -> tuple[Plane, Sketch] | Problem:
-        """All who ask share one decoding, which outlasts those who leave. The plane is kept only if it `lasts`."""
+        self, held: Held, place: Place, lane: _Lane, need: _Need, is_needed: bool = True
+    ) -> _Decoded | Problem:
+        """All who ask share one decoding, which meets the first one's need, and outlasts those who leave."""
         if held.blob not in self._decoding:
-            self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lane, lasts))
+            self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lane, need))
         lane.needed += is_needed
         try:
             return await asyncio.shield(self._decoding[held.blob])
@@ -220,11 +228,9 @@ class Cutter:
             if lane.needed < lane.width:
                 self._progress.ring()
 
-    async def _decode_and_keep(
-        self, held: Held, place: Place, lane: _Lane, lasts: bool
-    ) -> tuple[Plane, Sketch] | Problem:
-        def decode(read: Callable[[], Bytes]) -> Awaitable[tuple[Plane, Sketch]]:
-            return asyncio.wrap_future(lane.decoders.submit(lambda: _decode(held.blob, read(), lasts)))
+    async def _decode_and_keep(self, held: Held, place: Place, lane: _Lane, need: _Need) -> _Decoded | Problem:
+        def decode(read: Callable[[], Bytes]) -> Awaitable[_Decoded]:
+            return asyncio.wrap_future(lane.decoders.submit(lambda: _decode(held.blob, read(), need)))
 
         try:
             async with lane.under_way:
@@ -238,17 +244,19 @@ class Cutter:
         finally:
             del self._decoding[held.blob]
         self._sketches.keep(held.blob, sketch, time.monotonic())
-        if lasts:
+        if plane and need == "plane":
             self._planes.keep(held.blob, plane, time.monotonic())
             asyncio.get_running_loop().call_later(0.02, plane.loosen)  # Those who waited for it have it first.
         return plane, sketch
 
 
-def _decode(name: str, blob: Bytes, lasts: bool) -> tuple[Plane, Sketch]:
-    image = unpack_slice(name, blob)
+def _decode(name: str, blob: Bytes, need: _Need) -> _Decoded:
+    if need == "sketch" and (sums := block_sums(name, blob)) is not None:
+        return None, Sketch(sums)
+    image, lasts = unpack_slice(name, blob), need == "plane"
     if not name.endswith(digest_of(npy_header(image.shape), image.data)):
         raise DamagedError(f"{name} does not have the digest in its name")
-    return Plane(image, describe_slice(name, blob)[1] if lasts else 0, lasts), Sketch(image)
+    return Plane(image, describe_slice(name, blob)[1] if lasts else 0, lasts), Sketch.of(image)
 
 
 def _read(path: str, offset: int, size: int) -> bytes:

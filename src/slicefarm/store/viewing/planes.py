@@ -10,10 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs.strips import Image
+from slicefarm.engine.sectors.codec import SUMMED_SIDE
 from slicefarm.model.looking import Box
 from slicefarm.store.viewing import _native
 
-SKETCH_BIN = 8
+SKETCH_BIN = SUMMED_SIDE
 _MAPPED_BYTES = 1 << 15
 """Smaller planes are on the heap."""
 _ENTRY_BYTES, _MOST_ENTRIES = 1024, 40_000
@@ -50,11 +51,14 @@ class Plane:
 class Sketch:
     """The sums of a slice's blocks of 8 x 8. They serve the coarse levels, which every viewer opens first."""
 
-    def __init__(self, image: Image) -> None:
-        self._sums = np.zeros((len(image) // SKETCH_BIN,) * 2)
-        whole = Box((0, 0, 0), (1, *self._sums.shape), (1, SKETCH_BIN))
-        Plane.take([(Plane(image, 0, lasts=False), 0)], whole, self._sums)
-        self.nbytes = self._sums.nbytes
+    def __init__(self, sums: NDArray[np.float64]) -> None:
+        self._sums, self.nbytes = sums, sums.nbytes
+
+    @classmethod
+    def of(cls, image: Image) -> "Sketch":
+        sums = np.zeros((len(image) // SKETCH_BIN,) * 2)
+        Plane.take([(Plane(image, 0, lasts=False), 0)], Box((0, 0, 0), (1, *sums.shape), (1, SKETCH_BIN)), sums)
+        return cls(sums)
 
     @staticmethod
     def serves(box: Box) -> bool:

@@ -75,6 +75,7 @@ class Saver:
             while True:
                 await self._wanted.wait()
                 if late_s := self._strain.late_s:
+                    await self._until_recorded(2 * _STRAINED_GAPS * late_s)
                     await asyncio.sleep(_STRAINED_GAPS * late_s)
                 now_s, frames = time.monotonic(), sum(len(batch.frames) for batch in self._gathering.values())
                 gap_s = min(_GAP_A_FRAME_S * (frames - 1) + _GAP_A_SCAN_S * (len(self._gathering) - 1), _MOST_GAP_S)
@@ -85,6 +86,12 @@ class Saver:
                 if not self._gathering:
                     self._wanted.clear()
                 await asyncio.sleep(max(gap_s, _GAP_A_FRAME_S))
+
+    async def _until_recorded(self, at_most_s: float) -> None:
+        """More batches would only share the CPU with those under way. Not for long, since one of those may hang."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(at_most_s):
+                await self._recorded.until(lambda: not self._unrecorded_frames or None)
 
     def _send_off(self, scan_id: str) -> None:
         self._tasks.create_task(self._save_together(scan_id, self._gathering.pop(scan_id)))

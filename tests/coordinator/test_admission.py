@@ -200,6 +200,27 @@ def test_a_full_turn_without_a_centre_counts_as_a_half_acquisition_only_if_it_ha
     assert stage.accept("g/a", kestrel(**turn, center_guess=1030))
 
 
+@pytest.mark.parametrize(
+    ("cluster", "fields", "settling"),
+    [
+        ({"workers": 20}, {}, "center_guess"),
+        ({"workers": 20}, {"tolerance": 0}, "center_guess"),
+        ({"workers": 128, "free_gb": 50}, {}, "slice_width"),
+    ],
+    ids=str,
+)
+def test_a_full_turn_that_fits_only_if_it_is_centred_is_told_how_to_say_that(cluster, fields, settling):
+    stage, turn = Stage(**cluster), {"center": None, "angles_deg": tuple(0.12 * k for k in range(3000))} | fields
+    assert refusal(stage, "g/a", kestrel(**turn | {"center": 20})), "Its twin, which is declared alike, cannot fit"
+    told = refusal(stage, "g/a", kestrel(**turn))
+    assert stage.accept("g/a", kestrel(**turn, **{settling: told[settling]}))
+
+
+def test_a_full_turn_that_would_not_fit_even_if_centred_gets_no_false_hope():
+    told = refusal(Stage(), "g/a", kestrel(center=None, angles_deg=tuple(0.12 * k for k in range(3000))))
+    assert told.keys().isdisjoint({"center_guess", "slice_width"})
+
+
 def test_more_workers_do_not_speed_up_one_row():
     stage, thin = Stage(workers=64), settings(rows=1, columns=8192, angles=30_000, fps=30_000, deadline_s=30)
     assert refusal(stage, "g/a", thin)["resource"] == "compute"

@@ -34,6 +34,16 @@ def refusal(stage, name="g/b"):
     return refused.value
 
 
+def test_a_later_scan_cannot_take_the_room_of_sectors_that_workers_were_allowed_to_send():
+    stage = Stage(workers=8, link_mb_s=100)
+    scan = stage.accept("g/a", settings(rows=256, angles=300, center=1024))
+    assert stage.farm.fleet.windows_of(scan).early
+    later_bytes = Stage().accept("g/b", settings()).unwritten_bytes
+    stage.free_gb *= 1.05 * (scan.unwritten_bytes + later_bytes) / stage.farm.fleet.room_bytes(spare=True)
+    stage.stores_report()
+    assert refusal(stage)
+
+
 @pytest.mark.parametrize("takeovers", [0, 2])
 @pytest.mark.parametrize("name", ["g/b", "h/b"])
 def test_a_stalled_scan_keeps_its_room_and_can_finish(name, takeovers):

@@ -1,8 +1,13 @@
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages.stores import SavedFrames
+from slicefarm.model.records import Record
 from slicefarm.model.scan import ScanSettings
-from tests.coordinator.stage import Stage
+from slicefarm.model.sectors import SECTORS_FACTOR
+from slicefarm.model.segments import frame_home
+from tests.coordinator.stage import HOLDERS, Stage
 from tests.coordinator.test_admission import refusal
 
 
@@ -76,3 +81,33 @@ def test_a_series_of_7_7_gb_a_second_fits_a_facility():
     stage = Stage(workers=128, stores=64, free_gb=100)
     fastest = series(30, 1024, 2016, fps=1865, window=1500, stride=6000, deadline_s=10)
     assert stage.farm.accepting.dry_run_requested("g/a", fastest) < 5
+
+
+def test_a_series_whose_slices_are_too_much_for_the_disks_is_told_a_stride():
+    (stage := Stage(workers=32)).farm.fleet.meters.disks_probed(1.2e9)
+    told = refusal(stage, "g/a", series(600))
+    assert (told["resource"], told["unit"]) == ("disk", "s")
+    assert stage.accept("g/a", series(600, stride=told["stride"]))
+
+
+@pytest.mark.parametrize(("seconds", "deadline_s"), [(20, 2), (600, 60)])
+def test_a_series_whose_frames_are_too_much_for_the_disks_is_told_a_rate(seconds, deadline_s):
+    (stage := Stage(workers=32)).farm.fleet.meters.disks_probed(500e6)
+    told = refusal(stage, "g/a", asked := series(seconds, stride=900, deadline_s=deadline_s))
+    assert told["resource"] == "disk" and "stride" not in told
+    assert refusal(stage, "g/a", replace(asked, fps=1.3 * told["fps"]))
+    assert stage.accept("g/a", replace(asked, fps=told["fps"]))
+
+
+@pytest.mark.parametrize("spare_volumes", [0, 3, 100])
+def test_volumes_return_sectors_only_as_far_as_their_surplus_fits_beside_what_is_reserved(spare_volumes):
+    stage = Stage(workers=32, link_mb_s=100)
+    scan, fleet = stage.accept("g/a", series(6, deadline_s=600)), stage.farm.fleet
+    stage.save(scan, ["flats/0"])
+    records = {f"projections/{index}": Record(f"{index:x}", HOLDERS) for index in range(1500)}
+    stage.farm.frames.reported(SavedFrames(frame_home(scan.id, "projections/0"), records, {"store": 1.0}))
+    surplus_bytes = (SECTORS_FACTOR - 1) * 500 * scan.settings.packed_slice_bytes
+    stage.free_gb *= (scan.unwritten_bytes + (spare_volumes + 0.5) * surplus_bytes) / fleet.room_bytes(spare=True)
+    stage.wait(0.5)
+    with_sectors = [volume for volume in scan.open.values() if fleet.windows_of(volume).early]
+    assert len(with_sectors) == min(5, spare_volumes)

@@ -89,6 +89,8 @@ def goes_in_parts(scan: Scan, returning_bytes_per_s: float) -> bool:
     """Whether sending parts before its last frame would shorten its tail by enough to be worth the work."""
     settings, slice_s = scan.settings, scan.settings.packed_slice_bytes / returning_bytes_per_s
     worth_s = _WORTH_PARTS_S / (4 if scan.in_sectors else 1)  # Sectors also save the packing of pixels.
+    if scan.in_sectors and scan.parts.have_room is False:
+        return False
     if scan.placing and scan.in_sectors:  # A series is short of cores, and packing pixels is a third of its work.
         return not scan.is_cold
     if scan.header.is_series or slice_s < _WORTH_PARTS_A_SLICE_S or settings.slices * slice_s < worth_s:

@@ -9,6 +9,8 @@ class Parts:
     def __init__(self) -> None:
         self.in_order: list[Part] = []
         """For readers who follow the scan."""
+        self.have_room: bool | None = None
+        """Whether the stores keep what its sectors take beyond its pixels, once that has been judged."""
         self._heard: set[tuple[int, str]] = set()
         self._last: dict[int, Part] = {}
 

@@ -6,9 +6,8 @@ Once several groups use the cluster, a scan must also leave room for the others:
 import math
 from collections.abc import Mapping
 
-from msgspec.structs import replace
-
-from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage, room_bytes
+from slicefarm.coordinator.core.admitting.advice import Advice, advice_for
+from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage
 from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
 from slicefarm.coordinator.core.admitting.reservations import Reserved
@@ -24,7 +23,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import detector_of
-from slicefarm.model.scan import USUAL_DEADLINE_S, group_of
+from slicefarm.model.scan import USUAL_DEADLINE_S, ScanSettings, group_of
 
 MAX_ACTIVE_SCANS = 200
 MAX_STALLED_SCANS = 1000
@@ -39,7 +38,6 @@ _REORDER_S = 0.3
 _PROBE_WAIT_S = 5
 _FILLS_A_WORKER = 0.5
 _LARGE_BLOB_BYTES, _LARGE_BLOBS_AT_ONCE = 64 << 20, 16
-_STRIDE_WITHIN = 1.1
 
 
 class Admission:
@@ -77,9 +75,8 @@ class Admission:
                 raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
             return self._check(scan, earlier, reserved, stored_bytes, unix_s)
         except Problem as problem:
-            if problem.status == 429 and (stride := self._fitting_stride(scan, earlier, reserved)):
-                detail = f"{problem.detail} With a stride of {stride} it would fit now, and every frame would be saved."
-                problem = Problem(429, problem.code, detail, problem.extra | {"stride": stride})
+            if problem.status == 429 and (advice := self._advice(scan, earlier, reserved)):
+                problem = Problem(429, problem.code, f"{problem.detail} {advice.text}", problem.extra | advice.fields)
             if problem.extra.get("waiting_may_help") and problem.extra["resource"] != "share":
                 refused[scan.name] = self._fleet.now_s + _WAITING_S
             if len(refused) > _REFUSALS_KEPT:
@@ -144,11 +141,7 @@ class Admission:
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
         if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
-        if (row_mb := task_bytes(scan, 1) / 1e6) > (most_mb := max(w.memory_bytes for w in workers) / 1e6):
-            detail = f"No worker has the {row_mb:.0f} MB that one row needs."
-            raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
-        self._check_stores_memory(scan)
-        spare_bytes = self._check_space(scan, reserved)
+        spare_bytes = self._check_room(scan, reserved)
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
             place = self._quick_place(scan, queue, outlooks, unix_s)
@@ -162,25 +155,19 @@ class Admission:
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
-    def _fitting_stride(self, series: Scan, queue: list[Scan], reserved: Reserved) -> int | None:
-        """About the least with which a series would have the time and the room, at the back of the queue."""
-        declared, free_bytes = series.declared, room_bytes(self._fleet) or 0
-
-        def fits(stride: int) -> bool:
-            thinner = new_scan(series.name, series.header, replace(declared, stride=stride), series.origin)
-            thinner.source = series.source
-            has_room = thinner.unwritten_bytes + reserved.running_bytes + reserved.stalled_bytes <= free_bytes
-            return has_room and all(outlook.late_s([*queue, thinner]) <= 0 for outlook in outlooks)
+    def _advice(self, scan: Scan, queue: list[Scan], reserved: Reserved) -> Advice | None:
+        def fits(settings: ScanSettings) -> bool:
+            """Whether it would have the room and the time, at the back of the queue."""
+            other = new_scan(scan.name, scan.header, settings, scan.origin)
+            other.source = scan.source
+            try:
+                self._check_room(other, reserved)
+            except Problem:
+                return False
+            return all(outlook.late_s([*queue, other]) <= 0 for outlook in self._all_outlooks(scan, queue))
 
         with self._notes.surviving("forecasting"):
-            if declared.is_series and (outlooks := self._all_outlooks(series, queue)):
-                refused, fitting = declared.windowing.stride, declared.angles
-                if fits(refused) or not fits(fitting):
-                    return None
-                while fitting > _STRIDE_WITHIN * refused + 1:
-                    middle = math.isqrt(refused * fitting) + 1
-                    refused, fitting = (refused, middle) if fits(middle) else (middle, fitting)
-                return min(declared.angles, math.ceil(_STRIDE_WITHIN * fitting))  # Readings vary a little.
+            return advice_for(scan.declared, bool(scan.origin), fits) if self._workers(scan) else None
         return None
 
     def _quick_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place | None:
@@ -226,8 +213,6 @@ class Admission:
             detail += " that comes last would hold that up."
         else:
             detail += " Lower fps, raise deadline_s or add machines."
-        if not scan.settings.knows_slice_columns:
-            detail += " A full turn without a centre may be a half acquisition, so give center_guess."
         if resource == "ledger" and self._fleet.meters.records.gauge.rate < MOST_PER_S:
             detail += " The ledger has lately been slow, and is trusted with more as time passes."
             return _refusal(resource, detail, short, wait_s=30, measuring=True)
@@ -246,6 +231,15 @@ class Admission:
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
             raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
 
+    def _check_room(self, scan: Scan, reserved: Reserved) -> float:
+        """In memory and on disk. Returns the bytes that would be left on the stores."""
+        most_mb = max(worker.memory_bytes for worker in self._workers(scan)) / 1e6
+        if (row_mb := task_bytes(scan, 1) / 1e6) > most_mb:
+            detail = f"No worker has the {row_mb:.0f} MB that one row needs."
+            raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
+        self._check_stores_memory(scan)
+        return self._check_space(scan, reserved)
+
     def _check_stores_memory(self, scan: Scan) -> None:
         blob_bytes = max(scan.settings.frame_bytes, 4 * scan.settings.slice_columns**2)
         least_bytes = min((it.report.memory_bytes for it in self._fleet.tier_in_use() if it.report), default=math.inf)
@@ -256,9 +250,9 @@ class Admission:
 
     def _check_space(self, scan: Scan, reserved: Reserved) -> float:
         """Returns the bytes that would be left."""
-        if (free_bytes := room_bytes(self._fleet)) is None:
+        if (free_bytes := self._fleet.room_bytes(spare=True)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.", (2, 1, "machines"))
-        if (needed_bytes := scan.unwritten_bytes + reserved.running_bytes + reserved.stalled_bytes) > free_bytes:
+        if (needed_bytes := scan.unwritten_bytes + reserved.all_bytes) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             short = needed_bytes / 1e9, free_bytes / 1e9, "GB"
             sizes = [store.report.total_bytes if store.report else 0 for store in self._fleet.stores.values()]

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple, get_args
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, structs
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
@@ -28,9 +28,10 @@ from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.output import MAX_SIDE
 from slicefarm.model.placement import rack_to_spare
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import as_summed
+from slicefarm.model.sectors import MOST_SHIFT, assumed_center
 
 Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]
 LUCKS: tuple[Luck, ...] = get_args(Luck)
@@ -50,8 +51,6 @@ _SURELY_SAVED_S, _SURELY_RECORDED_S = 6.0, 30.0
 frames may wait for them only `DELAY_S`, unless all the work takes under these times, and so must be accepted."""
 _SERIES_MARGIN, _LEAST_LEFT = 1.5, 0.1
 """A series that costs a little more than was thought falls ever further behind. Costs were seen to be this far off."""
-_SURELY_RECORDED_S = 30.0
-"""That second time for the ledger. The promise to accept work that fits sets it."""
 
 
 class _Sharing(NamedTuple):
@@ -227,7 +226,7 @@ class Outlook:
     def _demand(self, scan: Scan) -> Demand:
         """A full turn without a centre may turn out to be a half acquisition, unless its centre was guessed."""
         may_widen = self.bad_data and scan.settings.center_guess is UNSET
-        settings, meters = scan.settings if may_widen else as_summed(scan.settings), self._meters
+        settings, meters = scan.settings if may_widen else _as_guessed(scan.settings), self._meters
         raw_bytes = settings.frames * settings.frame_bytes
         frame_packing = (scan.source or scan).frame_packing.seen or (1 if self.bad_data else meters.frame_packing)
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
@@ -342,6 +341,9 @@ class Outlook:
         return ascending if self.bad_data else ascending[:-1] or ascending
 
 
-def room_bytes(fleet: Fleet) -> float | None:
-    """For data that needs two copies in the tier, with a machine to spare. None if two machines are not running."""
-    return fleet.room_bytes(spare=True)
+def _as_guessed(settings: ScanSettings) -> ScanSettings:
+    """With the width that its slices have if its axis is about where it is assumed to be."""
+    if settings.knows_slice_columns or (guess := assumed_center(settings)) is None:
+        return settings
+    widest = max(settings.view_columns_about(guess + way * MOST_SHIFT * settings.columns) for way in (-1, 1))
+    return structs.replace(settings, slice_width=min(widest, 2 * settings.columns, MAX_SIDE))

@@ -6,7 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
-from slicefarm.coordinator.core.admitting.reservations import reserved_in
+from slicefarm.coordinator.core.admitting.reservations import keep_room_for_sectors, reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import LATENCY_S, Fleet, Lease, Worker
@@ -152,7 +152,7 @@ class Leasing:
             self._judge_leases(queue)
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
-            reserved = reserved_in(self._catalog)
+            keep_room_for_sectors(queue, reserved := reserved_in(self._catalog), self._fleet)
             reserved_bytes = reserved.running_bytes + reserved.stalled_bytes
             self._fleet.windows = grant_windows(queue, self._fleet, self._slack, reserved_bytes)
             grants = iter(schedule(queue, self._fleet, self._task_rows))

@@ -45,7 +45,7 @@ $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
 $(RUNNABLE): $(BUILT_FROM) | $(BIN)/pip
-	@echo "Installing slicefarm in .venv. The first time takes about a minute."
+	@echo "Installing slicefarm in .venv. The first time takes a few minutes."
 	$(PIP_INSTALL) .
 	@touch $@
 

@@ -156,6 +156,7 @@ showed, its cause, its fix and its test.
 - [fault-runs](fault-runs.md): Results of fault runs.
 - [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.
 - [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.
+- [manual](manual.md): What a newcomer could not follow, and how the manual was rewritten.
 - [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
 - [bugs](bugs.md): Each bug that was found up to 0.7.0, with its test.
 - [assumptions](assumptions.md): What the code assumes about other systems.

@@ -22,10 +22,11 @@ def without_figures(line):
     return re.sub(r"[\d.]+", "0", line)
 
 
-def test_the_tutorial_ends_with_a_centred_volume(shared, tmp_path):
+def test_the_tutorial_ends_with_a_centred_volume(shared, tmp_path, monkeypatch):
     shutil.copy(shared / "data/pin/pin.nx", tmp_path)
-    start, *commands = map(shlex.split, blocks("sh"))
-    assert start[:3] == ["slicefarm", "up", "--dir"]
+    start, export, *commands = map(shlex.split, blocks("sh"))
+    assert start[:3] == ["slicefarm", "up", "--dir"] and export[0] == "export"
+    monkeypatch.setenv(*export[1].split("="))
     printed = []
     with up(tmp_path / start[3], *start[4:]):
         for program, *arguments in commands:

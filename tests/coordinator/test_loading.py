@@ -67,7 +67,7 @@ async def test_settings_that_a_standby_has_read_ahead_are_not_read_again(takeove
     reading.cancel()
     takeover.ledger.served.clear()
     takeover.stage.farm.catalog.record_search(takeover.scan, search := CenterSearch(center=3, spread=0))
-    takeover.stage.farm.catalog.publish(takeover.scan, 5, Record("d5", ("s0", "s1")))
+    takeover.stage.farm.catalog.publish(takeover.scan, {5: Record("d5", ("s0", "s1"))})
     takeover.stage.settle()
     (scan,) = (await takeover.loader.finish(await takeover.win())).open.values()
     assert (scan.declared, scan.search, scan.records) == (takeover.scan.declared, search, takeover.scan.records)

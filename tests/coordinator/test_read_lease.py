@@ -33,9 +33,9 @@ async def leader(clock):
     """Slice 0 has landed, and slice 1 is published only in memory. Nothing writes until a test starts it."""
     stage = Stage()
     scan = stage.accept("g/a", settings(columns=64))
-    stage.farm.catalog.publish(scan, 0, Record("d0", HOLDERS))
+    stage.farm.catalog.publish(scan, {0: Record("d0", HOLDERS)})
     stage.settle()
-    stage.farm.catalog.publish(scan, 1, Record("d1", HOLDERS))
+    stage.farm.catalog.publish(scan, {1: Record("d1", HOLDERS)})
     ledger = MemoryLedger(stage.ledger)
     fence = await Standby(ledger, "old", Mock()).win()
     await fence.commit(Write({}))
@@ -82,7 +82,7 @@ async def test_polls_and_slices_are_gathered_but_another_change_or_a_lone_caller
     for _ in range(3):
         await term.settle()
     await asyncio.gather(term.settle(), term.settle())
-    term.farm.catalog.publish(leader.scan, 2, Record("d2", HOLDERS))
+    term.farm.catalog.publish(leader.scan, {2: Record("d2", HOLDERS)})
     poll = asyncio.create_task(term.settle())
     assert not (await asyncio.wait([poll], timeout=0.1))[0]
     assert not term.vouches_for(leader.scan.id, [2])

@@ -7,13 +7,19 @@ from slicefarm.model.records import Record
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import SECTORS_FACTOR
 from slicefarm.model.segments import frame_home
-from tests.coordinator.stage import HOLDERS, Stage
+from tests.coordinator.stage import HOLDERS, Stage, settings
 from tests.coordinator.test_admission import refusal
 
 
 def series(seconds, rows=500, columns=1000, fps=1000, window=300, **fields):
     shape = {"rows": rows, "columns": columns, "center": columns / 2, "flats": 1, "fps": fps, "window": window}
     return ScanSettings(angle_start_deg=0, angle_step_deg=180 / window, max_projections=seconds * fps, **shape | fields)
+
+
+def save(stage, scan, projections):
+    stage.save(scan, ["flats/0"])
+    records = {f"projections/{index}": Record(f"{index:x}", HOLDERS) for index in range(projections)}
+    stage.farm.frames.reported(SavedFrames(frame_home(scan.id, "projections/0"), records, {"store": 1.0}))
 
 
 @pytest.mark.parametrize(
@@ -103,11 +109,19 @@ def test_a_series_whose_frames_are_too_much_for_the_disks_is_told_a_rate(seconds
 def test_volumes_return_sectors_only_as_far_as_their_surplus_fits_beside_what_is_reserved(spare_volumes):
     stage = Stage(workers=32, link_mb_s=100)
     scan, fleet = stage.accept("g/a", series(6, deadline_s=600)), stage.farm.fleet
-    stage.save(scan, ["flats/0"])
-    records = {f"projections/{index}": Record(f"{index:x}", HOLDERS) for index in range(1500)}
-    stage.farm.frames.reported(SavedFrames(frame_home(scan.id, "projections/0"), records, {"store": 1.0}))
+    save(stage, scan, 1500)
     surplus_bytes = (SECTORS_FACTOR - 1) * 500 * scan.settings.packed_slice_bytes
     stage.free_gb *= (scan.unwritten_bytes + (spare_volumes + 0.5) * surplus_bytes) / fleet.room_bytes(spare=True)
     stage.wait(0.5)
     with_sectors = [volume for volume in scan.open.values() if fleet.windows_of(volume).early]
     assert len(with_sectors) == min(5, spare_volumes)
+
+
+@pytest.mark.parametrize("stride", [600, 150])
+def test_a_slow_series_does_not_keep_a_small_scan_out(stride):
+    stage = Stage()
+    stage.workers = {name: {"memory_gb": 1} for name in stage.workers}
+    stage.wait(0.2)
+    save(stage, stage.accept("g/a", series(1800, 300, 512, fps=1, window=600, stride=stride)), 2)
+    stage.wait(2)
+    assert stage.accept("h/small", settings(6, 32, 60))

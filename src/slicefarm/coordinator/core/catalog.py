@@ -60,7 +60,6 @@ from slicefarm.model.records import (
     contents_of,
 )
 from slicefarm.model.report import RowCheck
-from slicefarm.model.scan import slot
 from slicefarm.model.segments import Door, Kind, is_inner, whole_key
 from slicefarm.model.summaries import shortened
 
@@ -74,6 +73,8 @@ _MOST_COMPACTED_BYTES = 6 << 20
 
 
 class Catalog(CatalogView):
+    leasable: ChainMap[str, Scan]
+
     def __init__(self, values: Mapping[str, bytes]) -> None:
         """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
@@ -218,20 +219,22 @@ class Catalog(CatalogView):
         scan.header = replace(scan.header, **fields)
         self._save_header(scan, put={})
 
-    def publish(self, scan: Scan, row: int, record: Record) -> None:
+    def publish(self, scan: Scan, records: Mapping[int, Record]) -> None:
+        """By row. None of them is published yet."""
+        taken = scan.take_slices(records)
         if isinstance(scan, Volume):
             assert scan.home
-            scan.take_slice(row, record)
-            return self.publish(scan.home, scan.placing.first_slice + row, scan.records[slot("slices", row)])
-        place, record = slot("slices", row), replace(record, seq=scan.final_slices + 1)
-        scan.remember(place, record)
-        run = self.writes[-1].run if self.writes else None
-        if not scan.unpublished:
-            (run := Run(scan.id)).add(row, scan.records[place])
-            return self.change_phase(scan, "complete", run)
-        if not run or run.scan_id != scan.id or run.size_bytes > _RUN_BYTES:
-            self.writes.append(Write({}, keeps=[scan], run=(run := Run(scan.id))))
-        return run.add(row, scan.records[place])
+            first, scan = scan.placing.first_slice, scan.home
+            taken = scan.take_slices({first + row: record for row, record in taken.items()})
+        last, run = None if scan.unpublished else taken.popitem(), self.writes[-1].run if self.writes else None
+        run = run if run and run.scan_id == scan.id else None
+        for row, record in taken.items():
+            if not run or run.size_bytes > _RUN_BYTES:
+                self.writes.append(Write({}, keeps=[scan], run=(run := Run(scan.id))))
+            run.add(row, record)
+        if last:
+            (run := Run(scan.id)).add(*last)
+            self.change_phase(scan, "complete", run)
 
     def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""

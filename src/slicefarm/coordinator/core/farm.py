@@ -98,10 +98,10 @@ class Farm:
         self.admission = Admission(config, fleet, self.probes, notes)
         self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
-        self.staffing = Staffing(catalog, fleet, engine)
+        self.staffing = Staffing(catalog, fleet, logbook, engine)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, self.staffing)
         self.segments = Segments(catalog, fleet, audits)
-        self.volumes = Volumes(catalog, fleet, leasing, self.segments, self.changed, lambda: self.staffing.admitting)
+        self.volumes = Volumes(catalog, fleet, leasing, self.segments, self.changed, lambda: self.staffing.may_lease)
         self.lifecycle = Lifecycle(
             self.segments,
             self.volumes,
@@ -181,9 +181,10 @@ class Farm:
                 self.lifecycle.look_after(scan)
         self._leasing.time_passed(elapsed_s)
         if self.staffing.admitting:
-            self.placing.time_passed()
             with self.notes.surviving("reordering scans"):
                 self.accepting.reorder()
+        if self.staffing.may_lease:
+            self.placing.time_passed()
             self.accepting.grant()
         if self.notes.errors > self._errors_logged:
             self._errors_logged = self.notes.errors
@@ -296,7 +297,7 @@ class Farm:
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term, self.containing)
+        orders = orders_for(worker, self._catalog.leasable, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
         return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members)

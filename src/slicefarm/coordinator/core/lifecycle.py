@@ -104,7 +104,7 @@ class Lifecycle:
                 series.failed_in_a_row = 0
                 self._volumes.close(series, scan)
                 self._changed.update([scan.id, series.latest_topic])
-                self._volumes.open_more(series)
+                self._volumes.top_up(series)
                 self._complete_if_whole(series)
         elif scan.header.ended:
             self.release(scan)

@@ -53,6 +53,10 @@ class Previews:
         preview, at_s = self._made.get(row, (None, 0.0))
         return preview if preview and at_s > since_s and preview.size >= size else None
 
+    @property
+    def any_wanted(self) -> bool:
+        return bool(self._wanted)
+
     def is_wanted(self, row: int, size: int) -> bool:
         return row in self._wanted and self._wanted[row].size >= size
 

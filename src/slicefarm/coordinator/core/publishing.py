@@ -1,5 +1,6 @@
 """Judging workers' results, and publishing the first one for each row."""
 
+import itertools
 import logging
 from collections import Counter
 from dataclasses import dataclass
@@ -56,31 +57,34 @@ class Publishing:
 
         All these have the same `batch`, so that is judged only once.
         """
-        shared, holders, before = results[0], results[0].record.holders, len(scan.publications)
+        shared, holders = results[0], results[0].record.holders
         if self._logbook.is_set_aside(shared.boot):
             return
         is_sound = (shared.inputs, shared.engine) == (scan.inputs, scan.header.engine) and self._is_safe(shared.record)
-        # A sealed store may be gone already. The worker finds the rows still wanted, and returns them again.
-        is_sealed = not self._catalog.sealed.isdisjoint(holders)
+        wanted, new = scan.unpublished if is_sound and not scan.header.ended else set(), dict[int, Result]()
         for result in results:
-            if not is_sound or result.row not in scan.unpublished or scan.header.ended:
-                self._turn_down(scan, result)
-                if self._logbook.is_set_aside(shared.boot):
-                    break
-            elif not is_sealed:
-                if result.check:  # First, so that a complete scan never lacks its report.
-                    self._catalog.record_check(scan, result.check)
-                if len(scan.unpublished) == 1:
-                    self._tails.about_to_complete(scan)
-                self._catalog.publish(scan, result.row, result.record)
-                scan.publishers[result.row] = result.boot
-                self._changed.add((scan.id, result.row))
-        if published := len(scan.publications) - before:
-            self._fleet.meters.records.count(slices=published)
+            if result.row in wanted:
+                new.setdefault(result.row, result)
+                continue
+            self._turn_down(scan, result)
+            if self._logbook.is_set_aside(shared.boot):
+                return
+        # A sealed store may be gone already. The worker finds the rows still wanted, and returns them again.
+        if new and self._catalog.sealed.isdisjoint(holders):
+            for check in [result.check for result in new.values() if result.check]:
+                self._catalog.record_check(scan, check)  # First, so that a complete scan never lacks its report.
+            if len(scan.unpublished) == len(new):
+                self._tails.about_to_complete(scan)
+            self._catalog.publish(scan, {row: result.record for row, result in new.items()})
+            scan.publishers |= dict.fromkeys(new, shared.boot)
+            self._changed.update(zip(itertools.repeat(scan.id), new))
+            self._fleet.meters.records.count(slices=len(new))
             scan.failures.slice_published()
             if not all(map(self._keeps_copies, holders)):
                 self._audits.add(scan.home_id, repair=True)  # The audit after its loss did not know of these.
             self._lifecycle.slices_published(scan)
+            for repeated in [result for result in results if new.get(result.row, result) is not result]:
+                self._turn_down(scan, repeated)
 
     def _turn_down(self, scan: Scan, result: Result) -> None:
         if self._restoring.took(scan, result):

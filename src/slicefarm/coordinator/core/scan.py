@@ -18,6 +18,7 @@ from slicefarm.model.messages.workers import Placing
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.speed import Speed
 
 _DISORDER_S = 2.0
 """Frames can be saved this far out of order, above all a scan's first ones, which wait for new connections."""
@@ -62,6 +63,11 @@ class Scan(ScanRecords):
         self.previews, self.parts = Previews(), Parts()
         self.frame_packing, self.slice_packing = Packing(), Packing()
         self.arrival = Arrival(settings.fps, len(self.unsaved))
+        self._whole_s: dict[Speed, float] = {}
+
+    def whole_s(self, speed: Speed) -> float:
+        """For one worker. It is remembered until the next tick, since a series asks again for each volume."""
+        return self._whole_s.get(speed) or self._whole_s.setdefault(speed, speed.whole_scan_s(self.settings))
 
     @property
     def reason(self) -> str | None:
@@ -122,6 +128,7 @@ class Scan(ScanRecords):
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}
         self.previews.time_passed(now_s)
+        self._whole_s.clear()
 
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)

@@ -208,6 +208,16 @@ class ScanRecords:
             self.remember(place, record)
         return new
 
+    def take_slices(self, records: Mapping[int, Record]) -> dict[int, Record]:
+        """New ones, by row. Returns them as it keeps them, each with the next place among its publications."""
+        taken = {}
+        for seq, (row, record) in enumerate(records.items(), self.final_slices + 1):
+            taken[row] = self.records[f"slices/{row}"] = replace(record, seq=seq).counted_in(self._tally)
+            self.unpublished.remove(row)
+            self.publications.append(Publication(seq, row, record.digest))
+            self.compacted = False
+        return taken
+
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""
         known, position = place in self.records, self.unsaved.position(place)

@@ -38,7 +38,6 @@ _TIMES_S: Curve = 5 * (1.03 ** np.arange(545) - 1)
 """From now until the slowest scan that can be declared would end. Each step is 3% longer than the last."""
 _WHOLE = 1 - 1e-9
 _NO_COST_S = 1e-6
-_OPEN_VOLUMES = 2
 _NEARLY_ALL = 0.9
 """Of the memory. A scan that could borrow less might get only a few of the workers."""
 
@@ -80,6 +79,9 @@ class Demand:
     """A series has so many volumes left, and this share of them have their frames. All costs but saving are for one."""
     span: tuple[float, float] = (0, 1)
     """The other volumes lie between these shares of the frames that are to come."""
+    open_volumes: float = 1
+    next_volume_s: float = 0
+    """How many usually hold memory at once, and how long until the next one has its frames."""
 
     @functools.cached_property
     def work_s(self) -> NDArray[np.float64]:
@@ -159,11 +161,10 @@ class Forecast:
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
         wanted = demand.sums * (1 - returned)
-        lends = demand.acquiring_s - 2 * demand.redoing_s > _TIMES_S
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - wanted,
-            lendable=self.lendable + np.clip(self.free_memory, 0, wanted) * lends,
+            lendable=self._lending(wanted, demand.acquiring_s - 2 * demand.redoing_s),
             tail_s=tail_s,
             finish_s=demand.acquiring_s + tail_s,
             waits_s=flow.waits_s,
@@ -186,15 +187,20 @@ class Forecast:
             passed = flow.through({s: count * cost_s for s, cost_s in costs.items()}, passed, 0)
             waits_s |= {each: lag_s + waits_s.get(each, 0) for each, lag_s in flow.lags_s().items()}
         one = Forecast.idle().then(replace(demand, volumes=1, acquiring_s=0, saved=1))
+        wanted = np.where(passed < _WHOLE, demand.open_volumes * demand.sums, 0.0)
         return Forecast(
             supplies_s=flow.supplies_s,
-            free_memory=self.free_memory - _OPEN_VOLUMES * demand.sums * (passed < _WHOLE),
-            lendable=self.lendable,
+            free_memory=self.free_memory - wanted,
+            lendable=self._lending(wanted, demand.next_volume_s - 2 * demand.redoing_s),
             tail_s=_lag_s(due, passed) + one.tail_s,
             finish_s=flow.finish_s - float(_TIMES_S[end]) + demand.acquiring_s + one.tail_s,
             waits_s=waits_s | {each: wait_s + waits_s.get(each, 0) for each, wait_s in one.waits_s.items()},
             saving_waits_s=saving_waits_s,
         )
+
+    def _lending(self, wanted: Curve, for_s: float) -> Curve:
+        lent: Curve = np.clip(self.free_memory, 0, wanted) * (for_s > _TIMES_S)
+        return self.lendable + lent
 
     def can_spare(self, work_s: NDArray[np.float64], due_s: float) -> bool:
         """Whether the last scan is still finished in `due_s` if this much other work goes before it."""

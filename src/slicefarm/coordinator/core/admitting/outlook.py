@@ -19,8 +19,17 @@ from msgspec import UNSET, structs
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
-from slicefarm.coordinator.core.costs import DELAY_S, SAMPLED_SPEEDS, USABLE, fewest_shares, fitting_rows, task_bytes
+from slicefarm.coordinator.core.costs import (
+    DELAY_S,
+    LOOKAHEAD_S,
+    SAMPLED_SPEEDS,
+    USABLE,
+    fewest_shares,
+    fitting_rows,
+    task_bytes,
+)
 from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.leases.standing import MOST_GROWING
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
 from slicefarm.coordinator.core.scan import Scan
@@ -198,6 +207,10 @@ class Outlook:
         coming, unsaved = len(series.unsaved) or needed, len(series.unsaved) / settings.frames
         first, last = (min(1, frames / max(1, coming)) for frames in (max(0, windowing.first - saved), needed))
         one = self._doubted(one, unsaved) if self.bad_data else one
+        growing = min(MOST_GROWING, math.ceil(windowing.window / windowing.stride)) if needed else 1
+        stride_s = windowing.stride / settings.fps
+        finishing = 1 if series.volumes_due > 1 else min(1, (one.computing_s + LOOKAHEAD_S) / stride_s)
+        next_end = windowing.projections_of(windowing.within(saved).count).stop
         return replace(
             one,
             acquiring_s=one.acquiring_s or coming / settings.fps,
@@ -207,6 +220,8 @@ class Outlook:
             returning={**one.returning, **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_VOLUME)},
             volumes=count,
             due=min(1, series.volumes_due / count),
+            open_volumes=growing + finishing,
+            next_volume_s=min(needed, next_end - saved) / settings.fps,
         )
 
     def _doubted(self, volume: Demand, unsaved: float) -> Demand:

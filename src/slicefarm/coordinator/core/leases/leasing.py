@@ -14,7 +14,7 @@ from slicefarm.coordinator.core.leases.judge import Judge
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import ask_searchers
 from slicefarm.coordinator.core.leases.spilling import judge_spilling
-from slicefarm.coordinator.core.leases.standing import deal
+from slicefarm.coordinator.core.leases.standing import deal, queued_volumes
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.notes import Notes, Topic
@@ -149,7 +149,8 @@ class Leasing:
         queue = sorted(scans + stand_ins, key=self._place)
         grants = first_come(queue, self._fleet, self._containing)
         with self._notes.surviving("judging leases"):
-            self._judge_leases(queue)
+            queued = queued_volumes(queue, self._fleet)
+            self._judge_leases([scan for scan in queue if scan not in queued])
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
             keep_room_for_sectors(queue, reserved := reserved_in(self._catalog), self._fleet)
@@ -248,7 +249,8 @@ class Leasing:
         return scan.header.phase == "active" and not scan.failures.verdict and is_able
 
     def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
-        return self._fleet.leases_by_scan()[scan.id]
+        scan_id, workers = scan.id, self._fleet.workers.values()
+        return [(each, each.leases[task]) for each in workers for task in each.leases if task.scan_id == scan_id]
 
     def wake(self, workers: Iterable[Worker]) -> None:
         for worker in workers:

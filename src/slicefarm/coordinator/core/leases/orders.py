@@ -1,7 +1,7 @@
 """Putting into words what one worker should be doing."""
 
 import math
-from collections.abc import Mapping
+from collections import ChainMap, defaultdict
 
 from msgspec.structs import replace
 
@@ -13,30 +13,35 @@ from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
 
 
 def orders_for(
-    worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str, containing: Containing
+    worker: Worker, open_scans: ChainMap[str, Scan], fleet: Fleet, term: str, containing: Containing
 ) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
     def urgency(task: Task) -> tuple[bool, float, bool, int]:
         """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
-        scan = open_scans[task.scan_id]
-        unawaited = scan.awaited.keys().isdisjoint(task.rows)
-        order = scan.order_of([worker.leases[task].progress], open_scans)
-        return scan.blocked, order, unawaited, -worker.leases[task].projections
+        scan, progress = scans[task.scan_id], worker.leases[task].progress
+        unawaited = not scan.awaited or scan.awaited.keys().isdisjoint(task.rows)
+        return scan.blocked, scan.order_of([progress], open_scans), unawaited, -progress.projections
 
+    scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
     worker.has_news = False
-    scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
-    scans |= {
-        scan.id: scan
-        for scan in open_scans.values()
-        if _searches(worker, scan) or scan.previews.wanted((), worker.report.boot)
-    }
+    tasks_of, begun = defaultdict[Scan, list[Task]](list), {progress.task for progress in worker.report.tasks}
+    for task in worker.leases:
+        tasks_of[scans[task.scan_id]].append(task)
+    for scan in (
+        scan
+        for some in reversed(open_scans.maps)
+        for scan in some.values()
+        if scan.searchers or scan.previews.any_wanted
+    ):
+        if open_scans[scan.id] is scan and (_searches(worker, scan) or scan.previews.wanted((), worker.report.boot)):
+            tasks_of.setdefault(scan, [])
     news = list[ScanNews]()
-    for scan in scans.values():
+    for scan, own in tasks_of.items():
         with containing(scan):  # A worker drops the tasks of a scan that has no news.
-            news.append(_news(worker, scan, fleet))
-    tasks, crowding = list(worker.leases), fleet.crowding if scans else {}
+            news.append(_news(worker, scan, own, begun, fleet))
+    tasks, crowding = list(worker.leases), fleet.crowding if tasks_of else {}
     return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
 
 
@@ -62,13 +67,13 @@ def _sketching_bytes_per_s(fleet: Fleet) -> float:
     return spare / max(1, len(fleet.link_users()))
 
 
-def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
+def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet: Fleet) -> ScanNews:
     feed_id, place = worker.report.cursors.get(scan.id, ("", 0))
     cursor = place if feed_id == scan.feed_id else None
-    rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
+    has_news_of_rows = len(scan.unpublished) < scan.settings.slices or scan.awaited or scan.previews.any_wanted
+    rows = set[int]().union(*[task.rows for task in tasks if has_news_of_rows])
     frames, next_cursor = scan.frames_after(cursor or 0)
     to_preview = scan.previews.wanted(rows, worker.report.boot)
-    new_tasks = worker.leases.keys() - {progress.task for progress in worker.report.tasks}
     return ScanNews(
         scan_id=scan.id,
         settings=scan.declared if cursor is None else None,
@@ -85,7 +90,7 @@ def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
         spills=scan.spills,
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),
-        parts=scan.parts.to_resume(row for task in new_tasks if task.scan_id == scan.id for row in task.rows),
+        parts=scan.parts.to_resume(row for task in tasks if task not in begun for row in task.rows),
         stand_ins=_stand_ins(scan) if to_preview else None,
         sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

@@ -7,18 +7,20 @@ from dataclasses import dataclass, field
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import SOFTWARE
 
 GRACE_S = 0.8
-"""After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
+"""After a takeover, nodes get this long to report what they hold before anything is admitted."""
 
 
 @dataclass
 class Staffing:
     _catalog: Catalog
     _fleet: Fleet
+    _logbook: Logbook
     _leaders_engine: str
     engine: str = field(init=False)
     """The one that new scans get. In an upgrade it goes with most workers, or in a tie with the latest to start."""
@@ -48,6 +50,14 @@ class Staffing:
     @property
     def admitting(self) -> bool:
         return self._fleet.now_s >= GRACE_S
+
+    @property
+    def may_lease(self) -> bool:
+        """Leases need not wait out the grace if every node has said what it holds."""
+        return self.admitting or (
+            all(store.report for store in self._fleet.stores.values())
+            and self._logbook.workers.keys() <= {worker.report.name for worker in self._fleet.workers.values()}
+        )
 
     @property
     def is_idle(self) -> bool:

@@ -1,6 +1,6 @@
 """Some consecutive projections of a series, or the slices of some consecutive volumes. See `model.segments`."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -41,6 +41,15 @@ class Segment(Scan):
         self.compacted &= not frames
         return frames
 
+    def take_slices(self, records: Mapping[int, Record]) -> dict[int, Record]:
+        taken = {
+            number: replace(it, seq=seq) for seq, (number, it) in enumerate(records.items(), self.final_slices + 1)
+        }
+        self._strike_slices(taken)
+        self.records.update({f"slices/{number}": record for number, record in taken.items()})
+        self.compacted = False
+        return taken
+
     def remember(self, place: str, record: Record) -> None:
         is_known, number = place in self.records, int(place.partition("/")[2])
         if is_known:
@@ -48,10 +57,14 @@ class Segment(Scan):
         elif self.kind is Kind.FRAMES:
             self.unsaved.strike(number - self.extent.start)
         else:
+            self._strike_slices([number])
+        self.records[place], self.compacted = record, False
+
+    def _strike_slices(self, numbers: Iterable[int]) -> None:
+        for number in numbers:
             self.unpublished.remove(number)
             self._rows_left[volume := number // self._rows - self.extent.start] -= 1
             self.lacking[volume] = self._rows_left[volume] > 0
-        self.records[place], self.compacted = record, False
 
     def shorten(self, extent: range) -> None:
         """The series has turned out to end within it."""

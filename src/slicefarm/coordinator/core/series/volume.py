@@ -89,13 +89,13 @@ class Volume(Scan):
         self.home, self._home_moves, first = home, home.moves, self.placing.first_slice
         rows = [row for row in self.unpublished if first + row not in home.unpublished]
         found = {row: home.records[slot("slices", first + row)] for row in rows}
-        for row in sorted(found, key=lambda row: found[row].seq):
-            self.take_slice(row, found[row])
+        self.take_slices(dict(sorted(found.items(), key=lambda item: item[1].seq)))
 
-    def take_slice(self, row: int, record: Record) -> None:
-        self.remember(slot("slices", row), replace(record, seq=len(self.publications) + 1))
+    def take_slices(self, records: Mapping[int, Record]) -> dict[int, Record]:
+        taken = super().take_slices(records)
         if not self.unpublished:
             self.header = replace(self.header, phase="complete")
+        return taken
 
     def take_frames(self, references: Scan, segments: Iterable[Segment]) -> bool:
         """Those that it lacks, and any that have moved. Returns whether it has got a new one."""

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
-from slicefarm.coordinator.core.leases.standing import AHEAD_S, volumes_per_s
+from slicefarm.coordinator.core.leases.standing import AHEAD_S, MOST_GROWING, volumes_per_s
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
@@ -21,7 +21,7 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.segments import Kind
 
-_OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS, _MOST_GROWING = 16, 256, 100_000, 4
+_OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS = 16, 256, 100_000
 _MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
 _PATIENCE_S = 2.0
 """For a frame that later ones have overtaken."""
@@ -43,7 +43,7 @@ class Volumes:
                 each.look_from = min(each.look_from, each.declared.windowing.volumes_with(lowest).start)
                 for volume in [volume for volume in each.open.values() if volume.unsaved]:
                     self._feed(each, volume)
-                self.open_more(each)
+                self.top_up(each)
 
     def segment_loaded(self, series: Series, segment_id: str, segment: Segment | None) -> None:
         """It was wanted. None if that is no longer so."""
@@ -78,6 +78,11 @@ class Volumes:
         is_loading |= not {series, owner}.isdisjoint(self._segments.wanted.values())
         return is_loading or any(not volume.unsaved for volume in series.open.values())
 
+    def top_up(self, series: Series) -> None:
+        """While the workers have plenty, more are opened only on ticks, and so several at a time."""
+        if 2 * len(series.open) <= min(_MOST_OPEN, _OPEN_A_WORKER * len(self._fleet.workers)):
+            self.open_more(series)
+
     def open_more(self, series: Series) -> None:
         if series.header.phase != "active" or series.failures.verdict or series.id in self._catalog.unsettled_reruns:
             return
@@ -109,7 +114,7 @@ class Volumes:
                 break
         series.look_from = min(number, limit)
         if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
-            for number in windowing.volumes_with(saved.stop - 1)[:_MOST_GROWING]:
+            for number in windowing.volumes_with(saved.stop - 1)[:MOST_GROWING]:
                 is_final = volumes.next_lacking(number, unseen_lack=False) != number
                 if number < limit and number not in series.open and number not in series.failed and not is_final:
                     self.open(series, number)
@@ -136,7 +141,7 @@ class Volumes:
             volume.close()
         elif volume.header.phase == "active" and not series.failures.verdict:
             volume.silent_since_s = self._fleet.now_s
-            is_crowded = sum(bool(each.unsaved) for each in series.open.values()) >= 2 * _MOST_GROWING
+            is_crowded = sum(bool(each.unsaved) for each in series.open.values()) >= 2 * MOST_GROWING
             if volume.number not in series.open and not is_crowded and len(series.open) <= _MOST_OPEN:
                 self.open(series, volume.number)
 

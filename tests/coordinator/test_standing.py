@@ -33,3 +33,13 @@ def test_a_new_leader_deals_volumes_as_soon_as_every_node_has_reported():
     stage.workers["w2"] = last
     stage.wait(0.1)
     assert len(stage.farm.fleet.leases_by_scan()) == 10 and not stage.farm.staffing.admitting
+
+
+def test_a_volumes_last_frame_reaches_its_workers_without_waiting_for_a_tick():
+    stage = Stage(workers=3)
+    scan = stage.accept("g/a", series(10, 8, 16, window=1000))
+    save(stage, scan, 999)
+    stage.wait(0.2)
+    save(stage, scan, 1000)
+    holders = stage.farm.fleet.leases_by_scan()[scan.open[0].id]
+    assert holders and all(worker.has_news for worker, _ in holders) and not scan.open[0].unsaved

@@ -1,5 +1,6 @@
 """Hearing of saved frames, from the stores' reports and from looks at the ledger."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -58,7 +59,7 @@ class Frames:
             series.silent_since_s, series.last_frame.heard_at = scan.silent_since_s, scan.last_frame.heard_at
             if isinstance(scan, Segment):
                 self._segments.changed(series, scan)
-            self._volumes.frames_came(series, scan.unsaved.first_projection)
+            self._volumes.frames_came(series, scan.unsaved.first_projection, len(new) if scan.unsaved else math.inf)
         elif not (left := len(scan.unsaved)) or left <= scan.settings.fps * _LAST_CHUNK_S < left + len(new):
             self._leasing.wake_holders(scan)
         if not series:

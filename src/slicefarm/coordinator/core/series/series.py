@@ -72,6 +72,8 @@ class Series(Scan):
         """On workers, with no final volume between them."""
         self.look_from = 0
         """No earlier volume is ready to be opened."""
+        self.unfed = 0.0
+        """The frames that have come since its volumes were last given any between two ticks."""
         self.has_ended_segments = False
         for place, record in records.items():
             self.remember(place, record)

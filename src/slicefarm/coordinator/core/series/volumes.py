@@ -5,6 +5,7 @@ the newest projection falls in, which are summed as their frames come. A volume 
 lacking is closed again, so it holds no worker's memory while it waits.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -23,6 +24,7 @@ from slicefarm.model.segments import Kind
 
 _OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS = 16, 256, 100_000
 _MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
+_FEEDS_A_WINDOW = 32
 _PATIENCE_S = 2.0
 """For a frame that later ones have overtaken."""
 
@@ -36,14 +38,20 @@ class Volumes:
     _changed: set[Topic]
     _may_lease: Callable[[], bool]
 
-    def frames_came(self, series: Series, lowest: int) -> None:
-        """None of them is a projection before this one."""
+    def frames_came(self, series: Series, lowest: int, count: float = math.inf) -> None:
+        """None of them is a projection before this one. A few wait for more or for a tick, unless they end a volume."""
+        saved = series.course.projections
         for each in (series, *self._catalog.users_of(series)):
             if isinstance(each, Series):
-                each.look_from = min(each.look_from, each.declared.windowing.volumes_with(lowest).start)
-                for volume in [volume for volume in each.open.values() if volume.unsaved]:
-                    self._feed(each, volume)
-                self.top_up(each)
+                windowing, growing = each.declared.windowing, [it for it in each.open.values() if it.unsaved]
+                each.look_from = min(each.look_from, windowing.volumes_with(lowest).start)
+                each.unfed += count
+                are_whole = (saved.next_lacking(it.projections.start) >= it.projections.stop for it in growing)
+                if each.unfed * _FEEDS_A_WINDOW >= windowing.window or any(are_whole):
+                    each.unfed = 0
+                    for volume in growing:
+                        self._feed(each, volume)
+                    self.top_up(each)
 
     def segment_loaded(self, series: Series, segment_id: str, segment: Segment | None) -> None:
         """It was wanted. None if that is no longer so."""

@@ -13,7 +13,7 @@ TIMED_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 16 ? 3 : 1)))
 # The scripts of open bugs that depend on timing mostly wait. They get about four cores each.
 BUG_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 32 ? 8 : n >= 8 ? n / 4 : 1)))
 
-.PHONY: demo tools quick test lint
+.PHONY: demo tools compiled quick test lint
 
 demo: $(RUNNABLE)
 	$(BIN)/slicefarm demo
@@ -21,11 +21,15 @@ demo: $(RUNNABLE)
 tools:
 	sh .ci/install-tools
 
-quick: $(INSTALLED)
+# Where PYTHONDONTWRITEBYTECODE is set, every node that a test starts would otherwise compile the package again.
+compiled: $(INSTALLED)
+	$(BIN)/python -m compileall -q src checker benchmarks
+
+quick: compiled
 	$(BIN)/pytest -n auto --maxprocesses 24 --dist worksteal -rfE --quick -m 'not timed'
 
 # pytest exits with 5 if it finds no test, as when no timed bug is open.
-test: tools $(INSTALLED)
+test: tools compiled
 	status=0; \
 	$(BIN)/pytest -n $(TIMED_JOBS) $(TIMED) || status=1; \
 	$(BIN)/pytest -n $(BUG_JOBS) --dist worksteal -m timed tests/known_issues || [ $$? = 5 ] || status=1; \

@@ -84,6 +84,7 @@ class Workload:
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
     find_center: bool = flag(False, "give no centre")
+    give_center: bool = flag(False, "give an ordinary scan its centre")
     rerun: bool = flag(False, "once a scan is complete, time a re-run of it with another centre")
     deadline_s: float = flag(60.0, "the tail that each scan asks for; raise it if a backlog is refused")
     scans: int = flag(1, "how many scans to stream")
@@ -135,7 +136,7 @@ class Workload:
                 self.seed + (0 if self.same_noise else n),
                 n * period_s,
                 self.settings,
-                self.find_center or self.ordinary,
+                self.find_center or (self.ordinary and not self.give_center),
             )
             for n in range(self.scans)
         ]
@@ -158,6 +159,7 @@ class Workload:
             *[f"phase retrieval with margins of {self.settings.margin_rows} rows"] * bool(self.paganin),
             f"slices rounded to {self.tolerance:g}" if self.tolerance else "slices unrounded",
             *["no centre given"] * self.find_center,
+            *["centre given"] * self.give_center,
             *scaled,
         ]
         if self.scans > 1:

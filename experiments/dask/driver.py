@@ -111,7 +111,7 @@ class _Driver:
                 while stored.has_ready():
                     batch.append(await anext(stored))
                 results = [Result(DRIVER, scan_id, row, inputs, self._engine, record) for _, (row, record) in batch]
-                await self._leader.call("/results", results, type(None))
+                await self._leader.call("/results", results, object)
                 unrecorded.difference_update(result.row for result in results)
 
         async def keep_logging() -> None:

@@ -21,6 +21,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.blobs.slices import pack_slice
 from slicefarm.engine.rounding import Rounded
+from slicefarm.engine.sweeps import Sums
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.work import Task
 from slicefarm.model.records import Record
@@ -61,17 +62,19 @@ class Sum:
 
     task: Task
     settings: ScanSettings
-    running: engine.RunningSum
+    running: Sums
 
     def __sizeof__(self) -> int:
         return engine.sum_bytes(self.settings, len(self.task.rows))
 
     def __getitem__(self, row: int) -> Rounded:
-        return self.running.final(row - self.task.start)
+        closed = self.running.close(row - self.task.start)
+        assert closed, "This experiment has no second, exact pass."
+        return closed.final
 
 
 def begin_sum(task: Task, settings: ScanSettings) -> Sum:
-    return Sum(task, settings, engine.RunningSum(settings, len(task.rows), _toolbox().threads))
+    return Sum(task, settings, Sums(settings, task.rows, _toolbox().threads))
 
 
 def fetch(task: Task, chunk: Chunk) -> list[bytes]:

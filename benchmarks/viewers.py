@@ -112,6 +112,7 @@ class Viewer:
     def cuts(self, level: int) -> Seen:
         level, whole = level % len(self._levels), max(self._shape)
         seen = [self.look("", "zarr", np.roll([1, whole, whole], axis).tolist(), level) for axis in range(3)]
+        print("The cuts took", *(f"{each.took_s:.2f}" for each in seen))
         case = f"three cuts of {self._load.columns >> level} by zarr"
         return dataclasses.replace(seen[1], case=case, took_s=sum(each.took_s for each in seen))
 
@@ -176,6 +177,11 @@ class _Usage:
         for process, role in processes_by_role().items():
             with contextlib.suppress(psutil.NoSuchProcess):
                 used[role, process.pid] = sum(process.cpu_times()[:2])
+                if role in ("store", "viewing"):
+                    loop = next(thread for thread in process.threads() if thread.id == process.pid)
+                    used[f"{role}'s loop", process.pid] = loop.user_time + loop.system_time
+                if role == "viewing":
+                    used["viewing's kernel", process.pid] = process.cpu_times().system
         return used
 
     def cores(self) -> dict[str, list[float]]:
@@ -185,7 +191,8 @@ class _Usage:
         return cores
 
     def __str__(self) -> str:
-        return ", ".join(f"{role} {sum(each):.1f} ({max(each):.1f})" for role, each in self.cores().items())
+        busy = {role: each for role, each in self.cores().items() if sum(each) > 0.2}
+        return ", ".join(f"{role} {sum(each):.1f} ({max(each):.1f})" for role, each in busy.items())
 
 
 def _lose_caches() -> None:
@@ -198,7 +205,7 @@ def _lose_caches() -> None:
 def _first_look(when: str, viewer: Viewer, level: int | None) -> Seen:
     usage = _Usage()
     seen = viewer.cuts(level) if level else viewer.look("vertical cut", "region", [1 << 15, 1 << 15, 1])
-    print(f"Viewing's cores, {when}:", *(f"{each:.1f}" for each in usage.cores()["viewing"]), flush=True)
+    print(f"Cores (busiest), {when}: {usage}", flush=True)
     return _named(when, seen)[0]
 
 
@@ -265,7 +272,7 @@ def measure(arguments: argparse.Namespace) -> str:
                 client.wait(_SCAN)
                 seen.append(_first_look("just final", viewer, -1))
         viewer = Viewer(cluster, _SCAN, client.link(_SCAN), load, 0)
-        for level in [-1, None] * load.repeats:
+        for level in [None, -1] * load.repeats:  # The warm looks follow a coarse one, as in any Zarr viewer.
             _lose_caches()
             seen.append(_first_look("cold", viewer, level))
         _until_warm()

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -77,11 +78,17 @@ def _run(config: ClusterConfig, node: StoreNode, cores: int, channel: socket.soc
         os.nice(_NICENESS)
         with contextlib.suppress(OSError):
             Path("/proc/self/oom_score_adj").write_text("1000")
+        _prefer_huge_pages()
         run_loop(_serve(config, node, cores, channel))
     except Exception:
         log.critical("The viewing process has crashed.", exc_info=True, extra={"event": "crashed"})
     finally:
         os._exit(1)
+
+
+def _prefer_huge_pages() -> None:
+    """numpy asks for them under these arrays, and the heap keeps that. Decoding strides through tens of megabytes."""
+    _untouched = [np.empty(31 << 20, np.uint8) for _ in range(15)]
 
 
 async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: socket.socket) -> None:

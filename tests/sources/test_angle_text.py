@@ -102,6 +102,10 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("- 3.0\n- 1.5\n0.0\n1.5\n3.0\n", "Line 1 of a.txt has '- 3.0'"),
         ("- 3.0\n- 1.5\n+ 0.0\n+ 1.5\n+ 3.0\n", "minus sign"),
         ("- 1.5\n- 3.0\n- 4.5\n", "minus sign"),
+        ("file,angle\na.tif,0\nb.tif,5\nc.tif,10\nTotal,15\n", "Line 5"),
+        ('n,angle\n1,980\n2,990\n3,"1,000"\n4,"1,010"\n', "Line 4 .* thousands"),
+        ("980\n990\n1.000\n1.010\n", "Line 3 .* thousands"),
+        ("file;angle\na.tif;1.000,5\nb.tif;1.001,5\n", "'1.000,5'. Save it without thousands"),
         ("0 deg\n1 rad\n", "both deg and rad"),
         ("0\x00\n\x001\x00", "UTF-8"),
     ],
@@ -109,6 +113,10 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
 def test_an_ambiguous_or_broken_list_is_refused_with_the_place(text, words):
     with pytest.raises(Problem, match=words):
         parse_angles(text, "a.txt")
+
+
+def test_a_header_may_put_the_counter_after_whole_angles():
+    assert parse_angles("angle,index\n0,1\n10,2\n20,3\n30,4\n", "a.txt").values.tolist() == [0, 10, 20, 30]
 
 
 @pytest.mark.parametrize("text", ["0.0 7.1\n1.5 7.3\n3.0 7.9\n", "angle_set,angle_read\n0,7.1\n1.5,7.3\n3,7.9\n"])

@@ -29,6 +29,9 @@ _COUNTER = re.compile(
 )
 _COUNTING = re.compile(r"(?:index|idx|count|counter|number|_num|_no|_nr|_id)$", re.I)
 _SLIP = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
+_SUMMARY = re.compile(r"(?:grand |sub)?total|sum|mean|average", re.I)
+_THOUSANDS = re.compile(r"[-+]?[1-9]\d{0,2}[.,]\d{3}")
+_GROUPED = re.compile(r'(?<=[";\t])-?\d{1,3}(?:,\d{3}\.|\.\d{3},)\d+|(?<![\d.])\d{1,3}[\xa0\u202f]\d{3}[.,]\d+')
 _TIFF = (".tif", ".tiff")
 
 _Lines = dict[int, str]
@@ -53,8 +56,13 @@ def parse_angles(text: str, name: str) -> AngleList:
     if "\0" in text:
         raise invalid(f"{name} is not UTF-8 text. Save it as plain text or CSV, in UTF-8.")
     lines, comments = _lines(text)
-    with reading(name, csv.Error):
-        found = [_parsed(column, name) for column in _columns(lines, comments, name)]
+    try:
+        with reading(name, csv.Error):
+            found = [_parsed(column, name) for column in _columns(lines, comments, name)]
+    except Problem as problem:
+        if grouped := _GROUPED.search(text):
+            raise invalid(f"{name} has {grouped[0][:40]!r}. Save it without thousands separators.") from problem
+        raise
     first, *others = [angles for angles in found if len(set(angles.values)) > 1] or found[:1]
     doubt = f"Cannot tell which column of {name} has the angles. Add a header line that calls just one 'angle'."
     if others and all(_counts(one.values) and one.values[0] in (0, 1) for one in (first, others[0])):
@@ -134,7 +142,7 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
             raise invalid(f"{name} has numbers only under {header[0]!r}, and no angles.")
         return [("", about, cells)]
     for k, row in body.items():
-        if usual[0] and row and row[0] and not _look(row)[0]:
+        if row and ((usual[0] and row[0] and not _look(row)[0]) or _SUMMARY.fullmatch(row[0])):
             raise invalid(f"Line {k} of {name}, {lines[k][:40]!r}, is not a projection's. Remove it.")
     numeric = [c for c, is_number in enumerate(usual) if is_number and not _COUNTER.fullmatch(header[c])]
     named = [c for c, title in enumerate(header) if _ANGLE.search(title)]
@@ -204,7 +212,7 @@ def _separator(lines: _Lines, later: list[int], name: str) -> str:
         return " "
     titles = [line.split(",") for k, line in lines.items() if k < later[0] and re.search("[A-Za-z]{2}", line)]
     header = titles[-1] if titles and sorted(bool(_ANGLE.search(one)) for one in titles[-1]) == [False, True] else None
-    if header and _COUNTER.fullmatch(header[0].strip('" ')):
+    if header and any(_COUNTER.fullmatch(title.strip('" ')) for title in header):
         return ","
     wholes, fractions = zip(*pairs, strict=True)
     if len(set(fractions)) > 1 and (header or _counts(wholes) or (_counts(fractions) and len(set(wholes)) > 1)):
@@ -271,6 +279,16 @@ def _reads_on(rows: list[list[str]]) -> bool:
         return bool(len(steps) > 1 and not is_counted and 0 < steps.max() < 10 * steps.min())
 
 
+def _refuse_thousands(cells: list[tuple[int, str]], values: np.ndarray, name: str) -> None:
+    """After 990, `1,000` is hardly one degree."""
+    marked = np.array([bool(_THOUSANDS.fullmatch(cell.rstrip("°"))) for _, cell in cells])
+    if not marked.any() or not np.isfinite(values).all() or (values[~marked] % 1).any():
+        return
+    if abs(np.diff(np.where(marked, 1000, 1) * values)).max(initial=0) < abs(np.diff(values)).max(initial=0):
+        number, cell = cells[int(marked.argmax())]
+        raise invalid(f"Line {number} of {name} has {cell!r}, which may have a thousands separator. Take those out.")
+
+
 def _parsed(column: _Column, name: str) -> AngleList:
     title, about, cells = column
     values = []
@@ -278,6 +296,7 @@ def _parsed(column: _Column, name: str) -> AngleList:
         if not (match := _NUMBER.fullmatch(cell)):
             raise invalid(f"Line {number} of {name} has {cell[:40]!r} where an angle should be.")
         values.append(float(match[1].replace(",", ".")))
+    _refuse_thousands(cells, np.array(values), name)
     words = " ".join([about, *(cell for _, cell in cells)])
     if len(units := sorted({unit.lower().replace("°", "deg") for unit in _UNIT.findall(words)})) > 1:
         raise invalid(f"{name} speaks of both {' and '.join(units)}. Keep only the angles' own unit.")

@@ -62,6 +62,14 @@ def test_three_scans_at_roughly_known_heights_are_within_a_hundredth_of_a_tall_o
     assert "give --stack" in refusal("export", *scans, tmp_path / "no.h5", "--cluster", cluster_file)
 
 
+def test_a_binned_stack_is_the_same_if_only_a_few_slices_fit_in_memory(client, scanned, tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.export.feed._HELD_BYTES", 16 * SIDE**2)
+    stack = Stack(scans := [scanned(40, 7), scanned(47, 8)], offsets=(0, 7), as_given=True)
+    export_slices(client, stack, tmp_path / "small.npy", bin=5, unit="1/cm")
+    cubes = np.concatenate([*map(client.volume, scans)])[:, :60, :60].reshape(3, 5, 12, 5, 12, 5)
+    assert np.array_equal(np.load(tmp_path / "small.npy"), cubes.mean((1, 3, 5), float).astype("f4") * 1000)
+
+
 def test_noise_and_a_stage_that_moves_sideways_do_not_hide_the_overlap(client, scanned, tmp_path):
     scans = scanned(0, photons=3000), scanned(25, sample=seed_pod(-2 * 2 / (SIDE - 1)), photons=3000)
     layers = export_slices(client, Stack(scans, offsets=(0, 29)), tmp_path / "all.npy").request.stack

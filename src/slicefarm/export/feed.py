@@ -48,7 +48,8 @@ class Feed:
         self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
         self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
         self._client, self.is_cut_at_stores = client, not stack and self._region.travels_sooner_cut(side, bits)
-        self._read_shape = 0 if self.is_cut_at_stores else region.bin if region else slab_rows, side, side
+        at_once = min(region.bin, 1 + _HELD_BYTES // 4 // size_bytes) if region else slab_rows
+        self._read_shape = 0 if self.is_cut_at_stores else at_once, side, side
         held_bytes = 4 * (math.prod(self._read_shape) + (slab_rows * math.prod(region.shape[1:]) if region else 0))
         self._room = asyncio.Semaphore(min(max(_HELD_BYTES // held_bytes, 1 + (held_bytes < _HELD_BYTES)), STREAMS))
         self._idle: list[Image] = []
@@ -84,11 +85,18 @@ class Feed:
             else:
                 slab = _whole_pages((len(rows), *self._region.shape[1:]))
                 for row, plane in zip(rows, slab, strict=True):
-                    await self._reader.read(dict(zip(self._region.slices_of(range(row, row + 1)), buffer, strict=True)))
-                    plane[:] = await asyncio.wrap_future(self._writers.submit(self._region.plane, buffer))
+                    await self._read_plane(row, plane, buffer)
             outcome = await asyncio.wrap_future(self._writers.submit(work, slab))
             self._idle.append(buffer)
             return outcome
+
+    async def _read_plane(self, row: int, plane: Image, buffer: Image) -> None:
+        region = self._region
+        slices, sums = region.slices_of(range(row, row + 1)), np.zeros(plane.shape) if region.bin > 1 else plane
+        for first in range(0, len(slices), len(buffer)):
+            await self._reader.read(images := dict(zip(slices[first:], buffer, strict=False)))
+            await asyncio.wrap_future(self._writers.submit(region.add, buffer[: len(images)], sums))
+        await asyncio.wrap_future(self._writers.submit(region.finish, sums, plane))
 
     async def take_levels(self, rows: range, bits: int, span: GreyRange, work: Callable[[Any, Tally], T]) -> T:
         """The same for a slab that `is_cut_at_stores`, which make its grey levels too."""

@@ -12,7 +12,7 @@ import numpy as np
 
 from slicefarm.blobs.strips import Image
 
-_SIDE = 256
+_SIDE, _LINES = 256, 64
 _MATCH = 2.0
 """Times the mean square by which neighbours differ."""
 _CLEARLY = 0.9
@@ -65,17 +65,16 @@ def between(place: float) -> list[tuple[int, float]]:
     return [(number, share) for number, share in ((whole, 1 + whole - place), (whole + 1, place - whole)) if share]
 
 
-def moved(image: Image, by: tuple[float, float]) -> Image:
-    """Zeros come in at the edge."""
-    if not any(by):
-        return image
-    out, side = np.zeros_like(image), len(image)
+def add_moved(total: Image, image: Image, share: float, by: tuple[float, float]) -> None:
+    """Zeros come in at the edge. It goes by a few lines, so that it takes no memory of its own."""
+    side = len(image)
     for (y, y_share), (x, x_share) in itertools.product(*map(between, by)):
         target, source = (
-            tuple(slice(max(0, sign * k), max(0, side + min(0, sign * k))) for k in (y, x)) for sign in (1, -1)
+            each[tuple(slice(max(0, sign * k), max(0, side + min(0, sign * k))) for k in (y, x))]
+            for each, sign in ((total, 1), (image, -1))
         )
-        out[target] += np.float32(y_share * x_share) * image[source]
-    return out
+        for first in range(0, len(target), _LINES):
+            target[first : first + _LINES] += np.float32(share * y_share * x_share) * source[first : first + _LINES]
 
 
 def _mismatch(one: Image, other: Image) -> float:

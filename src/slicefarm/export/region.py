@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from slicefarm.blobs.strips import Image
 from slicefarm.model.errors import invalid
@@ -14,6 +15,7 @@ from slicefarm.model.recipe import Recipe
 
 Unit = Literal["1/pixel", "1/cm"]
 _UM_A_CM = 1e4
+_LINES = 32
 
 
 class Region(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,12 +36,22 @@ class Region(msgspec.Struct, frozen=True, kw_only=True):
         """Those that these planes of the export are made from."""
         return range(self.start[0] + planes.start * self.bin, self.start[0] + planes.stop * self.bin)
 
-    def plane(self, slices: Image) -> Image:
-        """From its `bin` whole slices."""
+    def add(self, slices: Image, sums: NDArray[np.floating]) -> None:
+        """Adds some of a plane's whole slices to its sums. Without `bin`, the sums may be the plane itself."""
         (_, top, left), (_, height, width), n = self.start, self.shape, self.bin
-        part = slices[:, top : top + height * n, left : left + width * n].sum(axis=0, dtype=np.float64)
-        sums = part.reshape(height, n, -1).sum(axis=1).reshape(height, width, n).sum(axis=2)
-        return self.in_its_unit(np.asarray(sums / n**3, np.float32))
+        part = slices[:, top : top + height * n, left : left + width * n]
+        if n == 1:
+            sums[:] = part[0]
+            return
+        for first in range(0, height, _LINES):
+            band = part[:, first * n : (first + _LINES) * n].reshape(len(part), -1, n, width * n)
+            sums[first : first + _LINES] += band.sum((0, 2), np.float64).reshape(-1, width, n).sum(axis=2)
+
+    def finish(self, sums: NDArray[np.floating], plane: Image) -> None:
+        if self.bin > 1:
+            np.divide(sums, self.bin**3, out=plane)
+        if self.scale != 1:
+            np.multiply(plane, np.float64(self.scale), out=plane)
 
     def in_its_unit(self, means: Image) -> Image:
         return means if self.scale == 1 else np.asarray(means * np.float64(self.scale), np.float32)

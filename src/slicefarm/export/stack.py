@@ -159,7 +159,8 @@ class StackReader:
                 image.fill(0)
                 for (layer, own), share in shares.items():
                     await self._readers[layer].read({own: part})
-                    await asyncio.to_thread(_add, image, part, share / sum(shares.values()), layer.offset[1:])
+                    weight = share / sum(shares.values())
+                    await asyncio.to_thread(overlaps.add_moved, image, part, weight, layer.offset[1:])
 
     def _shares(self, row: int) -> dict[tuple[Layer, int], float]:
         """Of the layers' own slices in this one. A layer counts by how far its nearer end is."""
@@ -170,7 +171,3 @@ class StackReader:
             for own, share in overlaps.between(z)
             if 0 <= own < layer.slices
         }
-
-
-def _add(image: Image, part: Image, share: float, by: tuple[float, float]) -> None:
-    image += np.float32(share) * overlaps.moved(part, by)

@@ -13,8 +13,10 @@ import numpy as np
 import pytest
 
 from benchmarks.files import FORMATS
-from slicefarm import Client, engine
+from slicefarm import Client, Problem, engine
+from slicefarm.cli.reconstruction import Reconstruction
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.engine.test_samples import PASS_MARK, distance
 from tests.export.readers import snapshot
@@ -227,6 +229,14 @@ def test_reconstruct_replaces_only_its_own_results_and_no_volume_with_a_sweep(sc
     out.unlink()
     (tmp_path / "out.recipe.json").write_text("{}")
     assert_refused("not a recipe")
+
+
+def test_slices_that_the_disk_cannot_hold_are_refused_before_any_is_made(scan, tmp_path, reference, monkeypatch):
+    usage, before = shutil.disk_usage(tmp_path), snapshot(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=reference.nbytes - 1))
+    with open_scan(scan, Choices()) as opened, engine.Threads(1) as threads, pytest.raises(Problem, match="are free"):
+        Reconstruction(scan, opened, threads, tmp_path / "out.npy").rows(":", trust_angles=False)
+    assert snapshot(tmp_path) == before
 
 
 def test_any_name_that_fits_is_written_and_a_longer_one_is_refused(tmp_path):

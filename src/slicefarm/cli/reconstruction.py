@@ -39,7 +39,7 @@ from slicefarm.model.sectors import with_found_center
 from slicefarm.sources.companions import own_recipe, recipe_path, remove_metadata
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
-from slicefarm.sources.output import refusing_unwritable, sync_result, whole_file, write_volume
+from slicefarm.sources.output import refusing_unwritable, require_room, sync_result, whole_file, write_volume
 
 
 @dataclass(frozen=True)
@@ -54,7 +54,7 @@ class Reconstruction:
         scan, flaws, count = self.scan.volume(0), list[Flaws](), self.scan.settings.windowing.count
         rows = scan.settings.slices_of(*row_range(text, scan.settings.rows))
         band, size_bytes = scan.settings.with_margins(rows), count * len(rows) * scan.settings.slice_bytes
-        with self._npy(for_sweep=False) as npy, self._by_bands(scan, band, size_bytes) as source:
+        with self._npy(for_sweep=False, size_bytes=size_bytes) as npy, self._by_bands(scan, band, size_bytes) as source:
             checks = check_scan(scan.settings, source.read_band, rows, scan.packed)
             refuse_mixed_up_frames(checks, scan.settings)
             if not trust_angles:
@@ -104,11 +104,12 @@ class Reconstruction:
         typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with --{flag}.")
 
     @contextlib.contextmanager
-    def _npy(self, for_sweep: bool) -> Iterator[Path]:
+    def _npy(self, for_sweep: bool, size_bytes: int = 0) -> Iterator[Path]:
         """Yields where the slices and their recipe go. They are handed over after the block."""
         _require_free(out := self.out, self.scan, for_sweep)
         warn(self.scan.settings.notes)
         with refusing_unwritable(out):
+            require_room(out, out.parent, size_bytes)
             scratch = tempfile.TemporaryDirectory(".partial", f".{out.name[:50]}.", out.parent)
         with scratch as folder:
             yield (slices := Path(folder, "slices.npy"))

@@ -12,7 +12,6 @@ import errno
 import functools
 import os
 import re
-import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,7 +27,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_dir, locked
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.sources.companions import remove_recipe
-from slicefarm.sources.output import sync_result, whole_file
+from slicefarm.sources.output import require_room, sync_result, whole_file
 
 _UNFINISHED = "unfinished"
 _SYNCS = 16
@@ -97,8 +96,7 @@ class Draft:
             file.write(msgspec.json.encode(slab) + b"\n")
 
     def require_room(self, size_bytes: int) -> None:
-        if size_bytes > (free := shutil.disk_usage(self._folder).free):
-            raise invalid(f"{self._out} needs another {size_bytes / 1e6:,.0f} MB, but {free / 1e6:,.0f} MB are free.")
+        require_room(self._out, self._folder, size_bytes)
 
     def drop_if_empty(self) -> None:
         """A draft with nothing to carry on from would only be in the way of the next export."""

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import secrets
+import shutil
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -42,6 +43,12 @@ def require_replaceable(path: Path, start: bytes, what: str) -> None:
                     raise invalid(
                         f"{path} is not {what}, and was left as it is. Give another name, or remove the file."
                     )
+
+
+def require_room(out: Path, folder: Path, size_bytes: int) -> None:
+    """For writing `out`, which is made in `folder`."""
+    if size_bytes > (free := shutil.disk_usage(folder).free):
+        raise invalid(f"{out} needs another {size_bytes / 1e6:,.0f} MB, but {free / 1e6:,.0f} MB are free.")
 
 
 def write_private(path: Path, content: bytes) -> None:

@@ -37,6 +37,7 @@ class Load:
     protocol: str = flag("dectris", "dectris or pva")
     codec: str = flag("", "bslz4 or lz4; for pva also zlib, blosc or lz4hdf5")
     side: int = flag(2048, "rows and columns of a uint16 frame")
+    rows: int | None = flag(None, "other rows", int)
     frames: int = flag(600, "projections")
     fps: float | None = flag(None, "the detector's own rate", float)
     outage_s: float = flag(0.0, "pause every store for this long, a fifth of the way in")
@@ -131,7 +132,9 @@ class _Progress(threading.Thread):
 
 def measure(arguments: argparse.Namespace) -> Figures:
     load, generator = flags.chosen(Load, arguments), np.random.default_rng()
-    frames = [generator.poisson(8000, (load.side, load.side)).astype(np.uint16) for _ in range(_DISTINCT_FRAMES)]
+    frames = [
+        generator.poisson(8000, (load.rows or load.side, load.side)).astype(np.uint16) for _ in range(_DISTINCT_FRAMES)
+    ]
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=load.data_in)))
         # Without a centre, the workers leave the cores alone until the last frame.
@@ -152,7 +155,7 @@ def measure(arguments: argparse.Namespace) -> Figures:
         for index in range(load.frames):
             if load.fps:
                 time.sleep(max(0, began_s + index / load.fps - time.monotonic()))
-            while not load.fps and index - progress.saved > window and time.monotonic() < began_s + 120:
+            while not load.fps and index - progress.saved > window and time.monotonic() < began_s + 600:
                 time.sleep(0.002)
             if load.outage_s and index == load.frames // 5:
                 stack.callback(_pause_stores(cluster, load.outage_s).join)
@@ -171,7 +174,7 @@ def measure(arguments: argparse.Namespace) -> Figures:
             if not np.array_equal(client.frame(name, "projections", index, settings), frames[index % len(frames)]):
                 sys.exit(f"Projection {index} was saved with other pixels.")
     rate = load.frames / (ended_s - began_s)
-    title = f"{load.protocol} {load.codec or 'raw'} {load.side} x {load.side}"
+    title = f"{load.protocol} {load.codec or 'raw'} {len(frames[0])} x {load.side}"
     megabytes = rate * frames[0].nbytes / 1e6
     return Figures(
         title, rate, megabytes, ended_s - sent_s, *cores.tolist(), progress.peak_bytes / 1e6, os.getloadavg()[0]

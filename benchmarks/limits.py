@@ -1,6 +1,7 @@
 """Takes one scan of an extreme shape through each interface, and gives the time and each role's peak of memory.
 
-Every answer must have the pixels of `reconstruct`, and those are compared with the phantom.
+Every answer must have the pixels of `reconstruct`, and those are compared with the phantom. Meanwhile a bystander
+keeps resending a small scan's frame and reading its slice, and each step gives the longest that this took.
 """
 
 import argparse
@@ -11,8 +12,10 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -27,6 +30,7 @@ import zarr
 
 from benchmarks import flags
 from benchmarks.flags import flag
+from benchmarks.plain_http import PlainHttp
 from benchmarks.viewers import processes_by_role
 from slicefarm.blobs.pictures import reduced
 from slicefarm.client import Client, Problem
@@ -36,7 +40,8 @@ from slicefarm.local.folder import Folder
 from slicefarm.model.config import WorkerSettings
 from slicefarm.sources.phantom import seed_pod
 
-_SCAN, _SAMPLES, _PATIENCE_S = "bench/extreme", 128, 900
+_SCAN, _SMALL, _SAMPLES, _PATIENCE_S = "bench/extreme", "other/small", 128, 900
+_peaks_gb, _waits_s = dict[str, float](), list[float]()
 
 
 @dataclass(frozen=True)
@@ -46,23 +51,59 @@ class Extreme:
     angles: int = flag(6000, "of the scan")
     half_acquisition: bool = flag(False, "a whole turn about an axis near the edge")
     worker_memory_mb: int = flag(12_000, "of the one worker")
+    page: bool = flag(False, "also open the web page, in Chromium")
+    keeping: bool = flag(False, "also repair a lost disk, and archive the scan")
     data_in: Path | None = flag(None, "where the files and the cluster's data are meanwhile", Path)
 
 
 def _run(*arguments: object) -> None:
-    subprocess.run([sys.executable, "-m", "slicefarm", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+    with psutil.Popen([sys.executable, "-m", "slicefarm", *map(str, arguments)], stdout=subprocess.DEVNULL) as command:
+        while command.poll() is None:
+            _note_peak(command, "command")
+            time.sleep(0.05)
+    assert command.returncode == 0, arguments
+
+
+def _note_peak(process: psutil.Process, role: str) -> None:
+    with contextlib.suppress(OSError, IndexError):
+        peak_kb = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
+        _peaks_gb[role] = max(_peaks_gb.get(role, 0), round(peak_kb * 1024e-9, 2))
+        Path(f"/proc/{process.pid}/clear_refs").write_text("5")  # The peak begins anew.
 
 
 @contextlib.contextmanager
 def _step(name: str) -> Iterator[None]:
-    began_s, peaks = time.monotonic(), dict[str, float]()
+    began_s = time.monotonic()
+    _peaks_gb.clear()
+    _waits_s.clear()
     yield
+    took_s = time.monotonic() - began_s
     for process, role in processes_by_role().items():
-        with contextlib.suppress(OSError, IndexError):
-            peak_kb = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
-            peaks[role] = max(peaks.get(role, 0), round(peak_kb * 1024e-9, 1))
-            Path(f"/proc/{process.pid}/clear_refs").write_text("5")  # The peak begins anew.
-    print(f"{name}: {time.monotonic() - began_s:.1f} s. GB: {peaks}", flush=True)
+        _note_peak(process, role)
+    peaks = ", ".join(f"{role} {peak}" for role, peak in _peaks_gb.items() if peak > 0.15 or role == "command")
+    print(f"{name}: {took_s:.1f} s, bystander {max(_waits_s, default=0):.2f}. GB: {peaks}", flush=True)
+
+
+@contextlib.contextmanager
+def _bystander(client: Client, cluster: Path) -> Iterator[None]:
+    _run("simulate", "--rows=4", "--columns=64", "--angles=30", "--scan", _SMALL, "--cluster", cluster)
+    settings, http, has_ended = client.recipe(_SMALL).settings, PlainHttp(cluster), threading.Event()
+    frame = client.frame(_SMALL, "projections", 0, settings)
+
+    def keep_asking() -> None:
+        while not has_ended.wait(0.25):
+            began_s = time.monotonic()
+            own.put_frame(_SMALL, "projections", 0, frame)
+            assert np.array_equal(http.slice(_SMALL, 0), own.region(_SMALL)[0])
+            _waits_s.append(time.monotonic() - began_s)
+
+    with Client.from_file(cluster) as own, ThreadPoolExecutor(1) as thread:
+        asking = thread.submit(keep_asking)
+        try:
+            yield
+        finally:
+            has_ended.set()
+        asking.result()
 
 
 def _until(is_so: Callable[[], object]) -> None:
@@ -122,6 +163,17 @@ def _read(client: Client, cluster: Path, expected: Any, row: int) -> None:
         assert np.array_equal(levels[0][row, side // 2], expected[row, side // 2]) and np.isfinite(levels[-1][0]).all()
 
 
+def _open_page(cluster: Path, row: int) -> None:
+    from benchmarks import browser
+
+    with browser.launched() as chromium, _step("The page, with its slice and both cuts"):
+        page, access = chromium.new_page(), load_access(cluster)
+        page.set_default_timeout(1000 * _PATIENCE_S)
+        browser.sign_in(page, access.endpoints[0], access.token, browser.scan_address(_SCAN))
+        page.get_by_role("heading", name=f"Row {row}, final").wait_for()
+        page.get_by_role("button", name="Enlarge").nth(1).wait_for()
+
+
 def _export(cluster: Path, folder: Path, expected: Any) -> None:
     readers: dict[str, Callable[[Path], Any]] = {
         "out.h5": lambda out: h5py.File(out)["exchange/data"][-1],
@@ -132,6 +184,9 @@ def _export(cluster: Path, folder: Path, expected: Any) -> None:
         with tempfile.TemporaryDirectory(dir=folder) as own, _step(f"An export to {name}"):
             _run("export", _SCAN, out := Path(own, name), "--cluster", cluster)
             assert np.array_equal(last_slice(out), expected[-1])
+    for name, options in {"in 16 bits": ["--bits=16", "--crop=:,1:,:"], "of the frames": ["--frames"]}.items():
+        with tempfile.TemporaryDirectory(dir=folder) as own, _step(f"An export {name}"):
+            _run("export", _SCAN, Path(own, "out.h5"), *options, "--cluster", cluster)
 
 
 def _keep(client: Client, cluster: Path, expected: Any) -> None:
@@ -171,11 +226,19 @@ def measure(arguments: argparse.Namespace) -> str:
         worker = WorkerSettings(memory_mb=scan.worker_memory_mb)
         plan = LocalPlan(workers=1, worker_settings=worker, group_share=1, archive_dir=folder / "archive")
         with local_cluster(folder / "cluster", plan) as cluster, Client.from_file(cluster) as client:
-            file.unlink()
-            _send(client, cluster, shape, scan.angles)
-            _read(client, cluster, expected, row)
-            _export(cluster, folder, expected)
-            _keep(client, cluster, expected)
+            with _bystander(client, cluster):
+                with _step("submit"):
+                    _run("submit", file, "--scan", f"{_SCAN}-file", "--cluster", cluster, "--deadline-s=3600")
+                assert np.array_equal(client.slice(f"{_SCAN}-file", row), expected[row])
+                client.delete(f"{_SCAN}-file")
+                file.unlink()
+                _send(client, cluster, shape, scan.angles)
+                _read(client, cluster, expected, row)
+                if scan.page:
+                    _open_page(cluster, row)
+                _export(cluster, folder, expected)
+            if scan.keeping:
+                _keep(client, cluster, expected)
     return "Every check passed."
 
 

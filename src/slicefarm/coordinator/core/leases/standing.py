@@ -51,6 +51,8 @@ def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[
         return []
     shares = min(math.ceil(len(workers) / rate / HEARTBEAT_S), _SHARES_A_WORKER * len(workers))
     least = max(settings.slices / shares, _ROWS_A_MARGIN * settings.margin_rows)
+    if volume.in_sectors:  # A few rows cost nearly half as much as a whole bundle, and the stores as many requests.
+        least = max(least, min(BUNDLE, LOOKAHEAD_S * settings.slices * rate / len(workers)))
     height = min(settings.slices, BUNDLE * math.ceil(least / BUNDLE) if least > BUNDLE / 2 else math.ceil(least))
     workers = heapq.nsmallest(2 * (shares + SAMPLED_SPEEDS), workers, key=lambda worker: len(worker.leases))
     share_bytes, offers = task_bytes(volume, height), list[tuple[float, int, float, int]]()

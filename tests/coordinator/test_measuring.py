@@ -265,6 +265,24 @@ def test_stores_that_wait_for_a_core_get_only_what_they_can_save_and_no_disk_is_
     assert accepted_of_nine(stage) == 1 and stage.farm.fleet.meters.disk.rate > 1e11
 
 
+@pytest.mark.parametrize(
+    ("changes", "is_paced"),
+    [({}, True), ({"frames": 0}, False), ({"cpu_s": 0.25}, False), ({"runnable_s": 0.05}, False)],
+)
+def test_readers_take_turns_only_while_stores_with_hardly_any_cpu_save_frames(changes, is_paced):
+    stage, turns = Stage(workers=8, store_speed=1), 0
+    meters, tick = stage.farm.fleet.meters, stage.tick
+
+    def tick_beside_readers(seconds):
+        nonlocal turns
+        tick(seconds)
+        turns += sum(meters.take_reading_turn() for _ in range(5)) * (stage.farm.fleet.now_s > 11)
+
+    stage.tick = tick_beside_readers
+    stores_work(stage, 20, **STARVED | changes)
+    assert 10 <= turns <= 40 if is_paced else turns > 400
+
+
 def test_a_new_leader_knows_that_the_stores_are_starved():
     stage = Stage(workers=8, store_speed=1)
     stores_work(stage, 10, **STARVED)

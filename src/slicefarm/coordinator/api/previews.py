@@ -11,7 +11,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from slicefarm.coordinator.api.reading import picture_of, redirect
+from slicefarm.coordinator.api.reading import in_turn, picture_of, redirect
 from slicefarm.coordinator.api.requests import volume_of
 from slicefarm.coordinator.core.previews import FRESH_S, KEPT_S
 from slicefarm.coordinator.core.scan import Scan
@@ -32,6 +32,7 @@ _LOADING_S = PREVIEW_WAIT_S / 2
 _OverviewSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_OVERVIEW_SIZE)]
 
 
+@in_turn
 async def get_preview(term: Term, request: web.Request) -> web.Response:
     scan, row, size = await picture_of(term, request)
     await _have_made(term, scan, [row], size, FRESH_S)
@@ -46,6 +47,7 @@ async def get_preview(term: Term, request: web.Request) -> web.Response:
     return redirect(term, scan, place, record, marks, size=size, packed_with={} if packed else None)
 
 
+@in_turn
 async def get_overview(term: Term, request: web.Request) -> web.Response:
     scan, side = (
         await volume_of(term, request),

@@ -1,6 +1,8 @@
 """Sending readers to the store that has a slice or a frame."""
 
+import asyncio
 import random
+import time
 from collections import Counter
 from collections.abc import Mapping
 from typing import Annotated
@@ -28,7 +30,22 @@ from slicefarm.net.server import parse, requested_scan
 RESTS_ON = web.ResponseKey[tuple[str, list[int]]]("rests_on")
 """A scan's id, and the published rows that an answer gives. Those never change, so nothing else has to be settled."""
 
+_TURN_WITHIN_S = 1.0
 _Side = Annotated[int, msgspec.Meta(ge=1)]
+
+
+def in_turn(handler: TermHandler) -> TermHandler:
+    """Turns go by lot. In a queue, each would go to the reader who is about to give up."""
+
+    async def handle(term: Term, request: web.Request) -> web.Response:
+        until_s = time.monotonic() + _TURN_WITHIN_S
+        while not term.farm.fleet.meters.take_reading_turn():
+            if time.monotonic() > until_s:
+                raise unavailable("The stores are short of CPU, and are saving frames. Ask again.")
+            await asyncio.sleep(random.uniform(0, _TURN_WITHIN_S / 4))
+        return await handler(term, request)
+
+    return handle
 
 
 def _also_without_manifest(handler: TermHandler) -> TermHandler:
@@ -48,6 +65,7 @@ def _also_without_manifest(handler: TermHandler) -> TermHandler:
     return handle
 
 
+@in_turn
 @_also_without_manifest
 async def get_slice(term: Term, request: web.Request) -> web.Response:
     scan, row, size = await picture_of(term, request)
@@ -55,6 +73,7 @@ async def get_slice(term: Term, request: web.Request) -> web.Response:
     return redirect(term, scan, slot("slices", row), scan.records[slot("slices", row)], size=size)
 
 
+@in_turn
 async def get_packed(term: Term, request: web.Request) -> web.Response:
     """The first of the slices or frames, as it is stored, with those of the others that the same store holds."""
     kind = request.match_info["content"]
@@ -70,6 +89,7 @@ async def get_packed(term: Term, request: web.Request) -> web.Response:
     return redirect(term, scan, places[0], scan.records[places[0]], packed_with=others)
 
 
+@in_turn
 @_also_without_manifest
 async def get_frame(term: Term, request: web.Request) -> web.Response:
     scan, index = await scan_of(term, request), parse(request.match_info["index"], int, "The index")

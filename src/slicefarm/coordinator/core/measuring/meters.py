@@ -8,7 +8,7 @@ from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated, recovered
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.measuring.records import RecordRate
-from slicefarm.coordinator.core.measuring.starvation import Starvation
+from slicefarm.coordinator.core.measuring.starvation import HARDLY_ANY_CORES, Starvation
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
@@ -24,6 +24,8 @@ _LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
 _SCAN_S, _MOST_FOR_SCANS = 0.03, 0.25
 """Any scan costs the stores so much, for its files, manifest and audit. That hides their speed beyond this share."""
 _SLOWEST_STORE = 0.1
+_FRAMES_A_READ = 9
+"""Stores with hardly any CPU are sent one reader in the time that they need for so many frames."""
 _WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
 _LINK_SETTLING_S = _WORKERS_WINDOW_S + 2
 """Transfers count only when they end, so a queue's first seconds read low."""
@@ -69,6 +71,7 @@ class Meters:
         self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
         self._lately = Flows(1.0)
         self.stores_are_busy = False
+        self._reading_gap_s = self._since_reading_s = 0.0
 
     @property
     def rates(self) -> Rates:
@@ -83,6 +86,12 @@ class Meters:
         """What these stores take for that."""
         cost = self.starvation.request_cost
         return serving_s(cost * frames, cost * bands, moved_bytes) / self.serving_speed
+
+    def take_reading_turn(self) -> bool:
+        """A starved store pays for taking a reader's call, even if it then keeps that reader waiting."""
+        if is_due := self._since_reading_s >= self._reading_gap_s:
+            self._since_reading_s = 0
+        return is_due
 
     def speed_of(self, report: WorkerReport) -> Speed:
         if not (stated := self._config.capacities):
@@ -137,6 +146,7 @@ class Meters:
         for flows in self.workers, self.stores, self._lately:
             flows.time_passed(elapsed_s)
         self.records.time_passed(elapsed_s)
+        self._since_reading_s += elapsed_s
         if cores:
             self._observe_stores(elapsed_s, len(cores), sum(cores), troubled)
         self._observe_link(elapsed_s, workers, troubled)
@@ -178,7 +188,9 @@ class Meters:
             if flow["frames"]:
                 left_s = flow["cpu_s"] * self.serving_speed - serving_s(0, 0, moved_bytes)
                 starvation.requests_took(left_s / serving_s(flow["frames"], flow["bands"], 0), elapsed_s)
-        starvation.believed(self.store_cores.rate * cores / stores)
+        starvation.believed(believed := self.store_cores.rate * cores / stores)
+        is_pressed = starvation.holds and believed < HARDLY_ANY_CORES and flow["frames"]
+        self._reading_gap_s = min(1, self.cpu_s(_FRAMES_A_READ, 0, 0) / believed / stores) if is_pressed else 0
         self._left_by_readers = recovered(self._left_by_readers, 1, elapsed_s) if flow["reads"] else 1
         is_telling = flow["scans"] * _SCAN_S <= _MOST_FOR_SCANS * work_s and not starvation.holds
         if is_telling and flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:

@@ -11,7 +11,7 @@ _FEW_CORES = 0.4
 """For each store."""
 _WANTING, _SETTLING_S = 0.5, 2.0
 """A store must be ready to run for this share of the time, for so long. A moment's standstill shows nothing."""
-_HARDLY_ANY_CORES, _LONE_COST, _MOST_COST = 0.125, 16.0, 40.0
+HARDLY_ANY_CORES, _LONE_COST, _MOST_COST = 0.125, 16.0, 40.0
 _SMOOTHING_S = 2.0
 
 
@@ -42,7 +42,7 @@ class Starvation:
     def told(self, cores: float) -> None:
         """By a probe or by an earlier leader, who say nothing of requests. So with hardly any, those count as dear."""
         self.holds = cores < _FEW_CORES
-        least = _LONE_COST if cores < _HARDLY_ANY_CORES else 1
+        least = _LONE_COST if cores < HARDLY_ANY_CORES else 1
         self.request_cost = max(least, min(self.request_cost, _LONE_COST)) if self.holds else 1
 
     def believed(self, cores: float) -> None:

@@ -3,7 +3,7 @@
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.scan_values import compacted_values
+from slicefarm.coordinator.core.scan_values import build_scan, compacted_values, link_rerun
 from slicefarm.coordinator.core.writes import take_batch
 from slicefarm.model.blocks import Block, add_entries
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
@@ -92,15 +92,22 @@ def move_out(catalog, ledger, scan):
         catalog.moved_out(scan, Record(digest, HOLDERS))
 
 
+def load(catalog, name, header, values):
+    entry = catalog.enter(name, header)
+    return catalog.take_in(entry, build_scan(name, catalog.header(name), values))
+
+
 def take_over(cluster, ledger, term):
     """Loads the active scans as a leader does, and then the others as if they were asked for."""
     catalog, headers = Catalog(ledger), headers_in(under(ledger, HEADERS_PREFIX))
     active = headers_in(under(ledger, ACTIVE_PREFIX))
     needed = active | {each.rerun_of: headers[each.rerun_of] for each in active.values() if each.rerun_of}
-    catalog.load_open(needed, {name: under(ledger, ScanKeys(each.id).everything) for name, each in needed.items()})
+    scans = {name: load(catalog, name, it, under(ledger, ScanKeys(it.id).everything)) for name, it in needed.items()}
+    for scan in scans.values():
+        link_rerun(scan, scans)
     for name, header in headers.items():
         if header.phase != "deleted":
-            catalog.load(catalog.enter(name, header), values_of(ledger, header))
+            load(catalog, name, header, values_of(ledger, header))
     return Farm(cluster, catalog, ENGINE, term)
 
 

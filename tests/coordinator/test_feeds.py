@@ -11,7 +11,7 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
 from slicefarm.worker.conveyor import Conveyor
-from tests.coordinator.stage import Stage, settings, under, worker_report
+from tests.coordinator.stage import Stage, load, settings, under, worker_report
 
 
 def exchange(stage, conveyor):
@@ -44,6 +44,6 @@ def test_a_worker_that_was_away_while_its_scan_stalled_and_left_memory_hears_of_
     assert not catalog.in_memory(scan_id)
 
     header = headers_in(under(stage.ledger, HEADERS_PREFIX))["g/a"]
-    scan = catalog.load(catalog.enter("g/a", header), under(stage.ledger, ScanKeys(scan_id).everything))
+    scan = load(catalog, "g/a", header, under(stage.ledger, ScanKeys(scan_id).everything))
     exchange(stage, conveyor)
     assert len(conveyor.scans[scan_id].frames) == scan.settings.frames

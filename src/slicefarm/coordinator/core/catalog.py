@@ -19,11 +19,9 @@ from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import (
-    build_scan,
     compacted_values,
     decoded,
     description,
-    link_rerun,
 )
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
@@ -135,18 +133,8 @@ class Catalog(CatalogView):
             del self.free_names[oldest]
         self.free_names.update(dict.fromkeys(names))
 
-    def load_open(self, headers: Mapping[str, Header], values_by_name: Mapping[str, Mapping[str, bytes]]) -> None:
-        """Takes the active scans and the sources of those that are re-runs."""
-        scans = {name: self.load(self.enter(name, headers[name]), values_by_name[name]) for name in headers}
-        for scan in scans.values():
-            link_rerun(scan, scans)
-
-    def load(self, entry: Entry, values: Mapping[str, bytes]) -> Scan:
-        """Brings a scan into memory from its values, which were read while it was not."""
-        return self.take_in(entry, build_scan(entry.name, self.header(entry.name), values))
-
     def take_in(self, entry: Entry, built: Scan) -> Scan:
-        """As `load`, for what `build_scan` has made of the values."""
+        """Brings a scan into memory. It was built from values that were read while it was not."""
         header = self.header(entry.name)
         if not (scan := self.in_memory(header.id)):
             scan, built.header = built, header

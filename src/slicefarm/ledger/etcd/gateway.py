@@ -20,8 +20,6 @@ Json = dict[str, Any]
 Span = tuple[bytes, bytes]
 """Half-open bounds of keys. An empty end means the first key alone."""
 
-EVERYTHING = b"\0", b"\xff"
-
 _TIMEOUT_S = 10.0
 
 

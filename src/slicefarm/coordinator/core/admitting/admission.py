@@ -6,6 +6,7 @@ Once several groups use the cluster, a scan must also leave room for the others:
 import math
 from collections.abc import Mapping
 
+from slicefarm.blobs.format import HUGE_BYTES
 from slicefarm.coordinator.core.admitting.advice import Advice, advice_for
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage
 from slicefarm.coordinator.core.admitting.queueing import Place, places
@@ -37,7 +38,7 @@ _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 _REORDER_S = 0.3
 _PROBE_WAIT_S = 5
 _FILLS_A_WORKER = 0.5
-_LARGE_BLOB_BYTES, _LARGE_BLOBS_AT_ONCE = 64 << 20, 16
+_LARGE_BLOBS_AT_ONCE = 16
 
 
 class Admission:
@@ -243,7 +244,7 @@ class Admission:
     def _check_stores_memory(self, scan: Scan) -> None:
         blob_bytes = max(scan.settings.frame_bytes, 4 * scan.settings.slice_columns**2)
         least_bytes = min((it.report.memory_bytes for it in self._fleet.tier_in_use() if it.report), default=math.inf)
-        if blob_bytes > _LARGE_BLOB_BYTES and (needed_bytes := _LARGE_BLOBS_AT_ONCE * blob_bytes) > least_bytes:
+        if blob_bytes > HUGE_BYTES and (needed_bytes := _LARGE_BLOBS_AT_ONCE * blob_bytes) > least_bytes:
             detail = f"Frames or slices this large need {_size(needed_bytes)} of memory on each store"
             short = needed_bytes / 1e6, least_bytes / 1e6, "MB"
             raise _refusal("memory", f"{detail}, and one has {_size(least_bytes)}.", short, idle=False)

@@ -141,3 +141,17 @@ async def test_a_flood_is_gathered_for_longer_and_only_then_do_other_writes_wait
     await asyncio.sleep(0.1)
     assert await wait_s(put=beat) == 0
     running.cancel()
+
+
+@pytest.fixture
+def short_memory(monkeypatch):
+    monkeypatch.setattr("slicefarm.ledger.merging._REMEMBERED_S", 0.05)
+
+
+async def test_a_member_forgets_idle_blocks_and_their_entries_still_win(short_memory, back_end, members):
+    await members[0].apply(adding({0: b"first"}))
+    await asyncio.sleep(0.1)
+    back_end.applied.clear()
+    assert (await members[0].apply(adding({0: b"late", 1: b"new"}))).taken == {"b": {0: b"first"}}
+    assert back_end.applied[0].expect == {"b": None}
+    assert back_end.entries() == {0: b"first", 1: b"new"}

@@ -12,8 +12,9 @@ writes wait to go with the next.
 import asyncio
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, MutableMapping
 
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from slicefarm.ledger.batching import Batcher
@@ -22,7 +23,8 @@ from slicefarm.model.blocks import Block, Entries, add_entries
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.errors import Problem, unavailable
 
-_REMEMBERED_BLOCKS = 4096
+_REMEMBERED_BLOCKS, _REMEMBERED_S = 4096, 30.0
+"""A block is soon full, and then nobody adds to it again."""
 _MOST_GAPS = 3.5
 """A write costs etcd about the same however large it is, so a flood is gathered for longer."""
 _MOST_TRIES = 20
@@ -35,8 +37,8 @@ class Merger:
     def __init__(self, apply: Callable[[Request], Awaitable[Reply]], place: int, gather_s: float = 0) -> None:
         """`place` is this member's, in the configuration."""
         self._back_end, self._place = apply, place
-        self._blocks: _Known = {}
-        """As they were last seen, the oldest first."""
+        self._blocks: MutableMapping[str, bytes | None] = TTLCache(_REMEMBERED_BLOCKS, _REMEMBERED_S, time.monotonic)
+        """As they were last seen."""
         self._token: str | None = None
         self._clocks = Clocks("", most_read=1)
         self._had_to_read = False
@@ -65,8 +67,6 @@ class Merger:
                 await self._answer(group, replies)
             except Problem as problem:
                 replies |= dict.fromkeys(group.keys() - replies.keys(), problem)
-        for key in list(self._blocks)[: -_REMEMBERED_BLOCKS // 2] if len(self._blocks) > _REMEMBERED_BLOCKS else ():
-            del self._blocks[key]
         allowed_s = sum(request.may_wait_s for request in requests)
         gap_s = self._batcher.gather_s = min(max(self._gather_s, allowed_s), _MOST_GAPS * self._gather_s)
         is_flood = gap_s > self._gather_s or len(requests) > 1
@@ -104,7 +104,7 @@ class Merger:
                 replies[carrier] = carried
             elif carried.succeeded:
                 self._token, self._had_to_read = carried.token, attempt > 0
-                self._blocks |= txn.put
+                self._blocks.update(txn.put)
                 for place, reply in zip(left, [carried, *stamped], strict=True):
                     if isinstance(reply, Applied) and reply.stamp < carried.stamp:
                         reply = await self._stamp(left[place])
@@ -116,7 +116,7 @@ class Merger:
                 seen = {key: carried.values.get(key) for key in txn.read}
                 blocks = {key: seen[key] for request in left.values() for key in request.txn.add if key in seen}
                 rival = self._earlier_rival(blocks) if rival is None else rival
-                self._blocks |= blocks
+                self._blocks.update(blocks)
         raise unavailable("Other members of the ledger keep adding to the same blocks.")
 
     def _merged(self, requests: Mapping[int, Request], seen: _Known) -> tuple[Txn, dict[int, dict[str, Entries]]]:

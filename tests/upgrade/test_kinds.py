@@ -1,14 +1,21 @@
-"""Every kind of scan, in every state, gives the same answers through an upgrade and two more restarts."""
+"""Every kind of scan, in every state, gives the same answers through an interrupted upgrade and two more restarts."""
 
 import json
 import shutil
+import signal
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from checker.lab.copies import copies_in
 from slicefarm import Client
+from slicefarm.blobs.format import HEADER
+from slicefarm.blobs.forms import STRIPS_MAGIC
+from slicefarm.ledger.formats import read_stamp
+from slicefarm.local import cluster
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.versions import KNOWN
 from tests.system.farm import scan_path
 from tests.upgrade.test_released_data import assert_holds, reopened
 from tests.upgrade.write_kinds import KINDS, answers, finish, idle, names, scan_of
@@ -37,18 +44,40 @@ def without_wording(answer):
     }
 
 
-@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0"])
-def test_answers_last_through_an_upgrade_and_two_restarts(tmp_path, releases):
-    shutil.unpack_archive(Path(__file__).with_name(f"kinds-{releases}.zip"), folder := tmp_path / "cluster")
+def kill_while_upgrading(folder):
+    """Every node dies as soon as the first has taken its folder over."""
+
+    def kill_all(_, __, processes):
+        eventually(lambda: any(read_stamp(node) == KNOWN.newest for node in folder.glob("*-[0-9]")), patience_s=120)
+        for program in processes.programs:
+            program.signal_group(signal.SIGKILL)
+        raise InterruptedError
+
+    with patch.object(cluster, "wait_until_ready", kill_all), pytest.raises(InterruptedError), reopened(folder):
+        pass
+
+
+def has_layers(blobs):
+    """These slices have one strip each, so a second block is a second layer."""
+    return any(magic == STRIPS_MAGIC and blocks > 1 for magic, blocks, _ in map(HEADER.unpack_from, blobs))
+
+
+@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0", "0.7.0", "0.8.0"])
+def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, releases):
+    (fixture,) = Path(__file__).parent.glob(f"kinds-{releases}.*")
+    shutil.unpack_archive(fixture, folder := tmp_path / "cluster")
     released = json.loads((folder / "answers.json").read_text())
+    if releases >= "0.6.0":
+        assert has_layers(copy.read_bytes() for copy in copies_in(folder / "store-0") if "slices" in copy.name)
+        assert has_layers(file.read_bytes() for file in folder.glob("archive/*/slices.*"))
+    kill_while_upgrading(folder)
     with reopened(folder) as farm:
         found = all_answers(farm)
         assert found.keys() == released.keys()
         for name, told in released.items():
             del told["status"]["archive"]
             assert_holds(without_wording(found[name]), without_wording(told))
-        for kind in KINDS:
-            scan = scan_of(kind, "unfinished")
+        for scan in (scan_of(kind, "unfinished") for kind in KINDS if f"unfinished/{kind}" in released):
             if releases.startswith("0.4.0"):  # Its defaults were others.
                 recipe = found[scan.name]["recipe"]["settings"]
                 scan.settings.update(tolerance=recipe["tolerance"], slice_width=recipe["slice_width"])

@@ -1,8 +1,9 @@
 """Makes a fixture with every kind of scan. The first release writes it, and each further one starts on it three times.
 
-python -m tests.upgrade.write_kinds OUT.zip PATH/TO/slicefarm [PATH/TO/A/LATER/slicefarm]
+python -m tests.upgrade.write_kinds OUT.tar.xz PATH/TO/slicefarm [PATH/TO/A/LATER/slicefarm]
 
-The workers of 0.6.0 ran with `checker/lab/errors` and CHECKER_LAYERS, so that some of its slices are in layers.
+From 0.6.0 on, the workers ran with their release's `checker/lab/errors` and CHECKER_LAYERS, so that some slices are in
+layers. The fixtures up to 0.6.0 have no wide scans.
 """
 
 import contextlib
@@ -10,8 +11,8 @@ import hashlib
 import json
 import subprocess
 import sys
+import tarfile
 import tempfile
-import zipfile
 from pathlib import Path
 
 import numpy as np
@@ -30,11 +31,12 @@ KINDS = {
     "zeros": {},
     "floats": {"dtype": "float32", "filter": "hann", "remove_rings": True, "notes": ["A note."]},
     "flatless": {"flats": 0, "darks": 0, "flat_value": 60000},
+    "wide": {"rows": 1, "columns": 512, "angles": 128, "tolerance": 0.01},  # From 0.9.0 on, it is made in sectors.
 }
 
 
 def scan_of(kind, state):
-    scan = random_scan(f"{state}/{kind}", rows=2, columns=16, **KINDS[kind])
+    scan = random_scan(f"{state}/{kind}", **{"rows": 2, "columns": 16} | KINDS[kind])
     if kind == "zeros":
         scan.frames["projections"][[3, 7]] = 0
     return scan
@@ -101,7 +103,7 @@ def running(command, folder):
 
 
 def main(out, first, *later):
-    with tempfile.TemporaryDirectory() as temporary, zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED) as fixture:
+    with tempfile.TemporaryDirectory() as temporary, tarfile.open(out, "w:xz", preset=9) as fixture:
         with running(first, folder := Path(temporary)) as farm:
             leave_scans(farm)
             told = {name: answers(farm, name) for name in names(farm)}
@@ -115,10 +117,12 @@ def main(out, first, *later):
                     for kind in ("turn", "zeros"):
                         archive(farm, scan_of(kind, state))
                         told[f"{state}/{kind}"]["status"]["archive"] = "done"
-        fixture.writestr("answers.json", json.dumps(told))
-        for path in sorted([*folder.glob("*-[0-9]/**/*"), *folder.glob("archive/**/*")]):  # Not the secret.
+        for identity in folder.glob("archive/identity-*"):
+            identity.write_bytes(b"")  # As the manual asks of a copy.
+        (told_file := folder / "answers.json").write_text(json.dumps(told))
+        for path in sorted([told_file, *folder.glob("*-[0-9]/**/*"), *folder.glob("archive/**/*")]):  # Not the secret.
             if path.is_file():
-                fixture.write(path, path.relative_to(folder))
+                fixture.add(path, path.relative_to(folder))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,6 @@
 """Small noisy scans, and what `slicefarm reconstruct` makes of them."""
 
 import asyncio
-import os
 import random
 import sys
 import tempfile
@@ -17,6 +16,7 @@ import numpy.typing as npt
 import xxhash
 
 from checker.history import Declared, Reference
+from checker.workload.command import run_slicefarm
 from slicefarm.model.processing import given
 from slicefarm.model.recipe import Rerun, Sweep
 
@@ -248,15 +248,10 @@ async def reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:
             for kind, dataset in DATASETS.items():
                 file[f"exchange/{dataset}"] = np.stack(stack(scan.frames | winners, kind))
             file["exchange/theta"] = scan.angles_deg
-        command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--threads", "1"]
+        command = ["reconstruct", str(source), "--out", str(out), "--threads", "1"]
         recipe = OPTICS | ({} if scan.searched else {"center": scan.center}) | scan.recipe
         command += [f"--{name.replace('_', '-')}" + f"={value}" * (value is not True) for name, value in recipe.items()]
-        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Its idle threads cost more than a small scan.
-        process = await asyncio.create_subprocess_exec(
-            *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, env=environment
-        )
-        output, _ = await process.communicate()
-        if process.returncode:
-            raise RuntimeError(f"No reference for {scan.name}: {output.decode()}")
+        if await run_slicefarm(command, log := Path(folder, "log")) != 0:
+            raise RuntimeError(f"No reference for {scan.name}: {log.read_text()}")
         center = msgspec.json.decode(out.with_suffix(".recipe.json").read_bytes())["settings"]["center"]
         return Reference(scan=scan.name, rows=[digest(row.tobytes()) for row in np.load(out)], center=center)

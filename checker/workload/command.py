@@ -1,0 +1,35 @@
+"""Runs the `slicefarm` command in a new process, which is forked from one that has only imported it.
+
+A run needs a hundred references or more, and for a small scan the imports take longer than the work.
+"""
+
+import asyncio
+import multiprocessing
+import multiprocessing.forkserver
+import os
+import sys
+from pathlib import Path
+from unittest.mock import patch
+
+from slicefarm.cli import main
+
+_IMPORTED = [__name__, "slicefarm.cli.reconstruction", "slicefarm.sources.files", "typer._adapters", "numpy.ma"]
+
+
+async def run_slicefarm(arguments: list[str], log: Path) -> int | None:
+    """Returns its exit status."""
+    (context := multiprocessing.get_context("forkserver")).set_forkserver_preload(_IMPORTED)
+    with patch.dict(os.environ, OPENBLAS_NUM_THREADS="1"):  # As the command sets it, before it imports numpy.
+        multiprocessing.forkserver.ensure_running()
+    process = context.Process(target=_run, args=(arguments, log))
+    await asyncio.to_thread(process.start)
+    await asyncio.to_thread(process.join)
+    return process.exitcode
+
+
+def _run(arguments: list[str], log: Path) -> None:
+    with log.open("wb") as file:
+        for descriptor in 1, 2:
+            os.dup2(file.fileno(), descriptor)
+    sys.argv[1:] = arguments
+    main()

@@ -19,7 +19,7 @@ from slicefarm.model.recipe import Rerun
 @dataclass(frozen=True, kw_only=True)
 class Archiving:
     shape: str = flag("--rows 256 --columns 1024 --angles 1500 --fps 200", "flags for `slicefarm simulate`")
-    archive_dir: str = flag("", "an empty s3://BUCKET/PREFIX, in place of a folder in memory")
+    archive_dir: str = flag("", "an empty folder or s3://BUCKET/PREFIX, in place of a folder in memory")
     s3_access: str = flag("", "the file with its endpoint and keys")
 
 

@@ -6,7 +6,7 @@ import os
 import re
 import secrets
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from slicefarm.archive.objects import Archive
@@ -31,7 +31,7 @@ class FolderArchive(Archive):
             os.close(descriptor)
 
     def put(self, key: str, content: Bytes) -> None:
-        draft = (self._root / key).with_name(f"draft-{secrets.token_hex(8)}")
+        draft = self._new_draft(key)
         draft.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
             while True:
@@ -41,6 +41,31 @@ class FolderArchive(Archive):
                     return
         finally:
             draft.unlink(missing_ok=True)
+
+    def put_all(self, contents: Mapping[str, Bytes]) -> dict[str, OSError]:
+        """All are on their way to the disk before the first is synced, so they share most of the wait.
+
+        After any error, the rest are put one by one.
+        """
+        left, drafts = dict(contents), {}
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            for folder in {key.rpartition("/")[0] for key in contents}:
+                (self._root / folder).mkdir(mode=0o700, parents=True, exist_ok=True)
+            for key, content in contents.items():
+                stack.callback((draft := self._new_draft(key)).unlink, missing_ok=True)
+                drafts[key] = draft, (file := stack.enter_context(draft.open("wb")))
+                file.write(content)
+                file.flush()
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # It starts the writing.
+            for key, (draft, file) in drafts.items():
+                with file:
+                    os.fsync(file.fileno())
+                draft.replace(self._root / key)
+                del left[key]
+        return super().put_all(left)
+
+    def _new_draft(self, key: str) -> Path:
+        return (self._root / key).with_name(f"draft-{secrets.token_hex(8)}")
 
     def get(self, key: str) -> bytes:
         with (self._root / key).open("rb") as file:

@@ -3,6 +3,7 @@
 A key is a path with slashes, and a prefix is empty or ends in one. Every method blocks, and fails with an `OSError`.
 """
 
+from collections.abc import Mapping
 from contextlib import AbstractContextManager
 from typing import Protocol
 
@@ -29,6 +30,16 @@ class Archive(Protocol):
 
     def put(self, key: str, content: Bytes) -> None:
         """Readers see all of it or none. Once its prefix is synced, they do see it, and it outlasts a power cut."""
+
+    def put_all(self, contents: Mapping[str, Bytes]) -> dict[str, OSError]:
+        """Puts each by its key, and returns why some could not be put."""
+        failures = {}
+        for key, content in contents.items():
+            try:
+                self.put(key, content)
+            except OSError as error:
+                failures[key] = error
+        return failures
 
     def get(self, key: str) -> bytes:
         """As the medium has had it since `opened`. Raises `FileNotFoundError` if there is no such object."""

@@ -6,6 +6,7 @@ archive, to scrub, and to protect what was archived with a single copy.
 
 import contextlib
 import errno
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -54,16 +55,28 @@ def needs_writing(archive: Archive, key: str) -> bool:
     return True
 
 
+def in_growing_groups(blobs: Iterable[str]) -> Iterator[list[str]]:
+    """Each group is about as large as all before it, so one that is begun in time ends in twice that time."""
+    left, size = iter(blobs), 1
+    while group := list(itertools.islice(left, size)):
+        yield group
+        size *= 2
+
+
 def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], description: bytes | None) -> ArchiveCheck:
     """What cannot be read, such as another account's file, may be sound. So it stays, and holds up nothing else."""
     check, prefixes = _Check(archive), prefixes_of(scan_id)
-    sound_under = {blob: check.mend(blob, prefixes) for blob in blobs}
+    sound_under = dict[str, set[str]]()
+    for group in in_growing_groups(blobs):
+        sound_under |= {blob: check.mend(blob, prefixes) for blob in group}
+        check.put_mended()
     is_all_written = description or MANIFEST_SLOT in map(blob_slot, sound_under)
     synced = set[str]()
     for prefix in prefixes:
         with check.noting("read", key := prefix + ARCHIVE_DESCRIPTION):
             if description and not read_sound(archive, key, description):
-                check.put(prefix, ARCHIVE_DESCRIPTION, description)
+                check.unwritten[key] = description
+                check.put_mended()
         with check.noting("use", prefix):
             if is_all_written:
                 archive.abort_puts(prefix)
@@ -79,7 +92,7 @@ def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], descrip
 class _Check:
     def __init__(self, archive: Archive) -> None:
         self._archive, self.mended, self.trouble, self.forbidden = archive, 0, "", dict[str, str]()
-        self._written = defaultdict[str, list[str]](list)
+        self.unwritten, self._written = dict[str, bytes](), defaultdict[str, list[str]](list)
 
     def mend(self, blob: str, prefixes: list[str]) -> set[str]:
         """Returns those under which it was sound already."""
@@ -98,13 +111,18 @@ class _Check:
             if prefix in (prefixes[0], *unreadable) or self._archive.modified_ns(prefix + blob) is not None:
                 shown = f"{self._archive.location}/{prefix}{blob}"
                 log.warning("Mending %s from its other copy.", shown, extra={"event": "archive_damaged"})
-            self.put(prefix, blob, sound)
+            self.unwritten[prefix + blob] = sound
         return {prefix for prefix, content in contents.items() if content}
 
-    def put(self, prefix: str, name: str, content: bytes) -> None:
-        with self.noting("write", prefix + name):
-            self._archive.put(prefix + name, content)
-            self._written[prefix].append(name)
+    def put_mended(self) -> None:
+        failures = self._archive.put_all(self.unwritten)
+        for key in self.unwritten:
+            if error := failures.get(key):
+                self.trouble = self._cannot("write", key, error)
+            else:
+                folder, _, name = key.rpartition("/")
+                self._written[f"{folder}/"].append(name)
+        self.unwritten = {}
 
     def read_back(self, prefix: str, description: bytes | None) -> set[str]:
         """What was put there and is sound."""

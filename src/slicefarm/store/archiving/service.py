@@ -15,7 +15,7 @@ from aiohttp import web
 
 from slicefarm.archive.identity import Identity
 from slicefarm.archive.objects import Archive
-from slicefarm.archive.scans import check_and_mend, names_in_either_tree, needs_writing, prefixes_of
+from slicefarm.archive.scans import check_and_mend, in_growing_groups, names_in_either_tree, needs_writing, prefixes_of
 from slicefarm.blobs.protocol import (
     NOT_SOLE_OWNER,
     ArchiveCheck,
@@ -113,10 +113,13 @@ class ArchiveService:
             if doubt := identity.why_not_to_add():
                 raise unavailable(doubt)
             archive, (prefix, _) = identity.archive, prefixes_of(asked.scan_id)
-            for blob in for_a_while(self._disk.held(asked.scan_id, asked.blobs)):
-                if needs_writing(archive, prefix + blob):
+            for group in in_growing_groups(for_a_while(self._disk.held(asked.scan_id, asked.blobs))):
+                contents = {}
+                for blob in (blob for blob in group if needs_writing(archive, prefix + blob)):
                     with contextlib.suppress(NoCopyError):  # The disk has reported it, and the check will not find it.
-                        archive.put(prefix + blob, self._disk.read_whole(asked.scan_id, blob, prove=True))
+                        contents[prefix + blob] = self._disk.read_whole(asked.scan_id, blob, prove=True)
+                for failure in archive.put_all(contents).values():
+                    raise failure
             archive.sync(prefix)
 
     def _check(self, name: str, asked: ArchiveRequest) -> ArchiveCheck:

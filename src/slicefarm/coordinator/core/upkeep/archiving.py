@@ -21,7 +21,7 @@ from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, bl
 
 BATCH_BYTES = 100e6
 MOST_FILES, MOST_BUNDLED, _NEIGHBOURS = 256, 2048, 64
-"""Of blobs in a batch. Files are synced one by one, so a request would not get through more."""
+"""Of blobs in a batch. Each file has its own sync, so a request might not get through more."""
 
 
 @dataclass(frozen=True)

@@ -35,6 +35,17 @@ def test_a_paused_process_is_woken_to_stop_in_good_order(tmp_path):
     assert program.process.returncode == 7
 
 
+def test_a_second_ctrl_c_does_not_cut_short_the_wait_for_the_processes(tmp_path):
+    program = shell(tmp_path, "trap 'kill -INT $PPID; sleep 0.3; exit 7' TERM; echo ready; while :; do sleep 0.1; done")
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt), supervising([program]):
+            first_line(program)
+    finally:
+        signal.signal(signal.SIGINT, handler)
+    assert program.process.returncode == 7
+
+
 def test_a_process_that_ignores_sigterm_is_killed_with_its_children(tmp_path):
     program = shell(tmp_path, "trap '' TERM; sleep 60 & echo $!; wait")
     with supervising([program], grace_s=0.1):

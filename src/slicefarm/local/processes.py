@@ -125,7 +125,17 @@ def supervising(programs: list[Program], grace_s: float = STOP_GRACE_S) -> Itera
         try:
             yield Supervised(programs, thread.submit(_supervise, programs, stopping, grace_s))
         finally:
-            stopping.set()
+            _stop_through_interrupts(stopping, thread.submit(int))  # Its turn comes when the supervisor has ended.
+
+
+def _stop_through_interrupts(stopping: threading.Event, ended: Future[int]) -> None:
+    """After an interrupted `join`, Python would exit while the thread is still stopping the programs."""
+    try:
+        stopping.set()
+        ended.result()
+    except KeyboardInterrupt:
+        _stop_through_interrupts(stopping, ended)
+        raise
 
 
 def _supervise(programs: list[Program], stopping: threading.Event, grace_s: float) -> None:

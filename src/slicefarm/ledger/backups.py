@@ -31,6 +31,7 @@ async def back_up(config: ClusterConfig, folder: Path) -> None:
         raise invalid(f"{folder} exists already. Give each backup a new folder.")
     async with node_session(config) as session:
         files = await _ask_any(session, config.ledgers, BACKUP_PATH, None, Files, _BACKUP_S)
+        folder.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=folder.parent, prefix=f".{folder.name}-") as scratch:
             (draft := Path(scratch, "draft")).mkdir(mode=0o700)
             for name, content in files.items():

@@ -24,6 +24,7 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from slicefarm.client import Client
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.config import load_config
 from slicefarm.model.errors import Problem
 
 
@@ -44,9 +45,13 @@ class Repair:
     beside_fps: float = flag(0.0, "send one more scan at this rate: alone, straight after that, and during each event")
     data_in: Path = flag(Path("/dev/shm"), "where the stores keep their data", Path)
     disk_mb: int = flag(0, "mount a tmpfs of this size for each store. Run as root, under `unshare --mount`")
+    link_mbit: int = flag(0, "cap what each store receives during the events. Run as root, under `unshare --net`")
 
 
 def measure(plan: Repair) -> dict[str, float]:
+    if plan.link_mbit:
+        assert not psutil.net_if_stats()["lo"].isup, "--link-mbit needs a network namespace of its own."
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=plan.data_in)))
         for number in range(plan.stores * bool(plan.disk_mb)):
@@ -57,6 +62,8 @@ def measure(plan: Repair) -> dict[str, float]:
         trial = _Trial(plan, stack.enter_context(local_cluster(folder / "farm", layout)), stack)
         trial.figures["bare_stream_mb_s"] = _bare_stream_mb_s(folder / "bare")
         trial.fill()
+        if plan.link_mbit:
+            trial.cap_links()
         for event in plan.events.split(","):
             trial.time(event)
         assert not trial.client.cluster().lost_scans
@@ -76,6 +83,14 @@ class _Trial:
         _wait_until_tidy(self.client)
         for name in ("alone", "next") if plan.beside_fps else ():
             self._note_tail(name, _simulate(plan, self._file, f"g/{name}", plan.beside_fps))
+
+    def cap_links(self) -> None:
+        rules = ["qdisc add dev lo root handle 1: htb"]
+        for number, store in enumerate(load_config(Path(self._nodes[0]["argv"][-1])).stores, 1):
+            rate = f"rate {self._plan.link_mbit}mbit burst 256k cburst 256k quantum 65536"
+            rules.append(f"class add dev lo parent 1: classid 1:{number} htb {rate}")
+            rules.append(f"filter add dev lo parent 1: u32 match ip dport {store.port} 0xffff flowid 1:{number}")
+        subprocess.run(["tc", "-batch", "-"], input="\n".join([*rules, ""]), text=True, check=True)
 
     def time(self, event: str) -> None:
         plan, beside = self._plan, None

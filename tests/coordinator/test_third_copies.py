@@ -87,6 +87,33 @@ async def test_third_copies_give_way_to_the_next_scan_s_tail_but_not_for_long():
     assert 0 < 3 * made[1] < min(made[0], made[2])
 
 
+@in_no_time
+async def test_third_copies_all_but_stop_while_frames_queue_and_go_on_straight_afterwards():
+    world = await world_of(stores=3, ended_copies=3, stall_after_s=1000)
+    await world.send(world.open(angles=100))
+    world.open(angles=200)
+    with patch("slicefarm.coordinator.core.upkeep.pacing._BATCH_BLOBS", 1):
+        for store in world.farm.fleet.stores.values():
+            store.queued_at_s = world.farm.fleet.now_s + 22
+        await asyncio.sleep(22)
+        assert 2 <= world.disks.calls["copy"] <= 3
+        await world.until(lambda: world.copies() == {3}, within_s=6)
+
+
+@in_no_time
+async def test_scans_that_are_repaired_together_do_not_queue_at_the_emptiest_store():
+    world = await world_of(stores=12, ended_copies=2)
+    world.disks.free_bytes = lambda store: 10**12 + 10**9 * (store == "s2")
+    world.stop(*(others := world.disks.members.keys() - {"s0", "s1"}))
+    await world.run_scans(4)
+    world.disks.stopped.clear()
+    await world.come_to_rest()
+    world.disks.copy_s = 0.1
+    await world.drain("s0")
+    await world.until(lambda: world.is_drained("s0"))
+    assert len({store for name in world.ids for store in world.holders(name, "slices.0.d1")} & others) > 1
+
+
 @pytest.mark.parametrize("is_down", [False, True])
 @in_no_time
 async def test_a_store_leaves_a_cluster_that_has_no_room_for_third_copies(is_down):

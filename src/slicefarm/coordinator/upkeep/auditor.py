@@ -8,6 +8,7 @@ import asyncio
 import logging
 import random
 import time
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -61,6 +62,8 @@ class Auditor:
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._copier, self._restored = Copier(term.stores, term.farm), Restored(term, scrubber)
         self._reread_at: dict[str, float] = {}
+        self._planned: dict[str, Counter[str]] = {}
+        """By scan, the copies that each store is to get in a round that is under way."""
         self._planning = asyncio.Lock()
         """Several threads would be no quicker, and would leave the event loop too little of the interpreter."""
 
@@ -125,7 +128,10 @@ class Auditor:
         await self._copier.take_a_round(header.id, copies)
 
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
-        outcome = await self._audit(scan, found := _Found())
+        try:
+            outcome = await self._audit(scan, found := _Found())
+        finally:
+            self._planned.pop(scan.id, None)
         if outcome.again_in_s is None and await self._manifests.relabel(scan):
             return Outcome(0)
         if outcome.again_in_s is not None or not self._farm.catalog.may_move_out(scan) or not scan.header.on_stores:
@@ -199,9 +205,12 @@ class Auditor:
         knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
         running, balancing = owner.phase == "active", self._farm.balancing.is_moving(scan.id) and not is_in_use
         async with self._planning:
+            for others in self._planned.values():
+                targets.planned.update(others)
             repairs = await asyncio.to_thread(
                 plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing, is_in_use
             )
+            self._planned[scan.id] = Counter(copy.target for copy in repairs.copies)
         if repairs.at_risk:
             self._farm.audits.found_at_risk(scan.id)
         absent = {blob_name(slot, records[slot].digest) for slot in (*repairs.lost, *repairs.unreachable)}

@@ -117,11 +117,19 @@ class Copier:
             if copied == len(batch) and not copy.is_damaged:
                 slices = ((it.target, it.blob) for it in batch if it.blob.startswith("slices."))
                 self.slices_copied.setdefault(scan_id, set()).update(slices)
-            await asyncio.sleep(rest_s(copy, time.monotonic() - began, fleet, self._farm.placing.closing))
+            await self._rest(copy, time.monotonic() - began)
             return copied
         finally:
             self._under_way.subtract(ends)
             self._ended.ring()
+
+    async def _rest(self, copy: Copy, took_s: float) -> None:
+        farm, rested_s = self._farm, 0.0
+        while (
+            due_s := rest_s(copy, took_s, farm.fleet, farm.placing.closing, farm.audits.has_repairs_waiting)
+        ) > rested_s:
+            await asyncio.sleep(min(RETRY_S, due_s - rested_s))
+            rested_s = min(due_s, rested_s + RETRY_S)
 
     async def _copy(self, scan_id: str, batch: list[Copy]) -> int:
         copy, copied, patience, began = batch[0], 1, self._patience, time.monotonic()

@@ -36,7 +36,8 @@ class Targets:
     """A blob's bytes at most, by its slot."""
     shunned: Mapping[str, float] = field(default_factory=dict)
     """These come last, and among them the one that failed last."""
-    _planned: Counter[str] = field(default_factory=Counter)
+    planned: Counter[str] = field(default_factory=Counter)
+    """The copies that each store is yet to get. Other scans' count too, or all would queue at the emptiest."""
     _planned_bytes: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     _runs: dict[frozenset[str], tuple[list[str], float]] = field(default_factory=dict)
 
@@ -67,7 +68,7 @@ class Targets:
         def offers(stores: Iterable[str]) -> Iterator[Offer]:
             for store in filter(will_do, filter(listings.__contains__, stores)):
                 room_bytes = self.spaces[store].room_bytes[purpose] - self._planned_bytes[store]
-                load = self._planned[store] + len(listings[store].sound)
+                load = self.planned[store] + len(listings[store].sound)
                 yield Offer(store, (self.shunned.get(store, 0),), room_bytes=room_bytes, load=load)
 
         size_bytes, key = len(blobs) * (each_bytes := self.size_of(blob_slot(blobs[0]))), frozenset(staying)
@@ -77,7 +78,7 @@ class Targets:
             left_bytes = min([_RUN_BYTES, *(_RUN_SHARE * offer.room_bytes for offer in offers(run))])
         self._runs[key] = run, left_bytes - size_bytes
         for target in run:
-            self._planned[target] += len(blobs)
+            self.planned[target] += len(blobs)
             self._planned_bytes[target] += size_bytes
             return [Copy(blob, source, target, each_bytes, purpose) for blob in blobs]
         return []

@@ -32,6 +32,7 @@ from checker.series import KINDS as SERIES_KINDS
 from checker.series import judge_series, run_series
 from checker.shares import SHARES_LAYOUT, run_shares
 from checker.workload.client import Access, Client, connect
+from slicefarm.net.event_loop import run_loop
 
 
 class Ledger(enum.StrEnum):
@@ -67,7 +68,7 @@ app = typer.Typer(
 def campaign(
     runs: int = 20,
     first_seed: int = 0,
-    jobs: Annotated[int, typer.Option(help="Runs at once. Allow each a core and a half.")] = 1,
+    jobs: Annotated[int, typer.Option(help="Runs at once. Allow each three cores.")] = 1,
     kinds: Kinds = ALL_KINDS,
     ledger: Ledger = Ledger.any,
     out: Out = RESULTS,
@@ -185,7 +186,7 @@ def lab(
     plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
     with _recording(out) as history:
         (out / "plan.txt").write_text(pprint.pformat([plan, *plan.in_parts, *plan.at_a_facility], width=160))
-        asyncio.run(run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history))
+        run_loop(run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history))
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ from checker.history import Fetch
 from checker.workload.client import RETRY_PAUSE_S, Client, connect
 from checker.workload.scans import Remake, Scan
 from slicefarm.model.api import ScanStatus
+from slicefarm.net.event_loop import run_loop
 
 FETCH_ATTEMPT_S = 1.0
 POLL_S = 0.2
@@ -72,7 +73,7 @@ async def probe_apart(client: Client, scan: Scan) -> None:
                 each.cancel()
 
     try:
-        await asyncio.to_thread(asyncio.run, probe())
+        await asyncio.to_thread(run_loop, probe())
     finally:
         over.set()
 

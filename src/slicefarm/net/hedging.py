@@ -5,6 +5,7 @@ down is paid for from a retry budget, which only answers refill.
 """
 
 import asyncio
+import copy
 import math
 import time
 from collections import defaultdict, deque
@@ -69,6 +70,10 @@ class Hedger:
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
         self._hedges_left = _MOST_HEDGES
+
+    def with_own_budget(self) -> "Hedger":
+        """The two go on sharing all that they learn."""
+        return copy.copy(self)
 
     def suspects(self, peer: str) -> bool:
         return self._is_down(peer) or self._avoided_until.get(peer, 0) > time.monotonic()

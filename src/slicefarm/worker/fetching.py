@@ -38,9 +38,12 @@ _QUICK_S, _FORGIVEN_S = 0.05, 5.0
 class Fetcher:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage = stores, usage
-        self._hedgers = [Hedger(is_down=stores.is_down) for _ in range(2)]
+        hedger = Hedger(is_down=stores.is_down)
+        self._hedgers, self._suspects = (hedger, hedger.with_own_budget()), hedger.suspects
         self._latest: dict[str, tuple[float, float]] = {}
         """By store, when its last request ended, and how long that took."""
+        self._under_way = Counter[str]()
+        """By store, the bands that it has yet to send."""
         self._complaints = Complaints(log)
 
     async def fetch(
@@ -82,12 +85,14 @@ class Fetcher:
             scan.owner_id(positions[0]), names, shape := row_shape(scan.settings), rows.start, len(rows)
         )
         began_s = time.monotonic()
+        self._under_way[store] += len(positions)
         try:
             answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
         except Problem as problem:
             self._complaints.add(f"Cannot fetch from {store}", problem)
             return
         finally:
+            self._under_way[store] -= len(positions)
             self._latest[store] = time.monotonic(), time.monotonic() - began_s
         self._usage.fetched_bytes += sum(map(len, answer))
         for position, name, band in zip(positions, names, answer, strict=True):
@@ -99,7 +104,8 @@ class Fetcher:
     def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
         """Picks a holder for each frame, preferring the quick and, to keep requests few, those that hold many.
 
-        Chance settles near ties, or every worker would ask the same store.
+        Chance settles near ties, or every worker would ask the same store. Those that are asked get even shares,
+        counting what they still owe, since the sums wait for the last of them.
         """
         by_holders: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
         for position in positions:
@@ -107,16 +113,23 @@ class Fetcher:
         groups = self._share_archived(by_holders.pop((), []), avoiding)
         usable = self._stores.members.keys() - {avoiding}  # A record may name one that has left the configuration.
         left = [(stores, some) for holders, some in by_holders.items() if (stores := usable.intersection(holders))]
-        slowness = self._slowness()
-        while left:
+        slowness, chosen, uncovered = self._slowness(), set[str](), left
+        costs = {s: max(self._stores.crowding(s), slowness.get(s, 1)) for stores, _ in left for s in stores}
+        while uncovered:
             held = Counter[str]()
-            for stores, some in left:
+            for stores, some in uncovered:
                 held.update(dict.fromkeys(stores, len(some)))
-            costs = {store: max(self._stores.crowding(store), slowness.get(store, 1)) for store in held}
-            worth = {store: count * random.uniform(1, 1.5) / costs[store] for store, count in held.items()}
-            best = min(held, key=lambda store: (self._suspects(store), -worth[store]))
-            groups.setdefault(best, []).extend(position for stores, some in left if best in stores for position in some)
-            left = [(stores, some) for stores, some in left if best not in stores]
+            worth = {s: n * random.uniform(1, 1.5) / costs[s] / (1 + self._under_way[s] / n) for s, n in held.items()}
+            chosen.add(best := min(held, key=lambda store: (self._suspects(store), -worth[store])))
+            uncovered = [(stores, some) for stores, some in uncovered if best not in stores]
+        suspects = set(filter(self._suspects, chosen))
+
+        def burden(store: str) -> tuple[bool, float]:
+            return store in suspects, costs[store] * (self._under_way[store] + len(groups.get(store, ())) + 1)
+
+        for stores, some in sorted(((stores & chosen, some) for stores, some in left), key=lambda each: len(each[0])):
+            for share in [some] if len(stores) == 1 else ([position] for position in some):
+                groups.setdefault(min(stores, key=burden), []).extend(share)
         return groups
 
     def _slowness(self) -> dict[str, float]:
@@ -125,9 +138,6 @@ class Fetcher:
         took_s = {store: own_s for store, (at_s, own_s) in self._latest.items() if at_s > since_s}
         usual_s = max(_QUICK_S, statistics.median_low(took_s.values() or [0]))
         return {store: own_s / usual_s / 2 for store, own_s in took_s.items()}
-
-    def _suspects(self, store: str) -> bool:
-        return any(hedger.suspects(store) for hedger in self._hedgers)
 
     def _share_archived(self, positions: list[int], avoiding: str | None) -> dict[str, list[int]]:
         """Any store of the tier can read these frames. The archive may be slow, so several read a run each."""

@@ -5,7 +5,7 @@ import math
 import pytest
 
 from slicefarm.coordinator.core.costs import fewest_shares
-from slicefarm.model.messages.workers import Part
+from slicefarm.model.messages.workers import WINDOW_S, Part
 from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings, worker_report
 
 ORDINARY = {"center": None, "flats": 20, "closing_flats": 10, "flats_last": True, "remove_rings": True}
@@ -35,6 +35,18 @@ def test_early_parts_keep_out_of_the_room_that_is_reserved():
     stage.free_gb *= scan.unwritten_bytes / stage.farm.fleet.room_bytes(spare=False)
     stage.wait(0.5)
     assert stage.farm.fleet.windows_of(scan).early == 0
+
+
+@pytest.mark.parametrize(("unsaved_mb", "early", "returning"), [(0, 1, 1), (350, 0, 0.94), (2000, 0, 0.67)])
+def test_later_scans_get_only_what_its_sectors_leave_of_the_way_back(unsaved_mb, early, returning):
+    stage, scan = begun()
+    later = stage.accept("g/b", kestrel(deadline_s=600))
+    stage.save(later, list(later.unsaved)[:100])
+    stage.workers = {name: {"early_bytes": {scan.id: unsaved_mb * 10**6 // 64}} for name in stage.workers}
+    stage.wait(0.2)
+    first, second = map(stage.farm.fleet.windows_of, (scan, later))
+    shares = [size / WINDOW_S / 1e9 for size in (first.early, second.early, second.returning)]
+    assert shares == pytest.approx([1, early, returning], abs=0.03)
 
 
 def test_a_worker_hears_of_the_last_saved_part_of_each_new_row():
@@ -67,6 +79,19 @@ def test_searchers_are_told_early_but_timed_only_from_the_last_projection():
     stage.save(scan, [last])
     assert scan.searchers == dict.fromkeys(boots, stage.farm.fleet.now_s)
     assert all(stage.farm.fleet.workers[boot].has_news for boot in boots)
+
+
+@pytest.mark.parametrize(("queued_mb", "searches"), [(1, True), (20, False), (200, True)])
+def test_on_a_slow_link_the_search_lets_the_last_frames_go_first(queued_mb, searches):
+    stage = Stage(workers=1, link_mb_s=8)
+    scan = stage.accept("g/a", settings(16, 640, 200, center=None))
+    stage.workers = {name: {"waiting_bytes": {scan.id: (queued_mb * 1e6, 0)}} for name in stage.workers}
+    stage.wait(0.2)
+    stage.save(scan)
+    assert bool(scan.searchers) == searches
+    stage.workers = {name: {} for name in stage.workers}
+    stage.wait(0.2)
+    assert scan.searchers
 
 
 def test_early_searchers_are_let_go_if_the_frames_stop():

@@ -6,7 +6,7 @@ import pytest
 from slicefarm.blobs.parts import Split
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.work import Task
-from slicefarm.model.messages.workers import WINDOW_S, Windows
+from slicefarm.model.messages.workers import WINDOW_S, Placing, Windows
 from slicefarm.worker.courier import Courier
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
@@ -46,6 +46,21 @@ def test_parcels_set_out_at_the_windows_rate_until_two_windows_are_under_way():
     rig = Rig(rows=64)
     assert rig.next_parcel(0) and not rig.next_parcel(WINDOW_S / 4)
     assert [bool(rig.next_parcel(now_s)) for now_s in range(1, 8)] == [True] * 5 + [False] * 2
+
+
+def test_a_brief_volume_sends_no_early_parts_but_whole_sectors_in_batches():
+    job = (rig := Rig(rows=16)).job
+    job.scan.placing, job.scan.settings = Placing("id", 0, "id", 0), settings(16, 1024, 200, fps=1000)
+    assert not rig.next_parcel() and not rig.courier.unsaved_bytes([job])
+    assert rig.courier.last_part(job, 0, Finished(SECTORS, "0" * 32, None), link_keeps_up=True)[1] == ()
+    job.position = job.scan.settings.frames
+    assert job.fill_batch(7) == [7, 6, 5, 4]
+
+
+async def test_the_leader_is_told_how_much_is_finished_and_not_saved():
+    await (rig := Rig()).save()
+    rig.sectors = SECTORS[:9]
+    assert rig.courier.unsaved_bytes([rig.job]) == {"id": 2000}
 
 
 async def test_sectors_go_on_in_what_the_last_parts_leave_of_their_window():

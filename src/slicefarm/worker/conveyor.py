@@ -282,13 +282,12 @@ class Conveyor(Generic[Pixels]):
 
     def spare_bytes(self, job: Job[Pixels]) -> float:
         """Of its window for returning, while most of its rows are still to be closed."""
-        if 2 * len(job.rows_to_return()) <= len(job.task.rows):
-            return 0
-        packed = (each for each in self.returns if each.slices and each.job.scan is job.scan)
-        return job.scan.windows.returning - sum(each.size_bytes for each in packed)
+        return self._unclaimed_bytes(job.scan) if 2 * len(job.rows_to_return()) > len(job.task.rows) else 0
 
     def link_keeps_up(self, job: Job[Pixels]) -> bool:
-        """Some of its slices are back, and none waits to be sent."""
+        """Some of its slices are back, and none waits to be sent. A brief volume goes by its window."""
+        if job.scan.is_brief:
+            return self._unclaimed_bytes(job.scan) > job.scan.settings.packed_slice_bytes
         return bool(job.told_rows) and not any(each.slices and not each.is_sending for each in self.returns)
 
     def returned(self, done: Return[Pixels]) -> None:
@@ -361,6 +360,9 @@ class Conveyor(Generic[Pixels]):
         awaited = job.scan.awaited.intersection(job.task.rows) - job.started_rows - job.scan.published
         packing = (each for each in self.returns if each.job is job and not each.slices)
         return job.scan.to_search or bool(awaited) or any(each.is_awaited for each in packing)
+
+    def _unclaimed_bytes(self, scan: KnownScan) -> float:
+        return scan.windows.returning - sum(r.size_bytes for r in self.returns if r.slices and r.job.scan is scan)
 
     def _room_bytes(self) -> float:
         return self._settings.staging_mb * 1e6 - sum(

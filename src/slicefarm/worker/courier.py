@@ -6,7 +6,7 @@ makes its slice go whole.
 
 import asyncio
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from weakref import WeakKeyDictionary
@@ -92,6 +92,17 @@ class Courier:
     def saved_parts(self) -> list[Part]:
         return [part for sending in self._jobs.values() for row in [*sending.rows.values()] for part in row.saved]
 
+    def unsaved_bytes(self, jobs: Iterable[Job[Pixels]]) -> dict[str, int]:
+        """By scan, the finished sectors of the jobs that are still being summed."""
+        sizes = Counter[str]()
+        for job in (job for job in jobs if job in self._jobs and not (job.summed or job.scan.is_brief)):
+            if (sending := self._jobs[job]).idle_at == job.position:
+                sizes[job.scan.id] += sending.under_way_bytes
+                continue
+            for number in set(job.task.rows) - job.scan.published:
+                sizes[job.scan.id] += sum(map(len, self._sectors_of(job, number)[sending.rows[number].count :]))
+        return dict(sizes)
+
     def next_parcel(
         self, jobs: Iterable[Job[Pixels]], now_s: float, spare_bytes: Callable[[Job[Pixels]], float]
     ) -> Parcel | None:
@@ -99,7 +110,7 @@ class Courier:
         sendings = {job: self._sending(job) for job in jobs if job.in_sectors and not job.scan.sweep}
         for job, sending in sendings.items():
             sending.had_a_window |= job.scan.windows.early > 0
-            if sending.idle_at == job.position or not sending.had_a_window:
+            if sending.idle_at == job.position or not sending.had_a_window or job.scan.is_brief:
                 continue
             window_bytes = max(job.scan.windows.early, spare_bytes(job))
             under_way_bytes = sum(each.under_way_bytes for other, each in sendings.items() if other.scan is job.scan)

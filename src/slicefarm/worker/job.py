@@ -27,6 +27,8 @@ _CATCHING_UP = 12
 """A busy worker may take so many times as long to make up for a wait."""
 _ROWS_A_LOT, _ROWS_A_JOIN = 8, 4
 """The rows of a lot send their sectors to the same stores. A batch of last parts waits for all its rows."""
+_MOST_CLOSED_BYTES = 1 << 24
+"""Whole slices from sectors share a batch, up to so much of their pixels."""
 
 
 @dataclass(eq=False)
@@ -158,9 +160,12 @@ class Job(Generic[Pixels]):
 
     @property
     def fetch_angles(self) -> int:
-        """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks."""
+        """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks.
+
+        Shares with margins are few, and keep their cores so busy that a wait for a chunk is never made up.
+        """
         fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
-        return int(min(self.chunk_angles, max(self.least_angles, fitting)))
+        return int(min(self.chunk_angles, max(self.least_angles, fitting) / (1 + bool(self.settings.margin_rows))))
 
     def transfer_ended(self, began_s: float, now_s: float, in_vain: bool) -> None:
         """Transfers overlap. A short rest between two failures counts too, but no long wait for a turn."""
@@ -178,13 +183,14 @@ class Job(Generic[Pixels]):
         """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
         awaited, lot = self.scan.awaited, self.lot_of(first)
         alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
-        if first not in self.cut_rows:
-            room = 0 if self.in_sectors else slices_per_batch(self.scan.settings.slice_bytes) - 1
-            alike = (row for row in alike if row not in self.cut_rows)
+        is_cut, slice_bytes = first in self.cut_rows, self.scan.settings.slice_bytes
+        alike = (row for row in alike if (row in self.cut_rows) == is_cut)
+        if self.in_sectors:
+            most = _ROWS_A_JOIN if is_cut else min(_ROWS_A_JOIN, _MOST_CLOSED_BYTES // slice_bytes)
+            alike = (row for row in alike if self.lot_of(row) == lot)
         else:
-            room = self.in_sectors * (_ROWS_A_JOIN - 1)
-            alike = (row for row in self.cut_rows.intersection(alike) if self.lot_of(row) == lot)
-        others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
+            most = 1 if is_cut else slices_per_batch(slice_bytes)
+        others = heapq.nsmallest(most - 1, alike, key=lambda row: abs(row - first))
         self.started_rows.update([first, *others])
         return [first, *others]
 

@@ -65,6 +65,11 @@ class KnownScan:
         return (self.settings.frames - len(self.frames)) / self.settings.fps
 
     @property
+    def is_brief(self) -> bool:
+        """A volume whose frames take under a second. Early parts would cost the stores more time than they save."""
+        return bool(self.placing) and self.settings.angles < self.settings.fps
+
+    @property
     def can_be_searched(self) -> bool:
         """It has all its frames, but for any late flats."""
         end = self.settings.position("projections", 0)

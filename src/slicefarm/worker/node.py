@@ -440,6 +440,7 @@ class _Worker:
             tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
+            early_bytes=self._courier.unsaved_bytes(conveyor.jobs.values()),
             parts=parts,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},

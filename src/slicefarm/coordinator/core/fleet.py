@@ -193,8 +193,8 @@ class Fleet:
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
-        self.usual_backlogs: dict[str, float] = {}
-        """By a live scan's id: the bytes that its median worker has to fetch."""
+        self.lags_bytes: dict[str, dict[str, float]] = {}
+        """By a live scan's id and a worker's boot: how far that is behind its team in fetching."""
         self.meters = Meters(config)
         self.link_probe: LinkProbe | None = None
         self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
@@ -289,10 +289,10 @@ class Fleet:
         if worker and not worker.report.behind_link:
             return Windows()
         windows = self.windows.get(scan.id, Windows())
-        if not (worker and (usual_bytes := self.usual_backlogs.get(scan.id))):
+        if not (worker and (lag_bytes := self.lags_bytes.get(scan.id, {}).get(worker.report.boot))):
             return windows
-        lag = worker.report.waiting_bytes.get(scan.id, (0, 0))[0] / (usual_bytes + windows.fetching)
-        return replace(windows, fetching=windows.fetching * min(max(1, lag), _MOST_WINDOWS))
+        usual = windows.fetching
+        return replace(windows, fetching=min(max(usual, usual / 2 + lag_bytes), _MOST_WINDOWS * usual))
 
     def leases_by_scan(self) -> defaultdict[str, list[tuple[Worker, Lease]]]:
         leases = defaultdict[str, list[tuple[Worker, Lease]]](list)

@@ -71,6 +71,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Repeated until a report with them is answered."""
     waiting_bytes: dict[str, tuple[float, float]] = {}
     """By scan: about how much is ready to be fetched, and to be returned, with what is on its way."""
+    early_bytes: dict[str, int] = {}
+    """By scan: its finished sectors that are not saved yet."""
     parts: list[Part] = []
     """Those sent since its last report, or all of them for a new leader."""
     leaving: bool = False

@@ -5,6 +5,7 @@ import math
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.sectors import searched_first
 
 _TIMEOUT_S = 3.0
@@ -12,6 +13,8 @@ _TIMEOUT_S = 3.0
 _NOTICE_S, _FOLLOWING_S = 3.0, 0.5
 """All workers wait for the centre of a scan in sectors. So its searchers begin early, and get its last frames' news
 at once."""
+_WORTH_WAITING_ROWS = 30_000
+"""Of single frames. A search fetches about a tenth as many."""
 _SILENT_HOLDS = 3
 _ENOUGH_FOR_TWO = 8
 """Among so many workers, two search such a scan, in case one is slow or lost."""
@@ -25,6 +28,16 @@ def can_be_searched(scan: Scan) -> bool:
     return has_references and scan.saved_projections == scan.settings.angles
 
 
+def _would_delay_frames(scan: Scan, fleet: Fleet) -> bool:
+    """The centre is needed only once they are summed, and by then the link is idle.
+
+    But a centre far from the guess makes those sums useless, so it waits only for a few times what it would cost.
+    """
+    reports = (worker.report for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late)
+    queued_bytes = sum(report.waiting_bytes.get(scan.id, (0, 0))[0] for report in reports)
+    return HEARTBEAT_S * fleet.meters.fetching.rate < queued_bytes < _WORTH_WAITING_ROWS * scan.settings.row_bytes
+
+
 def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
     """Returns those that have news. A searcher's time begins only once the scan can be searched."""
     if scan.settings.center is not None:
@@ -33,6 +46,8 @@ def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
     may_be_off_middle = searched_first(scan.settings) <= scan.saved_projections < scan.settings.angles
     if not ((is_due := can_be_searched(scan)) or is_near or may_be_off_middle):
         scan.searchers.clear()
+        return []
+    if scan.in_sectors and not (scan.searchers or may_be_off_middle) and _would_delay_frames(scan, fleet):
         return []
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
     asked = {boot: at_s for boot, at_s in scan.searchers.items() if boot in able}

@@ -2,13 +2,15 @@
 
 A network shares itself evenly and queues without limit. So each direction may have only `WINDOW_S` of its rate under
 way, and that goes to the scans in the order of the queue. A scan's part is divided among its workers, each of which
-starts a transfer only while it has less than its window under way. What is then left of the way back is for early
-parts, and is shared by the scans in sectors and those that end soon enough to be cutting layers.
+starts a transfer only while it has less than its window under way.
+
+A live scan's sectors keep from later scans only what they need to cross before its end. What is left of the way back
+after all scans is for early parts too, again in the order of the queue.
 """
 
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -22,7 +24,7 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 
 FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
-_CUTTING_LEAD = 1.25
+_CUTTING_LEAD, _CATCHING_UP = 1.25, 4
 _UNSEEN_S = 2.0
 """The stores' free space may be so old."""
 _LEAST_CHUNK_ANGLES = 16
@@ -63,11 +65,22 @@ def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
     return (fetching + returning, fetching + returning) if fleet.meters.link_is_shared else (fetching, returning)
 
 
+def _lags_bytes(scan: Scan, fleet: Fleet) -> dict[str, float]:
+    """By boot, what each worker would have to fetch to be as few frames behind as the median of its team."""
+    behind = dict[str, tuple[float, int]]()
+    for worker in (worker for worker in fleet.healthy_workers() if scan.id in worker.report.waiting_bytes):
+        if rows := sum(len(scan.settings.with_margins(t.rows)) for t in worker.leases if t.scan_id == scan.id):
+            behind[worker.report.boot] = worker.report.waiting_bytes[scan.id][0], rows
+    usual = statistics.median_low([size_bytes / rows for size_bytes, rows in behind.values()] or [0])
+    return {boot: size_bytes - usual * rows for boot, (size_bytes, rows) in behind.items() if usual}
+
+
 def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_bytes: float = 0) -> dict[str, Windows]:
     """By the scan's id. `scans` are in the order of the queue. Early parts keep out of the room that is reserved."""
-    waiting = defaultdict[tuple[str, int], list[float]](list)
+    waiting, early_bytes = defaultdict[tuple[str, int], list[float]](list), Counter[str]()
     for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late):
         most_bytes = WINDOW_S * CORE_BYTES_PER_S * worker.report.cores
+        early_bytes.update({scan_id: min(size, int(most_bytes)) for scan_id, size in worker.report.early_bytes.items()})
         for scan_id, sizes in worker.report.waiting_bytes.items():
             for way, size_bytes in enumerate(sizes):
                 waiting[scan_id, way].append(min(size_bytes, most_bytes))
@@ -88,15 +101,37 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         left_bytes[budget] = max(0, left_bytes[budget] - needed_bytes)
         return granted
 
-    windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
-    fleet.usual_backlogs = {scan.id: statistics.median_low(waiting[scan.id, 0] or [0]) for scan in scans if scan.waits}
-    link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
-    parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
-    if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rates[1]:
-        return windows
-    all_s = sum(scan.settings.slices * scan.settings.packed_slice_bytes for scan in parted) / rates[1]
-    cutting = [scan for scan in parted if scan.in_sectors or scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]
-    for scan in cutting:
-        spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)
+    parted, back = _sending_parts(scans, fleet, reserved_bytes), 0 if fleet.meters.link_is_shared else 1
+    windows, kept_bytes = dict[str, Windows](), dict[Scan, float]()
+    for scan in scans:
+        windows[scan.id] = Windows(window_bytes(scan, 0), window_bytes(scan, 1))
+        if scan in parted:
+            kept_bytes[scan] = min(left_bytes[back], _due_bytes(scan, early_bytes[scan.id]))
+            left_bytes[back] -= kept_bytes[scan]
+    for scan, kept in kept_bytes.items():
+        spare_bytes = left_bytes[back] + kept
         windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
+        needed_bytes = early_bytes[scan.id] if scan.in_sectors else _due_bytes(scan, _slices_bytes(scan))
+        left_bytes[back] = max(0, spare_bytes - needed_bytes)
+    fleet.lags_bytes = {scan.id: _lags_bytes(scan, fleet) for scan in scans if scan.waits and not scan.placing}
     return windows
+
+
+def _sending_parts(scans: Sequence[Scan], fleet: Fleet, reserved_bytes: float) -> set[Scan]:
+    """Those in sectors, and those that end soon enough to be cutting layers."""
+    rate = fleet.transfer_rates()[1]
+    link_rate = max(rate, fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
+    parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
+    if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rate:
+        return set()
+    all_s = sum(map(_slices_bytes, parted)) / rate
+    return {scan for scan in parted if scan.in_sectors or scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S}
+
+
+def _due_bytes(scan: Scan, unsent_bytes: float) -> float:
+    """Of one window, for these to cross well before the scan's last frame."""
+    return unsent_bytes * WINDOW_S / max(WINDOW_S, scan.arrival.left_s / _CATCHING_UP)
+
+
+def _slices_bytes(scan: Scan) -> float:
+    return scan.settings.slices * scan.settings.packed_slice_bytes

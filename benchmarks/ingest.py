@@ -34,6 +34,7 @@ from slicefarm.local.cluster import LocalPlan, local_cluster
 
 _DIFFERENT_FRAMES = 16
 _GRACE_S = 20.0
+_FIELDS = {"packed": "Content-Encoding: bslz4", "expect": "Expect: 100-continue", "close": "Connection: close"}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -44,6 +45,7 @@ class Load:
     connections: int = flag(384, "the most that a scan uses")
     rows: int = flag(40, "of a frame")
     columns: int = flag(128, "of a frame")
+    way: str = flag("", "any of packed, angle, expect and close, which say how each request is made")
     seconds: float = flag(8.0, "for which frames are sent")
     workers: int = flag(20, "of one core each")
     stores: int = flag(3, "stores in the tier")
@@ -89,27 +91,43 @@ async def _open(cluster: Path, load: Load) -> list[tuple[str, float, list[str]]]
             shape: dict[str, object] = {"rows": load.rows, "columns": load.columns, "fps": fps, "flat_value": 4000}
             shape["angles_deg"] = np.linspace(0, 180, round(fps * load.seconds), endpoint=False).tolist()
             settings = shape | {"darks": 0, "flats": 0, "center": load.columns / 2, "deadline_s": 3600}
+            settings |= {"measured_angles": True} if "angle" in load.way else {}
             opening, ingest = await offer_scan(http, name := f"group-{number}/scan", settings)
             assert not opening.refused_for, opening.refused_for
             scans.append((name, fps, ingest))
     return scans
 
 
+def _packed(frame: np.ndarray) -> bytes:
+    from benchmarks.live_detectors import hdf5_chunk  # That needs the bridges' libraries.
+
+    return hdf5_chunk(frame, "bslz4")
+
+
 def _send(cluster: Path, load: Load, scan: tuple[str, float, list[str]], agree_start: Callable[[], float]) -> Sent:
     (name, fps, ingest), token = scan, load_access(cluster).token
     noise = np.random.default_rng().poisson(3000, (_DIFFERENT_FRAMES, load.rows, load.columns))
-    bodies, sent = [frame.astype("<u2").tobytes() for frame in noise], Sent(frames=round(fps * load.seconds))
+    bodies = [_packed(frame) if "packed" in load.way else frame.tobytes() for frame in noise.astype("<u2")]
+    sent = Sent(frames=round(fps * load.seconds))
     head = f"PUT /v1/scans/{name}/projections/%d HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer {token}\r\n"
-    head += f"Content-Type: application/octet-stream\r\nContent-Length: {len(bodies[0])}\r\n\r\n"
+    head += "".join(f"{field}\r\n" for way, field in _FIELDS.items() if way in load.way)
+    head += "Content-Type: application/octet-stream\r\n%sContent-Length: %d\r\n\r\n"
     due, start_at = asyncio.Queue[int](), agree_start()
 
     async def keep_sending(url: URL) -> None:
         reader, writer = await asyncio.open_connection(url.host, url.port)
         while True:
             index = await due.get()
-            writer.writelines([(head % index).encode(), bodies[index % _DIFFERENT_FRAMES]])
-            answer = await reader.readuntil(b"\r\n\r\n")
+            body, angle = bodies[index % _DIFFERENT_FRAMES], f"Slicefarm-Angles: {180 * index / sent.frames}\r\n"
+            own_head = head % (index, angle * ("angle" in load.way), len(body))
+            writer.writelines([own_head.encode(), b"" if "expect" in load.way else body])
+            if (answer := await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100"):
+                writer.write(body)
+                answer = await reader.readuntil(b"\r\n\r\n")
             body = await reader.readexactly(int(answer.partition(b"Content-Length:")[2].split()[0]))
+            if b"Connection: close" in answer:
+                writer.close()
+                reader, writer = await asyncio.open_connection(url.host, url.port)
             if answer.split()[1] == b"503":
                 sent.refusals += 1
                 await asyncio.sleep(0.05)

@@ -17,7 +17,7 @@ import uvloop
 
 from benchmarks.flags import add_role_flags, chosen, flag, parser_for, run
 from benchmarks.readers import browse, read_slices
-from benchmarks.usage import LocalNodes, Usage, Work, usage
+from benchmarks.usage import LocalNodes, Usage, Work, mean_steps_ms, usage
 from benchmarks.workload import Scan, Workload
 from slicefarm.client import AsyncClient, Problem
 from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
@@ -69,11 +69,14 @@ class Observation(msgspec.Struct, frozen=True):
     scans: list[ScanObserved]
     usage: Usage
     browsing: Browsing | None
+    store_steps_ms: dict[str, float] = {}
 
     def __str__(self) -> str:
         lines = [*map(str, self.scans), f"Worst tail {self.tail_s:.2f} s, worst first look {self.first_look_s:.2f} s"]
         if seen := self.browsing:
             lines.append(f"Readers got {seen.pictures} pictures: p50 {seen.p50_s:.3f} s, p99 {seen.p99_s:.3f} s")
+        if steps := ", ".join(f"{step} {ms:.0f}" for step, ms in self.store_steps_ms.items()):
+            lines.append(f"Mean ms at the stores: {steps}")
         return "\n".join([*lines, str(self.usage)])
 
 
@@ -81,7 +84,7 @@ def observe(cluster: Path, workload: Workload, watching: Watching, agree_start: 
     async def connect_and_watch() -> Observation:
         async with AsyncClient.from_file(cluster) as client:
             await _require_new_names(client, workload)
-            return await _Observer(client, LocalNodes(cluster), workload, watching).watch(agree_start)
+            return await _Observer(client, cluster, workload, watching).watch(agree_start)
 
     return uvloop.run(connect_and_watch())
 
@@ -98,8 +101,9 @@ async def _require_new_names(client: AsyncClient, workload: Workload) -> None:
 
 
 class _Observer:
-    def __init__(self, client: AsyncClient, nodes: LocalNodes, workload: Workload, watching: Watching) -> None:
-        self._client, self._nodes, self._workload, self._watching = client, nodes, workload, watching
+    def __init__(self, client: AsyncClient, cluster: Path, workload: Workload, watching: Watching) -> None:
+        self._client, self._nodes, self._workload, self._watching = client, LocalNodes(cluster), workload, watching
+        self._cluster = cluster
         self._rows = min(scan.settings.rows for scan in workload.series)
         self._look_row = self._rows // 7 if watching.look_row is None else watching.look_row
         if self._look_row not in range(self._rows):
@@ -129,6 +133,7 @@ class _Observer:
             scans,
             usage(_work(workload, scans), before, await client.cluster(), cpu_s, self._watching.gups),
             Browsing(len(durations_s), *np.quantile(durations_s, [0.5, 0.99]).tolist()) if durations_s else None,
+            await mean_steps_ms(self._cluster),
         )
 
     async def _watch_scan(self, scan: Scan, start_at: float) -> ScanObserved:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import psutil
 import uvloop
 
@@ -45,6 +46,8 @@ class ScanSent(msgspec.Struct, frozen=True):
     acknowledgements: SendReport
     saved_lags_s: tuple[float, ...] = ()
     """For each of `_BEFORE_THE_END_S`: how long after that all frames up to it were saved."""
+    slowest_s: tuple[float, ...] = ()
+    """Of the acknowledgements in each eighth of the scan."""
 
     def __str__(self) -> str:
         warning = (
@@ -55,6 +58,7 @@ class ScanSent(msgspec.Struct, frozen=True):
             f"{lag:.2f} ({s} s before the end)" for s, lag in zip(_BEFORE_THE_END_S, self.saved_lags_s, strict=False)
         )
         lags = lags and f"\n  Saved without a gap after: {lags}"
+        lags += lags and f"\n  The slowest in each eighth: {', '.join(f'{s:.2f}' for s in self.slowest_s)}"
         return f"{self.scan}: {self.acknowledgements}{lags}" + (warning if self.frames_late_s else "")
 
 
@@ -73,6 +77,7 @@ def merged(workload: Workload, senders: Sequence[list[Sent]]) -> Sending:
                 max(part.late_s for part in parts),
                 summarise(deliveries := [delivery for part in parts for delivery in part.deliveries]),
                 tuple(_lag_s(deliveries, max(deliveries).due_s - seconds) for seconds in _BEFORE_THE_END_S),
+                _slowest_s(deliveries),
             )
             for scan, *parts in zip(workload.series, *senders, strict=True)
         ]
@@ -81,6 +86,11 @@ def merged(workload: Workload, senders: Sequence[list[Sent]]) -> Sending:
 
 def _lag_s(deliveries: list[Delivery], due_s: float) -> float:
     return max((each.acknowledged_s - due_s for each in deliveries if each.due_s <= due_s), default=0)
+
+
+def _slowest_s(deliveries: list[Delivery]) -> tuple[float, ...]:
+    waits_s = [each.acknowledged_s - each.due_s for each in sorted(deliveries)]
+    return tuple(float(eighth.max(initial=0)) for eighth in np.array_split(waits_s, 8))
 
 
 def _exposures(settings: ScanSettings, flats_last: bool) -> list[Exposure]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,7 +10,11 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from slicefarm.client.access import load_access
 from slicefarm.model.api import ClusterStatus, WorkerStatus
+from slicefarm.model.config import load_config
+from slicefarm.model.errors import Problem
+from slicefarm.net.pool import Pool
 
 
 def family_cpu_s(node: psutil.Process) -> float:
@@ -44,6 +49,20 @@ class LocalNodes:
                 size_bytes = own.rss + sum(child.rss - child.shared for child in children) * (role == "worker")
                 largest[role] = max(largest[role], round(size_bytes / 1e6))
         return dict(largest)
+
+
+async def mean_steps_ms(cluster: Path) -> dict[str, float]:
+    """Of the stores of a cluster on this machine, since they started."""
+    if not (file := cluster.with_name("config.toml")).exists():
+        return {}
+    access, totals = load_access(cluster), defaultdict[str, dict[str, float]](lambda: defaultdict(float))
+    async with contextlib.aclosing(Pool(lambda _: access.token, access.authority)) as pool:
+        for store in load_config(file).stores:
+            with contextlib.suppress(Problem):
+                text = str(await pool.request("GET", store.url, "/metrics"), "utf-8")
+                for kind, step, value in re.findall(r'store_step_seconds_(\w+){step="(\w+)"} (\S+)', text):
+                    totals[step][kind] += float(value)
+    return {step: 1e3 * total["sum"] / total["count"] for step, total in totals.items()}
 
 
 @dataclass(frozen=True)

@@ -37,5 +37,4 @@ def test_a_reader_gets_the_slice_whenever_it_unpacks_the_early_parts(advances):
         parts.add(part.name, part.blob)
         if place in advances:
             parts.advance(image)
-    blob, base = parts.completed(last.name, last.blob)
-    assert saved(unpack_slice(last.name, blob, image, base)) == saved(tops[-1].image)
+    assert saved(unpack_slice(last.name, last.blob, image, *parts.completed(last.name))) == saved(tops[-1].image)

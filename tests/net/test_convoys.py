@@ -8,6 +8,7 @@ import pytest
 from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem
 from slicefarm.net.accepting import accepting
+from slicefarm.net.convoys import Sharing
 from slicefarm.net.front import Convoy, Front, Pieces, route
 from slicefarm.net.metrics import Meter
 from slicefarm.net.server import checks, unauthorized
@@ -15,8 +16,8 @@ from slicefarm.net.server import checks, unauthorized
 CALLERS = 8
 
 
-def sent(number, word, size, token="t"):
-    head = f"PUT /frames/{number} HTTP/1.1\r\nAuthorization: {token}\r\nContent-Length: {size}\r\n\r\n"
+def sent(number, word, size, token="t", fields=""):
+    head = f"PUT /frames/{number} HTTP/1.1\r\nAuthorization: {token}\r\n{fields}Content-Length: {size}\r\n\r\n"
     return (head + word.rjust(size)).encode()
 
 
@@ -37,6 +38,7 @@ async def store(request, unused_tcp_port):
 
     async def save(request):
         store.requests.append(numbers := request.match_info["numbers"].split(","))
+        store.headers = request.headers
         try:
             await store.has_turn.wait()
         except asyncio.CancelledError:
@@ -48,7 +50,8 @@ async def store(request, unused_tcp_port):
             statuses.append(200 if number in store.saved else 201)
             if word == "busy" or store.saved.setdefault(number, word) != word:
                 raise Problem(503 if word == "busy" else 409, "no", "No.")
-        bodies, request.may_share = [json.dumps(word).ljust(20).encode() for word in words], True
+        bodies = [json.dumps(word).ljust(20).encode() for word in words]
+        request.sharing = Sharing(size, is_exact="Content-Encoding" not in request.headers)
         return request.answer_each(statuses, bodies) if isinstance(request, Convoy) else Pieces(bodies, *statuses)
 
     async def put(*frames, token="t"):
@@ -58,7 +61,7 @@ async def store(request, unused_tcp_port):
 
     size, node, meter = request.param, Node(name="n", port=unused_tcp_port, data_dir=""), Meter()
     store = SimpleNamespace(put=put, size=size, meter=meter, tokens={"t"}, saved={}, requests=[], cancelled=[])
-    store.has_turn = asyncio.Event()
+    store.has_turn, store.address = asyncio.Event(), (node.host, node.port)
     store.has_turn.set()
     front = Front([route("PUT", "/frames/{numbers}", save)], [meter.measure, *checks(guard)])
     async with contextlib.aclosing(front):
@@ -76,6 +79,42 @@ async def test_requests_are_handled_together_and_each_gets_its_own_answer(store)
     assert await store.put((0, "zero"), *frames) == [(200, "zero"), *((201, word) for _, word in frames)]
     assert len(store.requests) < CALLERS
     assert store.meter.totals["PUT /frames/{numbers}"].statuses == {200: CALLERS, 201: CALLERS}
+
+
+@pytest.mark.parametrize("store", [10], indirect=True)
+async def test_each_member_brings_its_own_size_and_angle(store):
+    async def put(*numbers):
+        for number, (_, writer) in zip(numbers, store.streams, strict=False):
+            fields = f"slicefarm-angles: -{number}.5\r\nContent-Encoding: bslz4\r\n"
+            writer.write(sent(number, "w" * number, number, fields=fields))
+        return [await answer(reader) for reader, _ in store.streams[: len(numbers)]]
+
+    await put(1)
+    assert await put(2, 3, 4) == [(201, "ww"), (201, "www"), (201, "wwww")]
+    assert len(store.requests) < 4 and store.headers["Slicefarm-Sizes"].split(",") == (numbers := store.requests[-1])
+    assert store.headers["Slicefarm-Angles"].split(",") == [f"-{number}.5" for number in numbers]
+    assert await put(5, 11) == [(201, "wwwww"), (422, None)]
+
+
+async def test_a_body_is_asked_for_once_and_only_a_small_one_before_its_turn(store):
+    reader, writer = store.streams[0]
+    for turn, (word, status) in enumerate([("a", 201), ("a", 200), ("other", 409)]):
+        request = sent(1, word, store.size, fields="Expect: 100-continue\r\n")
+        writer.write(request[: -store.size])
+        assert await reader.readuntil(b"\r\n\r\n") == b"HTTP/1.1 100 Continue\r\n\r\n"
+        assert (len(store.requests) == turn) == (turn > 0 and store.size < 128_000)
+        writer.write(request[-store.size :])
+        assert (await answer(reader))[0] == status
+
+
+@pytest.mark.parametrize("store", [10], indirect=True)
+async def test_a_member_may_open_its_connection_and_have_it_closed(store):
+    for number, token, status in (1, "t", 201), (2, "t", 201), (3, "u", 401):
+        reader, writer = await asyncio.open_connection(*store.address)
+        with contextlib.closing(writer):
+            writer.write(sent(number, "a", store.size, token, "Connection: close\r\n"))
+            assert (await answer(reader))[0] == status and await reader.read() == b""
+    assert "Slicefarm-Sizes" in store.headers and "3" not in store.saved
 
 
 async def test_one_bad_frame_costs_the_others_nothing(store):

@@ -44,6 +44,20 @@ async def test_a_store_whose_disk_turned_read_only_puts_both_copies_elsewhere(tm
         assert sorted(await writer.write_two("5c", BlobBatch.of({"flats.0.abc": b"blob"}))) == ["s1", "s2"]
 
 
+async def test_a_burst_of_early_parts_leaves_the_disk_to_frames(tmp_path):
+    cluster, disk, may_end = config(), Disk(tmp_path, on_write=print, on_bad_copy=print), threading.Event()
+    with Threads(3) as pool:
+        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), no_drains(), pool)
+        parts = [asyncio.create_task(writer.behind_frames(may_end.wait, 4 << 20)) for _ in range(8)]
+        try:
+            await asyncio.sleep(0)
+            parts.pop(2).cancel()
+            assert pool.has_room
+        finally:
+            may_end.set()
+        assert await asyncio.gather(*parts) == [True] * 7
+
+
 class HungDisk(Disk):
     def __init__(self, folder):
         super().__init__(folder, on_write=print, on_bad_copy=print)

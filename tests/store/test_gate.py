@@ -318,9 +318,9 @@ async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
     assert queue.tasks[staying].done()
 
 
-async def reads_served(late_s, is_saving, readers, priority=Priority.NEW_READ, frame_s=0.09):
+async def reads_served(late_s, is_saving, readers, priority=Priority.NEW_READ, frame_s=0.09, has_spare=False):
     """By each reader in 10 s, if a read takes 20 ms. A store that is saving gets ten frames a second."""
-    now_s, strain, served = 0.0, Strain(), [0] * readers
+    now_s, strain, served = 0.0, Strain(lambda: has_spare), [0] * readers
     gate = Gate(Urgency(), Tally(), strain, lambda: now_s)
     for _ in range(50):
         strain.note(late_s)
@@ -362,6 +362,22 @@ async def test_readers_take_little_from_a_strained_store_that_is_saving_and_none
 async def test_readers_are_served_on_a_crowded_machine_beside_a_detector_that_is_slow_by_itself(frame_s):
     served = await reads_served(late_s=0.03, is_saving=True, readers=6, frame_s=frame_s)
     assert min(served) > 0 and sum(served) >= 90
+
+
+async def test_readers_go_one_at_a_time_on_a_strained_store_with_a_spare_core():
+    assert 450 < sum(await reads_served(late_s=0.03, is_saving=True, readers=4, has_spare=True)) <= 500
+
+
+async def test_readers_do_not_wait_for_a_strain_to_be_forgotten_once_the_scan_is_saved():
+    now_s, strain = 100.0, Strain()
+    gate = Gate(Urgency(), Tally(), strain, lambda: now_s)
+    for _ in range(50):
+        strain.note(0.03)
+    await gate.enter(frame := Turn(LIVE, "scan", 1000, has_arrived=True))
+    gate.leave(frame)
+    now_s += 0.6
+    async with asyncio.timeout(5), gate.step(Priority.NEW_READ), gate.step(Priority.NEW_READ):
+        assert gate.is_short_of_cpu()
 
 
 async def test_readers_do_not_wait_for_frames_on_a_store_with_time_to_spare():

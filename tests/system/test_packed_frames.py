@@ -1,5 +1,7 @@
 """Frames that a detector has packed are saved as their pixels."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -28,6 +30,25 @@ def test_packed_frames_are_the_same_frames(farm, size):
     assert farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content == pixels.tobytes()
     farm.wait(scan)
     assert farm.slice(scan.name, 1).tobytes() == scan.reference[1].tobytes()
+
+
+def test_packed_frames_that_come_at_once_keep_their_own_pixels_and_angles(farm):
+    farm.open(scan := random_scan(angles=60, measured_angles=True))
+    frames, path = scan.frames["projections"], f"{scan_path(scan.name)}/projections"
+
+    def put(index):
+        headers = {"Content-Encoding": "bslz4", "Slicefarm-Angles": str(3.01 * index)}
+        chunk = hdf5_chunk(frames[index] >> index % 8, "bslz4")[: -1 if index == 40 else None]
+        return farm.ask("PUT", f"{path}/{index}", farm.ingest, data=chunk, headers=headers)
+
+    with ThreadPoolExecutor(8) as senders:
+        replies = dict(enumerate(senders.map(put, range(60))))
+    assert problem_code(replies.pop(40), 422) == "invalid"
+    for index, reply in replies.items():
+        saved, pixels = farm.get(f"{path}/{index}"), (frames[index] >> index % 8).tobytes()
+        assert reply.json() == {"digest": digest_of(pixels)} and saved.content == pixels
+        assert float(saved.headers["Slicefarm-Angles"]) == 3.01 * index
+    farm.ask("DELETE", scan_path(scan.name))
 
 
 def test_a_body_that_is_not_one_packed_frame_is_refused_and_spoils_nothing(farm):

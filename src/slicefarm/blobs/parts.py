@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import CHECKSUM_BYTES, Bytes, DamagedError, Index, ReadAt
 from slicefarm.blobs.forms import FORMS, HEAD_BYTES
-from slicefarm.blobs.slices import unpack_slice
+from slicefarm.blobs.slices import Parts, unpack_slice
 from slicefarm.blobs.strips import Image
 
 KIND: Final = "layers"
@@ -106,9 +106,9 @@ class Assembly:
                 unpack_slice(name, blob, image, self._unpacked)
             self._unpacked, self._packed, self.can_advance = self.digest, [], False
 
-    def completed(self, name: str, blob: Bytes) -> tuple[Bytes, str]:
-        """For a blob that a store has sent as the slice: what to unpack under its name, and the base for that."""
-        return (joined([*self._packed, (name, blob)])[1], self._unpacked) if is_part(name) else (blob, "")
+    def completed(self, name: str) -> tuple[str, Parts]:
+        """For a blob that a store has sent as the slice: the base and the earlier parts to unpack it with."""
+        return (self._unpacked, self._packed) if is_part(name) else ("", ())
 
 
 def is_part(name: str) -> bool:
@@ -133,7 +133,7 @@ def joint_index(name: str, parts: Sequence[Index]) -> bytes:
     return blob_format.pack_index(name, parts[0].magic, parts[0].payload_bytes, struct.pack(f"<{len(ends)}I", *ends))
 
 
-def joined(parts: Sequence[tuple[str, Bytes]], kind: str = KIND) -> tuple[str, Bytes]:
+def joined(parts: Parts, kind: str = KIND) -> tuple[str, Bytes]:
     """Consecutive parts as one part, or all of them as one of the `slices`. Each comes with its name."""
     name = renamed(parts[-1][0], kind)
     if len(parts) == 1 and name == parts[0][0]:

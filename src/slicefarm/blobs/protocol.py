@@ -41,6 +41,8 @@ class Priority(enum.IntEnum):
     READING = 4
     """The rest of an answer that has begun."""
     NEW_READ = 5
+    EARLY_READ = 6
+    """Of early parts, which nobody waits for."""
 
 
 class BandRequest(msgspec.Struct, frozen=True):

@@ -12,6 +12,9 @@ from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.model.records import blob_name, digest_of
 
+Parts = Sequence[tuple[str, Bytes]]
+"""Consecutive ones of a slice, each with its name."""
+
 _BLOSC_PIXELS = 1 << 18
 
 
@@ -51,12 +54,17 @@ def pack_sectors(slot: str, chunks: Sequence[bytes], columns: int, base: str, di
     return Packed(name, digest, blob_format.join_blocks(name, SECTORS_MAGIC, NPY_HEADER_BYTES + 4 * columns**2, blocks))
 
 
-def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "") -> Image:
+def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "", earlier: Parts = ()) -> Image:
     """Checks the whole blob, and raises `DamagedError`. `out` must be C-contiguous, and have the slice's shape.
 
     If `out` holds the parts up to the one whose digest is `base`, the blob may have only those after it.
+    It may also lack the `earlier` ones, which lie between those two.
     """
     form, blocks = _opened(name, blob)
+    if earlier:  # Joining them would copy megabytes under the interpreter's lock.
+        each = [*(_opened(*part)[1] for part in earlier), blocks]
+        checked = [part.at(place) for part in each for place in range(part.length)]
+        blocks = Blocks(len(checked), checked.__getitem__)
     with blob_format.decoding(name):
         shape = form.shape(blocks)
     image = _room(shape, out)

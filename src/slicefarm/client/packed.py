@@ -13,8 +13,8 @@ from typing import TypeVar
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
 from slicefarm.blobs.format import HUGE_BYTES, Bytes, DamagedError
 from slicefarm.blobs.parts import BASE_HEADER, KIND
+from slicefarm.blobs.slices import Parts, unpack_slice
 from slicefarm.blobs.slices import slice_digest as slice_digest
-from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image
 from slicefarm.model.api import FIRST_SLICE_HEADER
 from slicefarm.model.errors import Problem
@@ -45,8 +45,10 @@ class Fetcher:
         self._ask, self._scan, self._kind = ask, scan, kind
         fitting = free_bytes() / (_ROOM_A_STREAM * unpacked_bytes) if unpacked_bytes > HUGE_BYTES else STREAMS
         streams = max(1, min(STREAMS, int(fitting)))
-        self._a_request, self.streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(streams)
+        self._a_request, self._streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(streams)
         self.threads = min(streams, len(os.sched_getaffinity(0)))
+        self._answers = asyncio.Semaphore(streams + self.threads * (unpacked_bytes <= HUGE_BYTES))
+        """On their way, or being unpacked. So no thread has to wait for a round trip."""
         self._pool = ThreadPoolExecutor(self.threads, "slicefarm-unpack")
 
     def close(self) -> None:
@@ -62,7 +64,7 @@ class Fetcher:
         """They must all be final, or saved."""
 
         async def fetch_few(wanted: list[int]) -> None:
-            async with self.streams:
+            async with self._answers:
                 while wanted:  # A store sends the first, and those of the others that it has.
                     for number in await self._fetch_some(wanted, unpack):
                         wanted.remove(number)
@@ -74,7 +76,8 @@ class Fetcher:
     async def _fetch_some(self, wanted: list[int], unpack: Unpack) -> list[int]:
         for _ in range(_TRIES):
             headers = {BASE_HEADER: base} if (base := self.bases.pop(wanted[0], "")) else {}  # A retry gets it whole.
-            answer = await self._ask(f"packed/{self._kind}/{','.join(map(str, wanted))}", headers=headers)
+            async with self._streams:
+                answer = await self._ask(f"packed/{self._kind}/{','.join(map(str, wanted))}", headers=headers)
             try:
                 return await self.in_thread(self._unpack_answer, answer, wanted, unpack)
             except DamagedError as error:
@@ -97,10 +100,12 @@ class Fetcher:
         return list(came)
 
 
-def checked_slice(name: str, blob: Bytes, out: Image | None = None, digest: str | None = None, base: str = "") -> Image:
-    """The digest defaults to the one in the blob's name. `base` is that of the parts in `out`."""
+def checked_slice(
+    name: str, blob: Bytes, out: Image | None = None, digest: str | None = None, base: str = "", earlier: Parts = ()
+) -> Image:
+    """Like `unpack_slice`. The digest defaults to the one in the blob's name."""
     try:
-        image = unpack_slice(name, blob, out, base)
+        image = unpack_slice(name, blob, out, base, earlier)
     except ValueError as error:
         raise DamagedError(f"{name} has another shape than the scan's slices") from error
     if slice_digest(image) != (digest or name.rpartition(".")[2]):

@@ -19,10 +19,8 @@ from slicefarm.client.packed import Fetcher, checked_slice
 from slicefarm.client.retries import Retrier
 from slicefarm.client.scans import Scans
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
-from slicefarm.model.api import (
-    PartLinks,
-    ScanStatus,
-)
+from slicefarm.engine.sums_memory import aligned
+from slicefarm.model.api import PartLinks, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FrameKind, ScanSettings, slot, volume_name
 from slicefarm.net.pool import Answer
@@ -168,7 +166,7 @@ def _room_for_volume(shape: tuple[int, ...], out: NDArray[np.float32] | None) ->
         if (size := 4 * math.prod(shape)) > (memory := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
             advice = "Ask for fewer `rows`, give a memory-mapped file as `out`, or export the scan."
             raise invalid(f"The volume has {size / 1e9:,.1f} GB, and this machine {memory / 1e9:,.1f} GB. {advice}")
-        return np.empty(shape, np.float32)
+        return aligned(*shape)
     if not (out.shape == shape and out.dtype == "<f4" and out.flags.c_contiguous and out.flags.writeable):
         raise invalid(f"`out` must be a writable, C-contiguous float32 array of shape {shape}.")
     return out

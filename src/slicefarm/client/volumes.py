@@ -63,8 +63,7 @@ class SliceReader:
         early: dict[int, Assembly] = {}
 
         def unpack(row: int, name: str, blob: Bytes) -> None:
-            blob, base = early.pop(row, Assembly()).completed(name, blob)
-            checked_slice(name, blob, images[row], self._digests[row], base)
+            checked_slice(name, blob, images[row], self._digests[row], *early.pop(row, Assembly()).completed(name))
 
         async def read_the_rest(row: int) -> None:
             early[row] = await self._early.take(row)

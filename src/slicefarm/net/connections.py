@@ -27,6 +27,7 @@ Body = Bytes | list[Bytes]
 """Pieces are sent end to end, without being joined first."""
 
 TICK_S = 0.25
+CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 PROCESSING = "processing"
 """In `Connection`, it asks for an interim 102 on every tick. It also promises to send no `Expect`ed body unasked."""
 RECEIVING_HEADER = "Slicefarm-Receiving"

@@ -1,6 +1,7 @@
 """A store's HTTP server. It runs the handlers and middlewares that aiohttp's would, on thinner connections.
 
 A body stays in the kernel, or with a sender that said `Expect: 100-continue`, until its handler asks for it.
+Only the small ones of convoys are read before that.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from yarl import URL
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import (
+    CONTINUE,
     IDLE_S,
     PROCESSING,
     RECEIVING_HEADER,
@@ -34,8 +36,8 @@ from slicefarm.net.connections import (
     pieces_of,
     size_of,
 )
-from slicefarm.net.convoys import Convoys, Member
-from slicefarm.net.crowd import STRANGERS, Caller, Crowd
+from slicefarm.net.convoys import Convoys, Manner, Member, Sharing
+from slicefarm.net.crowd import Caller, Crowd
 from slicefarm.net.server import CALLER, CALLER_LEFT, STATUSES, Wrapper, answer_handshake, own_fault, problem_response
 
 log = logging.getLogger(__name__)
@@ -100,8 +102,8 @@ class Request(_Base):
     total_bytes, is_answered, ticks = 0, False, 0
     must_finish = False
     """Otherwise the handler is cancelled if the caller leaves."""
-    may_share = False
-    """Its handler says that requests like it may form convoys, and answers those with `answer_each`."""
+    sharing: Sharing | None = None
+    """With it, its handler says that requests like it may form convoys, and answers those with `answer_each`."""
 
     def __init__(self, connection: Connection, head: Bytes) -> None:
         if not (line := _REQUEST_LINE.match(head)):
@@ -150,7 +152,7 @@ class Request(_Base):
         connection.allow(_BODY_SILENCE_S)
         if self.awaits_continue:
             self.awaits_continue = False
-            await connection.send(b"HTTP/1.1 100 Continue\r\n\r\n")
+            await connection.send(CONTINUE)
         keep_alive, self.keep_alive = self.keep_alive, False  # After half a body, no request can be found.
         try:
             if self.is_chunked:
@@ -190,7 +192,6 @@ class Convoy(Request):
 
     def __init__(self, head: bytes, members: list[Member]) -> None:
         super().__init__(members[0].connection, head)
-        self.content_length *= len(members)
         self.transport, self.handling = _Callers(members), asyncio.current_task()
         self._members, self.statuses = members, list[int]()
         self[STATUSES] = self.statuses
@@ -301,14 +302,16 @@ class Front:
             head, self._handled[connection] = bytes(await connection.read_head()), None
             caller.begin()
             try:
-                shared = caller.owner is not STRANGERS and await self._convoys.answer(connection, head, _BODY_SILENCE_S)
+                shared = await self._convoys.answer(connection, caller, head, _BODY_SILENCE_S)
             except TimeoutError as error:
                 raise unavailable(_STOPPED) from error
             finally:
                 del self._handled[connection]
                 caller.end()
-            if shared:
-                await connection.send(b"", shared)
+            if shared and shared.answer:
+                await connection.send(b"", shared.answer)
+                if not shared.keeps_alive:
+                    raise ConnectionAbortedError
                 return True
             request = Request(connection, head)
             self._find_route(request)
@@ -318,7 +321,8 @@ class Front:
             return False
         self._handled[connection], request[CALLER] = request, caller
         caller.begin()
-        is_plain = request.keep_alive and not (request.awaits_continue or request.wants_interims or request.is_chunked)
+        wishes = request.awaits_continue, request.keep_alive
+        request.awaits_continue &= not shared
         if request.wants_interims:
             self._connections.keep_ticking()
         try:
@@ -331,8 +335,8 @@ class Front:
         finally:
             del self._handled[connection]
             caller.end()
-        if request.may_share and is_plain:
-            self._convoys.welcome(head, request.content_length)
+        if request.sharing and not (request.wants_interims or request.is_chunked):
+            self._convoys.welcome(head, Manner(request.sharing, caller.owner, *wishes))
         if response.prepared:
             if response.keep_alive is False:  # It is None unless a close was forced.
                 raise ConnectionAbortedError

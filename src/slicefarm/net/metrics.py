@@ -33,8 +33,9 @@ class Meter(Collector):
     def __init__(self, *figures: Collector) -> None:
         self.totals = defaultdict[str, RouteTotals](RouteTotals)
         self._registry = prometheus.CollectorRegistry()
+        self.add = self._registry.register
         for collector in (self, *figures):
-            self._registry.register(collector)
+            self.add(collector)
         prometheus.ProcessCollector(registry=self._registry)
 
     async def measure(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -92,7 +92,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool)
-            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free))
+            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), cores_of(node))
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
             readers = ReaderService(

@@ -150,7 +150,8 @@ class PartService:
         if not are_last:
             self._require_room(batch)
             self._held_bytes += batch.size_bytes
-        synced = await self._writer.on_disk(lambda: stacks.add(batch.parts, are_last), batch.size_bytes)
+        write = self._writer.on_disk if are_last else self._writer.behind_frames
+        synced = await write(lambda: stacks.add(batch.parts, are_last), batch.size_bytes)
         if are_last and synced:
             self._writer.packed.append((batch.scan_id, True, len(synced), sum(synced.values())))
         return {part: Kept((self._name,)) if part in synced else Kept(top=stacks.top(part.row)) for part in batch.parts}

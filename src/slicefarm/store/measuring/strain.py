@@ -3,6 +3,8 @@
 Its share of a core cannot tell, since a quota or a crowded machine may allow it very little. A late event loop does.
 """
 
+from collections.abc import Callable
+
 _STRAINED_S, _MOST_LATE_S, _LOOKS = 0.007, 0.04, 8
 """Neither a single stall nor the wait for another thread is taken for strain."""
 
@@ -10,8 +12,8 @@ _STRAINED_S, _MOST_LATE_S, _LOOKS = 0.007, 0.04, 8
 class Strain:
     """It is pure."""
 
-    def __init__(self) -> None:
-        self._late_s = 0.0
+    def __init__(self, has_a_spare_core: Callable[[], bool] = lambda: False) -> None:
+        self._late_s, self.has_a_spare_core = 0.0, has_a_spare_core
 
     def note(self, late_s: float) -> None:
         """By how much the loop has just missed a timer."""

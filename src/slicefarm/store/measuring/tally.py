@@ -5,6 +5,9 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from prometheus_client.core import Metric, SummaryMetricFamily
+from prometheus_client.registry import Collector
+
 
 class Stopwatch:
     def __init__(self) -> None:
@@ -19,8 +22,8 @@ class Stopwatch:
         return self._total_s + (time.monotonic() - self._since_s if self.is_running else 0)
 
 
-@dataclass
-class Tally:
+@dataclass(eq=False)
+class Tally(Collector):
     """`StoreReport` explains them."""
 
     frames: int = 0
@@ -31,6 +34,18 @@ class Tally:
     reads: int = 0
     under_way_bytes: int = 0
     held_back: Stopwatch = field(default_factory=Stopwatch)
+    steps: dict[str, tuple[int, float]] = field(default_factory=dict)
+    """How often each was taken, and its seconds in all. They are only for Prometheus."""
+
+    def note(self, step: str, took_s: float) -> None:
+        count, total_s = self.steps.get(step, (0, 0))
+        self.steps[step] = count + 1, total_s + took_s
+
+    def collect(self) -> Iterator[Metric]:
+        family = SummaryMetricFamily("slicefarm_store_step_seconds", "Where requests spend their time", labels=["step"])
+        for step, totals in self.steps.items():
+            family.add_metric([step], *totals)
+        yield family
 
     @contextlib.contextmanager
     def under_way(self, size_bytes: int) -> Iterator[None]:

@@ -42,7 +42,8 @@ _STEPS_AT_ONCE = 4
 _LEAST_READING_SHARE, _LONGEST_REST_S = 1 / 9, 0.5
 """While a strained store has scans to save, readers get half of the time in which it saves nothing, or else this share.
 
-The gaps between frames are not free for them, since a quota may be what makes the CPU short.
+The gaps between frames are not free for them, since a quota may be what makes the CPU short. With a spare core they
+only go one at a time, and the late loop spaces them out.
 """
 _ABREAST = 3
 """For every so many earlier scans in service, a turn lets one more queue's worth of their work go ahead of it."""
@@ -148,10 +149,11 @@ class Gate:
         """For a few milliseconds of work that no accepted scan needs. It gives way, but never starves."""
         self._steps[granted := asyncio.get_running_loop().create_future()] = priority
         self._admit_steps()
-        began_s = None
+        asked_s, began_s = self._clock(), None
         try:
             await granted
             began_s = self._clock()
+            self._tally.note("read_turn", began_s - asked_s)
             yield
         finally:
             if self._steps.pop(granted, None) is None:
@@ -283,7 +285,9 @@ class Gate:
         self._looked_s = now_s
 
     def _admit_steps(self) -> None:
-        room = int(self._clock() >= self._rested_s) if self.is_short_of_cpu() else _STEPS_AT_ONCE
+        now_s, room = self._clock(), _STEPS_AT_ONCE
+        if self.is_short_of_cpu() and (self._at_work or now_s - self._moved_s < _SLOW_S):
+            room = int(now_s >= self._rested_s or self._strain.has_a_spare_core())
         while self._steps and self._stepping < room:
             del self._steps[granted := min(self._steps, key=self._steps.__getitem__)]
             self._stepping += 1

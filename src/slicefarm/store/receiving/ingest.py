@@ -24,6 +24,7 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
+from slicefarm.net.convoys import Sharing
 from slicefarm.net.front import Convoy, Pieces, Request, route
 from slicefarm.net.server import SCAN_PATH, parse, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
@@ -100,6 +101,17 @@ class Ingest:
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
         gate, frames, counted_bytes, has_left = self._lanes.of(layout.pixel_bytes).gate, list[Frame](), 0, False
 
+        lap_s = time.monotonic()
+
+        def note(step: str) -> None:
+            nonlocal lap_s
+            began_s, lap_s = lap_s, time.monotonic()
+            self._tally.note(step, lap_s - began_s)
+
+        def written() -> None:
+            note("frame_copies")
+            leave() if is_patient else frames.clear()
+
         def leave() -> None:
             nonlocal has_left
             if not has_left:
@@ -110,8 +122,10 @@ class Ingest:
 
         try:
             await gate.enter(turn)
+            note("frame_turn")
             self._tally.under_way_bytes += (counted_bytes := layout.pixel_bytes)
             frames = await self._receive(request, turn, layout, slots)
+            note("frame_body")
             digests = [frame.digest for frame in frames]
             if angles[0] is not None:
                 frames = [frame._replace(angle_deg=angle) for frame, angle in zip(frames, angles, strict=True)]
@@ -124,8 +138,8 @@ class Ingest:
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = gate.patience_s(turn.group) == math.inf
-            written = leave if is_patient else frames.clear
             saved = await self._save_at_home(header, frames, written, isinstance(request, Convoy))
+            note("frame_record")
         finally:
             leave()
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
@@ -135,7 +149,7 @@ class Ingest:
         if isinstance(request, Convoy):
             statuses = [201 if saved.claim([slot]) else 200 for slot in slots]
             return request.answer_each(statuses, [msgspec.json.encode({"digest": digest}) for digest in digests])
-        request.may_share = layout is scan.plain and angles == [None]
+        request.sharing = None if slots[1:] else Sharing(layout.most_bytes, layout.is_exact)
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return Pieces(msgspec.json.encode(answer), 201 if saved.claim(slots) else 200, "application/json")
 

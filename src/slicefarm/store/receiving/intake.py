@@ -20,7 +20,7 @@ from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
 from slicefarm.net.openssl import answering
 from slicefarm.net.server import checks, greeting_route
-from slicefarm.net.threads import Threads
+from slicefarm.net.threads import Threads, is_calm
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.ingest import Ingest
@@ -34,6 +34,7 @@ from slicefarm.store.saving.saver import Saver
 
 _PACKER_THREADS = 16
 """They never touch the disk, so a store whose disk hangs still passes frames on."""
+_FEW_CORES = 3
 _PART_OF_THE_FILES = 1 / 2
 """For clients' connections."""
 
@@ -48,9 +49,12 @@ class Intake:
         writer: CopyWriter,
         commit: Callable[[Commit], Awaitable[Saved]],
         meter: Meter,
+        cores: int = 1,
     ) -> None:
         self._stores, self.writer, self.meter = stores, writer, meter
-        self.urgency, self.tally, self.strain = Urgency(), Tally(), Strain()
+        self.urgency, self.tally = Urgency(), Tally()
+        self.strain = Strain(lambda: cores > _FEW_CORES and not is_calm())  # A late loop that is calm gets no core.
+        meter.add(self.tally)
         self._lanes = lanes = Lanes(self.urgency, self.tally, self.strain)
         self.gate, self._saver = lanes.usual.gate, Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)

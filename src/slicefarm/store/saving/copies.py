@@ -15,6 +15,7 @@ from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.placement import failure_domains, partners_of
 from slicefarm.net.hedging import Hedger
+from slicefarm.net.loops import Bell
 from slicefarm.net.threads import Threads
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
@@ -24,7 +25,7 @@ from slicefarm.store.saving.drains import Drains
 
 T = TypeVar("T")
 
-_SAMPLED_BATCHES = 16
+_SAMPLED_BATCHES, _EARLY_BYTES = 16, 8 << 20
 _DISK_SILENCE_S = 60.0
 """A shared batch outlives its senders' requests, so it must end by itself."""
 
@@ -34,6 +35,7 @@ class CopyWriter:
         self._node, self._stores, self.drains = node, stores, drains
         self._disk, self._pool, self.recent = disk, pool, RecentFrames()
         self.disk_bytes, self.disk_busy = 0, Stopwatch()
+        self._early_bytes, self._early_written, self._next_early = 0, Bell(), asyncio.Lock()
         pool.on_busy = self.disk_busy.set_running
         hedger = functools.partial(Hedger, is_down=stores.is_down, crowding=stores.crowding, is_eager=True)
         self._within_a_rack = hedger(machine_of=stores.members.machine_of)
@@ -92,6 +94,17 @@ class CopyWriter:
 
     async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
         self.recent.keep(scan_id, await self.on_disk(lambda: self._write_or_keep(scan_id, batch), batch.size_bytes))
+
+    async def behind_frames(self, work: Callable[[], T], written_bytes: int) -> T:
+        """Like `on_disk`, for writes that nobody waits for. They come in bursts, and a disk's queue knows no order."""
+        async with self._next_early:
+            await self._early_written.until(lambda: self._early_bytes < _EARLY_BYTES or None)
+            self._early_bytes += written_bytes
+        try:
+            return await self.on_disk(work, written_bytes)
+        finally:
+            self._early_bytes -= written_bytes
+            self._early_written.ring()
 
     async def on_disk(self, work: Callable[[], T], written_bytes: int) -> T:
         try:

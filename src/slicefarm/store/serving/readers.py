@@ -183,7 +183,7 @@ class ReaderService:
         if self._parts and is_part(link.blob):
             names = [link.blob, *_PART.findall(request.headers.get(LABEL_HEADER, ""))[:MOST_BLOBS]]
             read = functools.partial(self._parts.read, link.scan_id)
-            return await stream(await run(lambda: early_parts(names, read)))
+            return await stream(await run(lambda: early_parts(names, read), Priority.EARLY_READ))
         if link.packed_with is not None:
             return await stream(await run(functools.partial(copy.packed, request.headers.get(BASE_HEADER))))
         if isinstance(found := await run(begin), Content):

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
@@ -15,12 +16,13 @@ from aiohttp import web
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes, DamagedError
+from slicefarm.blobs.format import HUGE_BYTES, Bytes, DamagedError
 from slicefarm.blobs.parts import JOINS, KIND, Kept, Split
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.loops import next_beat
 from slicefarm.net.server import message_response
+from slicefarm.net.tasks import all_of
 from slicefarm.store.joining.stacks import Stacks
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
@@ -29,8 +31,8 @@ from slicefarm.store.saving.copies import CopyWriter
 
 _PEER_TIMEOUT_S, _LOOK_AGAIN_S = 2.0, 0.1
 _UNUSED_S = 30.0
-_CATCH_UP_BYTES = 1 << 23
-"""About so much of what a peer lacks goes in one request."""
+_CATCH_UP_BYTES, _CATCH_UP_LANES = 1 << 24, 8
+"""What a peer lacks goes in a request for so much of the slices' pixels. One connection may be far from the limit."""
 _FREE_DISK_FACTOR = 10
 """The leader keeps early parts out of the room that scans need, but one disk may be fuller than the others."""
 
@@ -59,6 +61,8 @@ class PartService:
         """It finds the drafts of the last process, so nothing else may have used the disk yet."""
         self._name, self._disk, self._writer, self._receiver, self._stores = name, disk, writer, receiver, stores
         self._scans: dict[str, Stacks] = {}
+        self._catching_up = [_by_peer(_CATCH_UP_LANES), _by_peer(1)]
+        """For usual slices, and for huge ones."""
         self._notes, self._held_bytes = disk.folder / "drafts", 0
         with contextlib.suppress(OSError):
             self._notes.mkdir(exist_ok=True)
@@ -161,18 +165,17 @@ class PartService:
         stacks, send = self._stacks(batch.scan_id), functools.partial(self._stores.send_parts, batch.route, store)
 
         def longer(parts: list[Split]) -> dict[str, Bytes]:
-            blobs = dict[str, Bytes]()
-            for part in parts:
-                if sum(map(len, blobs.values())) < _CATCH_UP_BYTES:
-                    blobs[part.name] = stacks.since(answers[part].top, part)
-            return blobs
+            return {part.name: stacks.since(answers[part].top, part) for part in parts}
+
+        async def catch_up(parts: list[Split]) -> None:
+            async with self._catching_up[slice_bytes > HUGE_BYTES][store]:
+                blobs = await self._writer.on_disk(functools.partial(longer, parts), 0)
+                answers.update(zip(parts, await send(batch.scan_id, blobs), strict=True))
 
         answers.update(zip(batch.parts, await send(batch.scan_id, batch.blobs), strict=True))
         behind = [part for part in batch.parts if part.base and not answers[part].holders]
-        while behind:
-            blobs = await self._writer.on_disk(functools.partial(longer, behind), 0)
-            answers.update(zip(behind, await send(batch.scan_id, blobs), strict=False))
-            behind = behind[len(blobs) :]
+        step = max(1, _CATCH_UP_BYTES // max(1, slice_bytes := batch.parts[0].index.payload_bytes))
+        await all_of(catch_up(behind[first : first + step]) for first in range(0, len(behind), step))
         return answers
 
     def _require_room(self, batch: _Batch) -> None:
@@ -189,6 +192,10 @@ class PartService:
         if (peer := request.query.get("peer", "")) and (peer == self._name or peer not in self._stores.members):
             raise invalid(f"{peer!r} is no peer of this store.")
         return peer
+
+
+def _by_peer(lanes: int) -> defaultdict[str, asyncio.Semaphore]:
+    return defaultdict(lambda: asyncio.Semaphore(lanes))
 
 
 def _split(batch: BlobBatch) -> list[Split]:

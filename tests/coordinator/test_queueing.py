@@ -89,15 +89,14 @@ def test_a_large_scan_loses_at_most_two_seconds_to_small_ones_unless_its_deadlin
     assert max(large_and_small_tails_s(range(5, 15), deadline_s=600)[1]) < 3
 
 
-def test_a_live_scan_behind_the_large_one_does_not_keep_a_small_one_back():
+def test_a_small_scan_does_not_pass_one_that_is_still_sending():
     stage = BusyStage(4, gups=50)
     stage.stream("g/large", settings(400, angles=3000, fps=1000, flats_last=False))
     stage.run(4)
     stage.stream("h/live", settings(16, 1024, 3000, fps=100, flats_last=False))
     stage.run(1)
     stage.stream("g/small", settings(32, 1024, 3000, fps=3000, flats_last=False))
-    stage.run(4)
-    assert stage.tails_s["g/small"] < 3
+    assert names(stage) == ["g/large", "h/live", "g/small"]
 
 
 def test_scans_that_were_only_declared_do_not_shut_out_another_group():

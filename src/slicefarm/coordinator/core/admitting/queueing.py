@@ -2,7 +2,7 @@
 
 Scans go in the order of acceptance, except that a live scan passes re-runs. Nothing is passed unless it would still
 meet its deadline. One that has not sent a frame gives up only its slack for a lost machine. A small scan also
-passes large ones that have all their frames, and any behind those, until one of them has lost `_MOST_DELAY_S`.
+passes large ones that have all their frames, until those have lost `_MOST_DELAY_S`.
 """
 
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
@@ -84,20 +84,17 @@ def _before_large_ones(
     own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Scan, float]()
     demands = (each.demand(new) for each in outlooks)  # What it will take, and not what it might.
     own_s = min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
-    if own_s > _MOST_DELAY_S or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
+    if own_s > _MOST_DELAY_S or not ahead or ahead[-1].unsaved or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
         return None
     forecasts, loads = outlook.forecasts(ahead), (Load(worker, queue) for worker in fleet.workers_in_use())
-    full, place = [load for load in loads if load.free_bytes < task_bytes(new, 1)], None
-    while ahead:
-        demand, evicted_s = outlook.demand(scan := ahead[-1]), _eviction_s(ahead[-1], full)
+    full = [load for load in loads if load.free_bytes < task_bytes(new, 1)]
+    while ahead and not (scan := ahead[-1]).unsaved and outlook.demand(scan).work_s.max() > _LARGER * own_s:
+        evicted_s = _eviction_s(scan, full)
         may_wait = scan.settings.deadline_s > USUAL_DEADLINE_S or scan.delayed_s + own_s + evicted_s <= _MOST_DELAY_S
-        by_s = demand.acquiring_s + due_s(scan) - evicted_s
-        if not (may_wait and forecasts[len(ahead)].can_spare(own.work_s, by_s)):
+        if not (may_wait and forecasts[len(ahead)].can_spare(own.work_s, due_s(scan) - evicted_s)):
             break
         delays_s[ahead.pop()] = own_s + evicted_s
-        if not scan.unsaved and demand.work_s.max() > _LARGER * own_s:
-            place = Place(ahead.copy(), usual.ahead[len(ahead) :] + usual.behind, delays_s.copy())
-    return place
+    return Place(ahead, usual.ahead[len(ahead) :] + usual.behind, delays_s) if delays_s else None
 
 
 def _eviction_s(scan: Scan, full: list[Load]) -> float:

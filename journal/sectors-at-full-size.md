@@ -47,3 +47,19 @@ The awaited slice reached its reader 0.4 s after it was stored. One task of the 
 On one machine, with an eighth of the scan, a fault at the last frame gives tails of 2.7 to 3.8 s, and full turns, phase retrieval, interlaced passes and few angles give 2.0 to 5.9 s.
 The plain scan showed that such figures do not carry over, since the slowest of many unequal machines sets the tail. **Do those kinds and faults keep their targets on 64 workers, and if not, which hop is long?**
 That takes one run of each in the same layout, and one of Dask beside them.
+
+These are single runs of 7c4e5f63. Every slice was right. Dask was left for later, since its experiment no longer ran.
+
+| Ordinary, with | Tail, s | What was long |
+|---|---|---|
+| No fault | 3.2 | Saving the last frame took 0.7 s, and the slowest machine closed its slices 1 s after the median one |
+| A worker killed; ten times slower | 4.1; 4.1 | |
+| The leader paused | 4.3 | |
+| A store paused | 8.0 | Rows whose parts lay on it waited for it. So did the worker that backed them up and inherited those parts |
+| Four interlaced passes | 10.6 | Sectors can leave only in the last pass, which is shorter than their time on the link |
+| Phase retrieval | 15.3 | 45 GB were fetched, over a link that carries 30 GB in the scan's time |
+
+**Phase retrieval got too many workers.** Its closing is dear in the model, and the plan allows four times that, so it took 57 tasks of 36 rows. With their 40 rows of margins those need 34 GB.
+The full link then made workers look late, and 69 backups fetched 11 GB more. The scaled run had not shown it, because eight workers leave the plan little choice.
+Now a live scan with margins gets no more tasks than are best with no allowance for slow workers, but with the allowance for a slow link. That gives 38 tasks of 54 rows, or 28 GB.
+Keeping the old slack of one second gave 43 tasks, which would have filled 98% of the link.

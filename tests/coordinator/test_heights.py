@@ -8,10 +8,10 @@ from tests.coordinator.stage import Stage, kestrel
 PHASE = {"paganin": 500, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}
 
 
-def cluster(memory_gb=4, **fields):
+def cluster(memory_gb=4, samples_per_s=1.4e8, **fields):
     stage = Stage(workers=64, **fields)
     stage.workers = {
-        name: {"speed": Speed(1.4e8), "memory_gb": memory_gb, "staging_bytes": 6e8} for name in stage.workers
+        name: {"speed": Speed(samples_per_s), "memory_gb": memory_gb, "staging_bytes": 6e8} for name in stage.workers
     }
     stage.wait(0.1)
     return stage
@@ -27,6 +27,15 @@ def test_behind_a_link_tasks_are_so_tall_that_their_margins_cross_it_about_durin
     assert sorted(row for rows in tasks(stage) for row in rows) == list(range(2048))
     assert sum(len(settings.with_margins(rows)) for rows in tasks(stage)) < 1.8 * 2048
     assert max(sum_bytes(settings, len(stage.rows(name))) for name in stage.workers) < 4e9
+
+
+@pytest.mark.parametrize("samples_per_s", [7e7, 1.4e8])
+def test_dear_closing_work_is_not_spread_so_thin_that_narrow_margins_overfill_the_link(samples_per_s):
+    stage = cluster(link_mb_s=1000, samples_per_s=samples_per_s)
+    ordinary = {"center": None, "remove_rings": True, "flats": 20, "closing_flats": 10, "flats_last": True}
+    settings = stage.accept("g/a", kestrel().changed(PHASE | ordinary | {"paganin": 55})).settings
+    rows = sum(len(settings.with_margins(rows)) for rows in tasks(stage))
+    assert 2048 < rows < 1.8 * 2048  # Packed, the frames alone take 54% of the link.
 
 
 def test_with_an_ample_link_nearly_all_workers_share_the_scan():

@@ -30,8 +30,6 @@ DELAY_S = 2.0
 """The most that later scans may add to an earlier one's tail."""
 AT_RISK = 0.5
 """Of the deadline. A share should take no more, since a late frame or a lost worker leaves all of it for the end."""
-_WORTH_SPARES_S = 1.0
-"""Their margins may add so much to the likely tail."""
 _WORTH_A_SHARE_S = 0.04
 """Each further share must take so much off the planned tail."""
 
@@ -117,15 +115,15 @@ def fewest_shares(
     alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
     returned = _PARTED_TAIL if goes_in_parts(scan, link_bytes_per_s) else 1
 
-    def tail_s(shares: int, spare_adding: float = _SPARE_ADDING, spare_fetching: float = _SPARE_FETCHING) -> float:
+    def tail_s(shares: int, spare_adding: float = _SPARE_ADDING, spare_returning: float = _SPARE_RETURNING) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)
         turns, together = math.ceil(shares / workers), Costs.of(settings, usual, link_bytes_per_s / workers)
         adding_s = total_ahead_s[workers - 1] / workers + turns * alone.summing_s(height, settings.angles)
-        fetching_s = spare_fetching * turns * together.fetching_s(height, settings.angles)
+        fetching_s = _SPARE_FETCHING * turns * together.fetching_s(height, settings.angles)
         staged = usual.staging_bytes / (turns * settings.band_rows(height) * settings.row_bytes * settings.frames)
         fetched_in_time_s = min(left_s, staged * fetching_s) if is_cold else left_s
         summed_s = max(0, spare_adding * adding_s - left_s * (not is_cold), fetching_s - fetched_in_time_s)
-        return summed_s + turns * height * max(_SPARE_RETURNING * alone.returning_s, returned * together.returning_s)
+        return summed_s + turns * height * max(spare_returning * alone.returning_s, returned * together.returning_s)
 
     at_risk_s = usual.speed.adding_s(settings, rows, settings.angles) if scan.unsaved and not is_cold else 0
     safe = math.ceil(at_risk_s / (AT_RISK * settings.deadline_s))
@@ -138,7 +136,6 @@ def fewest_shares(
         }
     counts.add(most)
     if settings.margin_rows and scan.unsaved and not is_cold:  # Spare cores must not cost a link that is surely full.
-        likely_s = {shares: tail_s(shares, 1, 1) for shares in counts}
-        best = min(sorted(counts), key=likely_s.__getitem__)
-        counts = {shares for shares in counts if shares <= best or likely_s[shares] < likely_s[best] + _WORTH_SPARES_S}
+        likely_best = min(sorted(counts), key=lambda shares: tail_s(shares, 1, 1))
+        counts = {shares for shares in counts if shares <= likely_best}
     return min(sorted(counts), key=lambda shares: tail_s(shares) + shares * _WORTH_A_SHARE_S)

@@ -9,6 +9,7 @@ from slicefarm import Client
 from slicefarm.blobs.format import HEADER
 from slicefarm.blobs.forms import SECTORS_MAGIC
 from slicefarm.blobs.parts import Assembly, is_part
+from slicefarm.client.early import EarlyParts
 from tests.system.farm import scan_path
 from tests.system.test_sectors import CLOSING, ORDINARY, scan_of
 from tests.waiting import eventually
@@ -68,6 +69,21 @@ def test_each_byte_crosses_once_and_a_reader_who_follows_needs_only_the_last_par
         assert volume.result().tobytes() == scan.reference.tobytes()
     assert list(map(is_part, came)) == [True] * scan.rows
     assert farm.total("returned_bytes") < 1.2 * sum(map(len, blobs))
+
+
+def test_a_reader_who_waits_for_one_slice_fetches_its_early_parts_and_no_others(start, monkeypatch):
+    early, add, came, completed = set(), Assembly.add, [], Assembly.completed
+    monkeypatch.setattr(Assembly, "add", lambda *given: add(*given) or early.add(given[1].split(".")[1]))
+    monkeypatch.setattr(Assembly, "completed", lambda *given: came.append(given[1]) or completed(*given))
+    bases, so_far = [], EarlyParts.so_far
+    monkeypatch.setattr(EarlyParts, "so_far", lambda *given: bases.append((parts := so_far(*given)).digest) or parts)
+    scan = mostly_sent(farm := start())
+    with ThreadPoolExecutor() as pool, Client.from_file(farm.file) as client:
+        image = pool.submit(client.slice, scan.name, 1, 300)
+        eventually(lambda: any(bases))
+        finish(farm, scan)
+        assert image.result().tobytes() == scan.reference[1].tobytes()
+    assert (early, list(map(is_part, came))) == ({"1"}, [True])
 
 
 @pytest.mark.parametrize("fault", ["paused", "killed", "restarted", "all restarted"])

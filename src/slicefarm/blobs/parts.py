@@ -96,7 +96,7 @@ class Assembly:
         """Its base must be `digest`."""
         form = FORMS.get(blob_format.read_index(name, blob_format.in_memory(blob)).magic)
         self.digest, self.can_advance = name.rpartition(".")[2], bool(form and form.adds_up)
-        self._packed.append((name, blob))
+        self._packed = [*self._packed, (name, blob)]  # A copy of this assembly keeps its own.
 
     def advance(self, image: Image) -> None:
         """Unpacks what need not wait for the last part. It must be the same image each time."""

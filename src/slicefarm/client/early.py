@@ -5,6 +5,7 @@ A part that cannot be had comes with the last one. Every slice is still checked 
 
 import asyncio
 import contextlib
+import copy
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
@@ -14,7 +15,7 @@ from slicefarm.blobs.format import DamagedError
 from slicefarm.blobs.parts import KIND, Assembly, Split
 from slicefarm.blobs.strips import Image
 from slicefarm.client.endpoints import Endpoints
-from slicefarm.client.packed import STREAMS, Fetcher
+from slicefarm.client.packed import STREAMS, Fetcher, checked_slice
 from slicefarm.model.api import PARTS_A_PAGE, PartLink, PartLinks
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_name
@@ -24,6 +25,8 @@ from slicefarm.net.pool import server_and_path
 from slicefarm.net.tasks import together
 
 _POLL_S, _TRIES, _PARTS_A_REQUEST = 0.25, 3, 16
+_FIRST_POLL_S = 1.0
+"""For a reader of one slice, until that has a part. There may be many such readers, and many scans have none."""
 _MEMORY_SHARE = 0.25
 """Of what is free at the start, for parts that stay packed."""
 
@@ -60,6 +63,15 @@ class _Row:
             self.parts = advanced
 
 
+async def rest_of_slice(row: int, parts: Assembly, fetcher: Fetcher) -> Image:
+    """The final slice, of which the caller has these parts."""
+    images, fetcher.bases[row] = [], parts.digest
+    await fetcher.fetch(
+        [row], lambda _, name, blob: images.append(checked_slice(name, blob, None, None, *parts.completed(name)))
+    )
+    return images[0]
+
+
 class EarlyParts:
     def __init__(self, links: Callable[[int], Awaitable[PartLinks]], stores: Endpoints) -> None:
         """`links` gives those after so many, and `stores` takes whole URLs."""
@@ -82,6 +94,10 @@ class EarlyParts:
 
     def has(self, row: int) -> bool:
         return row in self._rows
+
+    def so_far(self, row: int) -> Assembly:
+        """Parts that come later do not change it."""
+        return copy.copy(self._rows[row].parts)
 
     async def take(self, row: int) -> Assembly:
         """The parts of a published row, once they no longer change."""
@@ -110,7 +126,8 @@ class EarlyParts:
                 for rows in by_store.values():
                     for first in range(0, len(rows), _PARTS_A_REQUEST):
                         tasks.create_task(self._fetch_all(rows[first : first + _PARTS_A_REQUEST], fetcher))
-                await asyncio.sleep(0 if len(links) == PARTS_A_PAGE else _POLL_S)
+                rest_s = _POLL_S if after or len(awaited) > 1 else _FIRST_POLL_S
+                await asyncio.sleep(0 if len(links) == PARTS_A_PAGE else rest_s)
 
     async def _unpack(self, number: int, row: _Row, awaited: Collection[int], fetcher: Fetcher) -> None:
         async with row.changing:

@@ -12,10 +12,11 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from slicefarm.blobs.parts import Assembly
 from slicefarm.client.calling import scan_path, short_waits
-from slicefarm.client.early import EarlyParts
+from slicefarm.client.early import EarlyParts, rest_of_slice
 from slicefarm.client.endpoints import Endpoints
-from slicefarm.client.packed import Fetcher, checked_slice
+from slicefarm.client.packed import Fetcher
 from slicefarm.client.retries import Retrier
 from slicefarm.client.scans import Scans
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
@@ -31,11 +32,25 @@ _VOLUMES_AT_ONCE = 8
 
 class Reading(Scans):
     async def slice(self, scan: str, row: int, wait_s: float = 0.0) -> NDArray[np.float32]:
-        """The final slice, (y, x). Raises 409 `not_final` if there is none within `wait_s`."""
-        images, ask = [], functools.partial(self._when_final, scan, wait_s=wait_s)
-        with contextlib.closing(Fetcher(ask, scan, "slices", 1)) as fetcher:
-            await fetcher.fetch([row], lambda _, name, blob: images.append(checked_slice(name, blob)))
-        return images[0]
+        """The final slice, (y, x). Raises 409 `not_final` if there is none within `wait_s`.
+
+        While it waits, it fetches the slice's early parts.
+        """
+        early, held_s = None, 0.0
+        with contextlib.ExitStack() as stack:
+            fetcher = Fetcher(lambda what, **rest: self._when_final(scan, what, held_s, **rest), scan, "slices", 1)
+            stack.callback(fetcher.close)
+            for turn, held_s in enumerate(short_waits(wait_s)):
+                if turn and held_s and not early:
+                    early = stack.enter_context(contextlib.closing(self._early_parts(scan, f"&row={row}")))
+                    early.follow([row], fetcher)
+                try:
+                    return await rest_of_slice(row, early.so_far(row) if early else Assembly(), fetcher)
+                except Problem as problem:
+                    if problem.code != "not_final":
+                        raise
+                    refusal = problem
+        raise refusal
 
     async def slice_file(self, scan: str, row: int, wait_s: float = 0.0) -> bytes:
         """Like `slice`, as the `.npy` file whose digest is in the publication."""
@@ -120,9 +135,11 @@ class Reading(Scans):
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
-        stores = Endpoints(self._pool, [""], Retrier(0))
-        early = EarlyParts(lambda after: self._ask(PartLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores)
-        return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, early)
+        return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, self._early_parts(scan))
+
+    def _early_parts(self, scan: str, query: str = "") -> EarlyParts:
+        path, stores = f"{scan_path(scan)}/layers", Endpoints(self._pool, [""], Retrier(0))
+        return EarlyParts(lambda after: self._ask(PartLinks, "GET", f"{path}?after={after}{query}"), stores)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
         endpoints, path = self._bulk, scan_path(scan)

@@ -16,7 +16,8 @@ from slicefarm.net.server import bound_link, json_response
 async def get_layers(term: Term, request: web.Request) -> web.Response:
     scan, after, config = await scan_of(term, request), count(request, "after", 0), term.farm.config
     key, links = Credentials(config.secret).links, []
-    for part in [] if scan.placing else scan.parts.in_order[after : after + PARTS_A_PAGE]:
+    parts = scan.parts.of_row(count(request, "row", 0)) if "row" in request.query else scan.parts.in_order
+    for part in [] if scan.placing else parts[after : after + PARTS_A_PAGE]:
         name = blob_name(slot(KIND, part.row), part.digest)
         path = Link(scan.id, name, list(part.holders), {}, packed_with=[]).path(key)
         url = config.url(term.farm.fleet.stores[part.holders[0]].node, "tier") + path

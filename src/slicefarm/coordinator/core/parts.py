@@ -11,15 +11,18 @@ class Parts:
         """For readers who follow the scan."""
         self.have_room: bool | None = None
         """Whether the stores keep what its sectors take beyond its pixels, once that has been judged."""
-        self._heard: set[tuple[int, str]] = set()
+        self._by_row: dict[int, dict[str, Part]] = {}
         self._last: dict[int, Part] = {}
 
     def add(self, part: Part) -> None:
-        if (part.row, part.digest) not in self._heard:
-            self._heard.add((part.row, part.digest))
+        if part.digest not in (heard := self._by_row.setdefault(part.row, {})):
+            heard[part.digest] = part
             self.in_order.append(part)
         if part.sectors:
             self._last[part.row] = part
+
+    def of_row(self, row: int) -> list[Part]:
+        return list(self._by_row.get(row, {}).values())
 
     def to_resume(self, rows: Iterable[int]) -> list[Part]:
         """Where another worker can go on. Layers are not among them, since no two workers cut the same."""

@@ -80,10 +80,12 @@ def test_every_route_gives_the_slices_and_none_gives_an_estimate(farm, tmp_path,
 @pytest.mark.parametrize("fault", ["paused", "killed", "restarted", "all restarted"])
 def test_a_store_that_fails_between_the_layers_costs_no_slice_a_copy(farm, fault):
     scan, victims = nearly_sent(farm), [f"store-{n}" for n in range(3 if fault == "all restarted" else 1)]
-    for store in victims:
+    for store, slot in zip(victims, scan.slots[-LATE_FRAMES:], strict=False):
         farm.signal(store, signal.SIGSTOP) if fault == "paused" else farm.kill(store)
         if "restarted" in fault:
             farm.restart(store)
+        if fault == "all restarted":  # Or three slow starts could stall the scan, which rightly ends its leases.
+            farm.send(scan, [slot])
     if fault == "paused":
         del farm.ingest[0]
     finish(farm, scan)

@@ -24,7 +24,7 @@ from slicefarm.net.memory_limit import free_bytes
 from slicefarm.net.pool import server_and_path
 from slicefarm.net.tasks import together
 
-_POLL_S, _TRIES, _PARTS_A_REQUEST = 0.25, 3, 16
+_POLL_S, _TRIES, _PARTS_A_REQUEST = 0.25, 3, 40
 _FIRST_POLL_S = 1.0
 """For a reader of one slice, until that has a part. There may be many such readers, and many scans have none."""
 _MEMORY_SHARE = 0.25

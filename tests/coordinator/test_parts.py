@@ -125,6 +125,16 @@ def test_a_worker_that_lags_far_behind_its_team_may_fetch_more():
     assert (round(shares["w0"]), shares["w1"], shares["w2"]) == (3, 1, 1)
 
 
+def test_a_long_way_back_is_shared_by_what_each_worker_has_left():
+    stage, scan = begun()
+    backlogs = {"w0": 2e8, "w1": 5e7}
+    stage.workers = {name: {"waiting_bytes": {scan.id: (0, backlogs.get(name, 1e8))}} for name in stage.workers}
+    stage.wait(0.2)
+    fleet, usual = stage.farm.fleet, stage.farm.fleet.windows_of(scan).returning
+    shares = {worker.report.name: fleet.windows_of(scan, worker).returning / usual for worker in fleet.workers.values()}
+    assert [shares["w0"], shares["w1"], shares["w2"]] == pytest.approx([2, 0.5, 1], rel=0.05)
+
+
 @pytest.mark.parametrize(("memory_gb", "scratch_gb", "spills"), [(0.6, 50, True), (0.6, 0, False), (8, 50, False)])
 def test_sums_go_to_disks_only_if_the_memory_cannot_hold_them(memory_gb, scratch_gb, spills):
     stage = Stage(workers=8, link_mb_s=1000)

@@ -37,7 +37,6 @@ _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.4
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
-_MOST_WINDOWS = 3
 _GATHERING_S = 1.5
 """A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
 
@@ -193,8 +192,8 @@ class Fleet:
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
-        self.lags_bytes: dict[str, dict[str, float]] = {}
-        """By a live scan's id and a worker's boot: how far that is behind its team in fetching."""
+        self.own_windows: dict[tuple[str, str], Windows] = {}
+        """By a live scan's id and a worker's boot, where they keep a team together."""
         self.meters = Meters(config)
         self.link_probe: LinkProbe | None = None
         self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
@@ -285,14 +284,12 @@ class Fleet:
         return hold_s - share * (hold_s - HEARTBEAT_S) / 3
 
     def windows_of(self, scan: Scan, worker: Worker | None = None) -> Windows:
-        """They do not bind a worker on the stores' side of the link. One that lags behind its team may fetch more."""
+        """They do not bind a worker on the stores' side of the link. One that lags behind its team gets more."""
         if worker and not worker.report.behind_link:
             return Windows()
-        windows = self.windows.get(scan.id, Windows())
-        if not (worker and (lag_bytes := self.lags_bytes.get(scan.id, {}).get(worker.report.boot))):
-            return windows
-        usual = windows.fetching
-        return replace(windows, fetching=min(max(usual, usual / 2 + lag_bytes), _MOST_WINDOWS * usual))
+        if not (windows := self.windows.get(scan.id)):
+            return Windows()
+        return self.own_windows.get((scan.id, worker.report.boot), windows) if worker else windows
 
     def leases_by_scan(self) -> defaultdict[str, list[tuple[Worker, Lease]]]:
         leases = defaultdict[str, list[tuple[Worker, Lease]]](list)

@@ -11,7 +11,7 @@ after all scans is for early parts too, again in the order of the queue.
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -25,6 +25,7 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CUTTING_LEAD, _CATCHING_UP = 1.25, 4
+_MOST_WINDOWS = 3
 _UNSEEN_S = 2.0
 """The stores' free space may be so old."""
 _LEAST_CHUNK_ANGLES = 16
@@ -65,14 +66,23 @@ def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
     return (fetching + returning, fetching + returning) if fleet.meters.link_is_shared else (fetching, returning)
 
 
-def _lags_bytes(scan: Scan, fleet: Fleet) -> dict[str, float]:
-    """By boot, what each worker would have to fetch to be as few frames behind as the median of its team."""
-    behind = dict[str, tuple[float, int]]()
+def _keeping_together(scan: Scan, fleet: Fleet, usual: Windows) -> Iterator[tuple[str, Windows]]:
+    """By boot. A worker may fetch more if it is more frames behind than its team's median.
+
+    Those that had slow paths for their early parts have more left to return, and get the way back in proportion.
+    """
+    team = dict[str, tuple[int, float, float]]()
     for worker in (worker for worker in fleet.healthy_workers() if scan.id in worker.report.waiting_bytes):
         if rows := sum(len(scan.settings.with_margins(t.rows)) for t in worker.leases if t.scan_id == scan.id):
-            behind[worker.report.boot] = worker.report.waiting_bytes[scan.id][0], rows
-    usual = statistics.median_low([size_bytes / rows for size_bytes, rows in behind.values()] or [0])
-    return {boot: size_bytes - usual * rows for boot, (size_bytes, rows) in behind.items() if usual}
+            team[worker.report.boot] = rows, *worker.report.waiting_bytes[scan.id]
+    row_bytes = statistics.median_low([fetching / rows for rows, fetching, _ in team.values()] or [0]) * scan.waits
+    mean_bytes = statistics.fmean([returning for *_, returning in team.values() if returning] or [0])
+    for boot, (rows, fetching, returning) in team.items():
+        lag_bytes = fetching - row_bytes * rows if row_bytes else 0
+        fetching = min(max(usual.fetching, usual.fetching / 2 + lag_bytes), _MOST_WINDOWS * usual.fetching)
+        share = min(max(returning / mean_bytes, 1 / _MOST_WINDOWS), _MOST_WINDOWS) if returning else 1
+        is_long = mean_bytes > _MOST_WINDOWS * usual.returning  # Otherwise it is over before anyone could adapt.
+        yield boot, Windows(fetching, usual.returning * (share if is_long else 1), usual.early)
 
 
 def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_bytes: float = 0) -> dict[str, Windows]:
@@ -113,7 +123,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
         needed_bytes = early_bytes[scan.id] if scan.in_sectors else _due_bytes(scan, _slices_bytes(scan))
         left_bytes[back] = max(0, spare_bytes - needed_bytes)
-    fleet.lags_bytes = {scan.id: _lags_bytes(scan, fleet) for scan in scans if scan.waits and not scan.placing}
+    live = (scan for scan in scans if (scan.waits or scan.parts.in_order) and not scan.placing)
+    fleet.own_windows = {(s.id, boot): own for s in live for boot, own in _keeping_together(s, fleet, windows[s.id])}
     return windows
 
 

@@ -7,6 +7,7 @@ python experiments/acknowledging/sitecustomize.py FOLDER
 import functools
 import json
 import os
+import re
 import sys
 import time
 from collections import defaultdict
@@ -17,6 +18,8 @@ def _trace() -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from slicefarm.blobs.client import Stores
     from slicefarm.client.ingest import Ingest as Sender
+    from slicefarm.client.packed import Fetcher
+    from slicefarm.net.pool import Pool
     from slicefarm.ledger.batching import Batcher
     from slicefarm.store.joining.parts import PartService
     from slicefarm.store.receiving.frames import Layout
@@ -53,6 +56,8 @@ def _trace() -> None:
     watch(Stores, "put_copy", "8b peer")
     watch(Batcher, "submit", "9 ", lambda _, item, *a: type(item).__name__)
     watch(Committer, "_commit_together", "9a ledger")
+    watch(Pool, "exchange", "reader ", lambda _, method, server, path, *a: re.sub(r"[\d,]|links/.*", "", path) * (method == "GET"))
+    watch(Fetcher, "in_thread", "reader ", lambda _, work, *a: work.__name__)
     watch(PartService, "_write_here", "parts on disk")
 
 

@@ -115,6 +115,7 @@ class _Observer:
         workload, client = self._workload, self._client
         start_at = agree_start()
         await asyncio.sleep(start_at - OPENING_LEAD_S - time.time())
+        self._nodes.keep_families()
         before, cpu_s_before = await client.cluster(), self._nodes.cpu_s()
         durations_s: list[float] = []
         readers = [

@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,6 +28,7 @@ class LocalNodes:
 
     def __init__(self, cluster: Path) -> None:
         self._roles: dict[psutil.Process, str] = {}
+        self._kept: list[tuple[str, list[psutil.Process]]] = []
         for node in json.loads(cluster.read_bytes()).get("nodes", []):
             with contextlib.suppress(psutil.Error):
                 if (process := psutil.Process(node["pid"])).cmdline() == node["argv"]:
@@ -35,20 +37,30 @@ class LocalNodes:
     def cpu_s(self) -> dict[str, float]:
         """By role, summed."""
         totals: defaultdict[str, float] = defaultdict(float)
-        for process, role in self._roles.items():
+        for role, family in self._families():
             with contextlib.suppress(psutil.Error):
-                totals[role] += family_cpu_s(process)
+                totals[role] += sum(sum(member.cpu_times()[:2]) for member in family)
         return dict(totals)
 
     def resident_mb(self) -> dict[str, int]:
         """By role, the largest."""
         largest: defaultdict[str, int] = defaultdict(int)
-        for process, role in self._roles.items():
+        for role, family in self._families():
             with contextlib.suppress(psutil.Error):
-                own, children = process.memory_info(), (child.memory_info() for child in process.children())
+                own, *children = (member.memory_info() for member in family)
                 size_bytes = own.rss + sum(child.rss - child.shared for child in children) * (role == "worker")
                 largest[role] = max(largest[role], round(size_bytes / 1e6))
         return dict(largest)
+
+    def keep_families(self) -> None:
+        """Finding them reads all of /proc for each node, which would stop a reader on the same loop for a second."""
+        self._kept = list(self._families())
+
+    def _families(self) -> Iterator[tuple[str, list[psutil.Process]]]:
+        yield from self._kept
+        for node, role in () if self._kept else self._roles.items():
+            with contextlib.suppress(psutil.Error):
+                yield role, [node, *node.children(recursive=True)]
 
 
 async def mean_steps_ms(cluster: Path) -> dict[str, float]:

@@ -19,8 +19,8 @@ def _trace() -> None:
     from slicefarm.blobs.client import Stores
     from slicefarm.client.ingest import Ingest as Sender
     from slicefarm.client.packed import Fetcher
-    from slicefarm.net.pool import Pool
     from slicefarm.ledger.batching import Batcher
+    from slicefarm.net.pool import Pool
     from slicefarm.store.joining.parts import PartService
     from slicefarm.store.receiving.frames import Layout
     from slicefarm.store.receiving.gate import Gate
@@ -56,7 +56,12 @@ def _trace() -> None:
     watch(Stores, "put_copy", "8b peer")
     watch(Batcher, "submit", "9 ", lambda _, item, *a: type(item).__name__)
     watch(Committer, "_commit_together", "9a ledger")
-    watch(Pool, "exchange", "reader ", lambda _, method, server, path, *a: re.sub(r"[\d,]|links/.*", "", path) * (method == "GET"))
+    watch(
+        Pool,
+        "exchange",
+        "reader ",
+        lambda _, method, server, path, *a: re.sub(r"[\d,]|links/.*", "", path) * (method == "GET"),
+    )
     watch(Fetcher, "in_thread", "reader ", lambda _, work, *a: work.__name__)
     watch(PartService, "_write_here", "parts on disk")
 

@@ -42,6 +42,14 @@ class Rig:
         return last and len(Split.of(last[0].name, last[0].blob).pieces)
 
 
+def test_a_sector_is_spread_over_a_quick_link_until_the_scan_ends():
+    rig = Rig(rows=512)
+    rig.job.scan.windows = Windows(early=1e10)
+    assert [bool(rig.next_parcel(now_s)) for now_s in (0, 0.01, 0.1)] == [True, False, True]
+    rig.job.scan.frames |= dict.fromkeys(range(rig.job.settings.frames))
+    assert all(rig.next_parcel(now_s) for now_s in (1, 1.01, 1.02))
+
+
 def test_parcels_set_out_at_the_windows_rate_until_two_windows_are_under_way():
     rig = Rig(rows=64)
     assert rig.next_parcel(0) and not rig.next_parcel(WINDOW_S / 4)

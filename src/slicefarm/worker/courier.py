@@ -31,6 +31,8 @@ _PARCELS_A_WINDOW, _ENDING_S = 3, 1.5
 """Requests for frames queue behind a parcel of each worker, so near a scan's end those are half as large."""
 _MOST_WINDOWS = 2
 """Parcels set out at the window's rate. They then spend more time at the stores than on the link."""
+_ROUND_S = 0.5
+"""All rows finish a sector together. Over a quick link it is spread over so long, or frames would queue behind it."""
 MOST_PARCELS = 2 * _PARCELS_A_WINDOW * _MOST_WINDOWS
 _REST_S, _MOST_TRIES = 1.0, 3
 """After so many, a row whose stores are down begins again with others."""
@@ -117,7 +119,9 @@ class Courier:
             is_due = not under_way_bytes or now_s >= self.due_s[job.scan]
             if is_due and under_way_bytes < _MOST_WINDOWS * window_bytes:
                 if parcel := self._fill(job, sending, window_bytes):
-                    self.due_s[job.scan] = now_s + WINDOW_S * min(1, parcel.size_bytes / window_bytes)
+                    rows = sum(len(other.task.rows) for other in sendings if other.scan is job.scan)
+                    spread_s = min(_ROUND_S, job.scan.left_s * _ROUND_S / _ENDING_S) * len(parcel.sectors) / rows
+                    self.due_s[job.scan] = now_s + max(spread_s, WINDOW_S * min(1, parcel.size_bytes / window_bytes))
                     sending.under_way_bytes += parcel.size_bytes
                     job.cutting.update(parcel.sectors)
                     return parcel

@@ -101,7 +101,8 @@ async def test_third_copies_all_but_stop_while_frames_queue_and_go_on_straight_a
 
 
 @in_no_time
-async def test_scans_that_are_repaired_together_do_not_queue_at_the_emptiest_store():
+async def test_scans_that_are_repaired_together_do_not_queue_at_the_emptiest_store(monkeypatch):
+    monkeypatch.setattr("tests.coordinator.world.DISK_BYTES", 2 * 10**12)
     world = await world_of(stores=12, ended_copies=2)
     world.disks.free_bytes = lambda store: 10**12 + 10**9 * (store == "s2")
     world.stop(*(others := world.disks.members.keys() - {"s0", "s1"}))

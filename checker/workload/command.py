@@ -8,12 +8,17 @@ import multiprocessing
 import multiprocessing.forkserver
 import os
 import sys
+import threading
+from multiprocessing.connection import wait
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from unittest.mock import patch
 
 from slicefarm.cli import main
 
 _IMPORTED = [__name__, "slicefarm.cli.reconstruction", "slicefarm.sources.files", "typer._adapters", "numpy.ma"]
+_polling = threading.Lock()
+"""A start polls all other processes. If two threads read one's status, the second takes it for 255."""
 
 
 async def run_slicefarm(arguments: list[str], log: Path) -> int | None:
@@ -21,10 +26,16 @@ async def run_slicefarm(arguments: list[str], log: Path) -> int | None:
     (context := multiprocessing.get_context("forkserver")).set_forkserver_preload(_IMPORTED)
     with patch.dict(os.environ, OPENBLAS_NUM_THREADS="1"):  # As the command sets it, before it imports numpy.
         multiprocessing.forkserver.ensure_running()
-    process = context.Process(target=_run, args=(arguments, log))
-    await asyncio.to_thread(process.start)
-    await asyncio.to_thread(process.join)
-    return process.exitcode
+    return await asyncio.to_thread(_see_through, context.Process(target=_run, args=(arguments, log)))
+
+
+def _see_through(process: BaseProcess) -> int | None:
+    with _polling:
+        process.start()
+    wait([process.sentinel])
+    with _polling:
+        process.join()
+        return process.exitcode
 
 
 def _run(arguments: list[str], log: Path) -> None:

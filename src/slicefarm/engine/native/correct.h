@@ -1,4 +1,4 @@
-/* From raw counts to the logarithm of the transmission. These are plain loops for the compiler to vectorise. */
+/* From raw counts to the logarithm of the transmission. The plain loops are for the compiler to vectorise. */
 #include <math.h>
 #include <string.h>
 
@@ -12,17 +12,30 @@ enum { MAX_DEAD_RUN = 3 };
 
 enum { STRETCH = 256 };
 
-/* For positive, normal x. With x = m 2^e and m near 1, ln m = 2 atanh((m - 1) / (m + 1)), a short series. */
-TARGET static inline float logarithm(float x) {
+/* In place, for positive, normal x. With x = m 2^e and m near 1, ln m = 2 atanh((m - 1) / (m + 1)), a short series. */
+INLINE void some_logarithms(float *x) {
+    typedef uint32_t Bits __attribute__((vector_size(sizeof(Floats))));
     const uint32_t one = 0x3f800000, root_of_half = 0x3f3504f3;
-    uint32_t bits;
-    memcpy(&bits, &x, sizeof x);
-    bits += one - root_of_half;
-    float exponent = (float)((int32_t)(bits >> 23) - 127), mantissa;
-    bits = (bits & 0x7fffff) + root_of_half;
-    memcpy(&mantissa, &bits, sizeof bits);
-    float s = (mantissa - 1) / (mantissa + 1), z = s * s;
-    return exponent * 0.69314718f + s * (2 + z * (2.f / 3 + z * (2.f / 5 + z * (2.f / 7 + z * (2.f / 9)))));
+    Floats s[ABREAST], z[ABREAST], sum[ABREAST];
+#define BITS ((Bits)load(x + v * LANES) + (one - root_of_half))
+    EACH_ABREAST(s, (Floats)((BITS & 0x7fffff) + root_of_half))
+    EACH_ABREAST(s, (s[v] - 1) / (s[v] + 1))
+    EACH_ABREAST(z, s[v] * s[v])
+    EACH_ABREAST(sum, 2.f / 7 + z[v] * (2.f / 9))
+    EACH_ABREAST(sum, 2.f / 5 + z[v] * sum[v])
+    EACH_ABREAST(sum, 2.f / 3 + z[v] * sum[v])
+    EACH_ABREAST(sum, 2 + z[v] * sum[v])
+    UNROLLED for (int v = 0; v < ABREAST; v++)
+        store(x + v * LANES, __builtin_convertvector((Ints)(BITS >> 23) - 127, Floats) * 0.69314718f + s[v] * sum[v]);
+}
+
+/* `some` changes ABREAST vectors in place. */
+INLINE void apply(void some(float *), float *values, int count) {
+    for (; count >= ABREAST * LANES; count -= ABREAST * LANES, values += ABREAST * LANES) some(values);
+    if (!count) return;
+    float rest[ABREAST * LANES] = {0};
+    some(memcpy(rest, values, count * sizeof *rest));
+    memcpy(values, rest, count * sizeof *rest);
 }
 
 TARGET static void read_counts(const void *pixels, PixelType type, int columns, float *restrict line) {
@@ -84,7 +97,7 @@ TARGET static void fill_gaps(float *line, const char *gap, int columns) {
     }
 }
 
-/* Most stretches of a line have no suspect pixel and none to clamp, and are done in this one pass. */
+/* Most stretches of a line have no suspect pixel and none to clamp, and get their transmissions in this one pass. */
 TARGET static bool correct_if_sound(const float *restrict counts, const float *restrict dark, const float *restrict gain,
                                     float least, float ceiling, int columns, float *restrict line) {
     int32_t sound = -1;
@@ -92,7 +105,7 @@ TARGET static bool correct_if_sound(const float *restrict counts, const float *r
         const float signal = counts[column] - dark[column], transmission = signal * gain[column];
         sound &= -((signal >= least) & (counts[column] < ceiling) & (transmission > MIN_TRANSMISSION) &
                    (transmission < MAX_TRANSMISSION));
-        line[column] = logarithm(transmission);
+        line[column] = transmission;
     }
     return sound;
 }
@@ -124,8 +137,8 @@ TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row
             float floored = transmission > MIN_TRANSMISSION ? transmission : MIN_TRANSMISSION;
             line[column] = floored < MAX_TRANSMISSION ? floored : MAX_TRANSMISSION;
         }
-        for (int column = start; column < end; column++) line[column] = logarithm(line[column]);
     }
+    apply(some_logarithms, line, columns);
     if (sound) return (Tally){0};
     const Tally tally = acquit(suspect, counts, frames, row);
     fill_gaps(line, suspect, columns);

@@ -6,12 +6,6 @@
  */
 enum { OUTPUTS = LANES == MAX_LANES ? 8 : 4, SPLIT_FLOATS = PATCH_FLOATS + MAX_LANES };
 
-#ifdef __x86_64__
-#define HIDDEN(vector) __asm__ volatile("" : "+v"(vector))
-#else
-#define HIDDEN(vector) (void)vector
-#endif
-
 /* Fetches `count` cells of one line of the grid, adding up those that tiles have in common. */
 TARGET static void gather_line(const Sheet *sheet, int across, int count, int down, float *restrict line) {
     const int floats = 2 * sheet->rows, left = across + WINDOW, top = down - first_tile_down(sheet->plan);

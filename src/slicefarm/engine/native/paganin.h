@@ -5,12 +5,17 @@
  */
 
 /* For a line's ln T. With x = e ln 2 + r, this is 2^e times a short series in r. */
-TARGET static inline float exponential(float x) {
-    const int32_t biased = (int32_t)(x * 1.44269504f + 127.5f), bits = biased << 23;
-    const float e = (float)(biased - 127), r = x - e * .693359375f + e * 2.12194440e-4f;
-    float power;
-    memcpy(&power, &bits, sizeof power);
-    return power * (1 + r * (1 + r * (.5f + r * (1.f / 6 + r * (1.f / 24 + r * (1.f / 120 + r * (1.f / 720)))))));
+INLINE void some_exponentials(float *x) {
+    Floats biased[ABREAST], e[ABREAST], r[ABREAST], sum[ABREAST];
+    EACH_ABREAST(biased, (Floats)__builtin_convertvector(load(x + v * LANES) * 1.44269504f + 127.5f, Ints))
+    EACH_ABREAST(e, __builtin_convertvector((Ints)biased[v] - 127, Floats))
+    EACH_ABREAST(r, load(x + v * LANES) - e[v] * .693359375f + e[v] * 2.12194440e-4f)
+    EACH_ABREAST(sum, 1.f / 120 + r[v] * (1.f / 720))
+    EACH_ABREAST(sum, 1.f / 24 + r[v] * sum[v])
+    EACH_ABREAST(sum, 1.f / 6 + r[v] * sum[v])
+    EACH_ABREAST(sum, .5f + r[v] * sum[v])
+    EACH_ABREAST(sum, 1 + r[v] * sum[v])
+    UNROLLED for (int v = 0; v < ABREAST; v++) store(x + v * LANES, (Floats)((Ints)biased[v] << 23) * (1 + r[v] * sum[v]));
 }
 
 static inline int clamped(int index, int count) { return index < 0 ? 0 : smaller(index, count - 1); }
@@ -34,7 +39,7 @@ TARGET static void read_padded(const Retrieval *task, int angle, int row, float 
     const int columns = task->frames.columns, own = row - task->first_row;
     float *line = padded + padding_of(task);
     const Reading reading = correct_and_measure(&task->frames, angle, row, line);
-    for (int column = 0; column < columns; column++) line[column] = exponential(line[column]);
+    apply(some_exponentials, line, columns);
     task->counted[row] = reading.blank != FILL && !isnan(first_gain(&task->frames, row));
     if (own >= 0 && own < task->rows) {
         const size_t place = (size_t)angle * task->rows + own;

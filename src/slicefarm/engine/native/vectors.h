@@ -30,6 +30,17 @@ typedef struct {
 #define EVEN(lane) 2 * lane
 #define ODD(lane) 2 * lane + 1
 
+#ifdef __x86_64__
+#define HIDDEN(vector) __asm__ volatile("" : "+v"(vector))
+#else
+#define HIDDEN(vector) (void)vector
+#endif
+
+/* One step for each of a few vectors. A long chain of steps for one vector alone would leave the processor waiting. */
+enum { ABREAST = 4 };
+#define EACH_ABREAST(vectors, value) \
+    UNROLLED for (int v = 0; v < ABREAST; v++) { Floats own = value; HIDDEN(own); vectors[v] = own; }
+
 INLINE Floats load(const void *from) {
     Floats vector;
     memcpy(&vector, from, sizeof vector);
@@ -92,12 +103,23 @@ INLINE Ints least_of(Ints a, Ints b) { return (Ints)LESSER_INT(a, b); }
 /* For values below 2^22, as in round.c. */
 INLINE Floats nearest_whole(Floats value) { return value + 0x1.8p23f - 0x1.8p23f; }
 
+/* First within squares of four lanes, and then those as wholes. AVX2 has one instruction for each such shuffle. */
 INLINE void transpose(Floats square[LANES]) {
+#define ZIP_FOURS_LOW(lane) lane / 4 * 4 + lane % 4 / 2 + lane % 2 * LANES
+#define ZIP_FOURS_HIGH(lane) ZIP_FOURS_LOW(lane) + 2
+#define ZIP_WHOLE_LOW(lane) lane / 8 * 4 + lane % 4 + lane / 4 % 2 * LANES
+#define ZIP_WHOLE_HIGH(lane) ZIP_WHOLE_LOW(lane) + LANES / 2
     UNROLLED for (int round = 0; round < __builtin_ctz(LANES); round++) {
         Floats zipped[LANES];
         UNROLLED for (int row = 0; row < LANES / 2; row++) {
-            zipped[2 * row] = SHUFFLE(square[row], square[row + LANES / 2], ZIP_LOW);
-            zipped[2 * row + 1] = SHUFFLE(square[row], square[row + LANES / 2], ZIP_HIGH);
+            const Floats *near = square + row / 2 * 4 + row % 2, *far = square + row;
+            if (round < 2) {
+                zipped[2 * row] = SHUFFLE(near[0], near[2], ZIP_FOURS_LOW);
+                zipped[2 * row + 1] = SHUFFLE(near[0], near[2], ZIP_FOURS_HIGH);
+            } else {
+                zipped[row / 4 * 8 + row % 4] = SHUFFLE(far[0], far[LANES / 2], ZIP_WHOLE_LOW);
+                zipped[(row / 4 * 8 + row % 4 + 4) % LANES] = SHUFFLE(far[0], far[LANES / 2], ZIP_WHOLE_HIGH);
+            }
         }
         UNROLLED for (int row = 0; row < LANES; row++) square[row] = zipped[row];
     }

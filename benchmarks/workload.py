@@ -111,6 +111,7 @@ class Workload:
 
     def scaled(self, rows: int, columns: int, angles: int, fps: float) -> ScanSettings:
         columns, angles, flats, darks = (math.ceil(n * self.scale) for n in (columns, angles, self.flats, self.darks))
+        flats = max(flats, 3 * self.ordinary)  # Late corrections need two opening flats.
         settings = synthetic_settings(rows, columns, angles, flats, darks, fps * self.scale, self.deadline_s)
         order = sorted(range(angles), key=lambda number: number % self.passes)
         recipe = {"tolerance": self.tolerance, "angles_deg": tuple(self.turn_deg * k / angles for k in order)}

@@ -22,7 +22,7 @@ def test_the_slowest_worker_leaves_a_bundle_of_a_scan_with_late_corrections_to_t
     stage, speeds = Stage(workers=64, link_mb_s=1000), [6e7, *(9e7 + 3e5 * number for number in range(62)), 1.4e8]
     stage.workers = {name: {"speed": Speed(speed)} for name, speed in zip(stage.workers, speeds, strict=True)}
     stage.wait(0.2)
-    stage.accept("g/a", kestrel(center=None, remove_rings=True))
+    stage.accept("g/a", kestrel(center=None, remove_rings=True, flats=2))
     assert [len(stage.rows(name)) for name in stage.workers] == [16, *[32] * 62, 48]
 
 

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.ndimage import gaussian_filter
 
 from benchmarks.phantoms import SAMPLES, Phantom
 from benchmarks.sectors import ORDINARY, PHASE, late_error, rms, summed, trial
@@ -155,6 +156,7 @@ HARD = {
         {},
         lambda frames: frames["projections"][90, :, 200:300].fill(65535),
     ),
+    "only one opening flat with beam": ({}, {}, lambda frames: frames["flats"][1:5].fill(0)),
     "light only after the opening": ({}, {}, lambda frames: frames["projections"][:70].fill(100)),
 }
 
@@ -184,6 +186,20 @@ def test_something_dense_at_the_rim_keeps_the_bound(seed):
 def test_strong_rings_keep_the_bound_with_a_given_centre_too():
     phantom = Phantom("air", angles_deg=np.arange(520) * 180 / 520, photons=5e4)
     assert (late_error(phantom, phantom.settings(remove_rings=True), phantom.frames()) < 1 / 30).all()
+
+
+@pytest.mark.parametrize(("blur", "dimmer"), [(0, 1), (1.5, 1), (0, 5)])
+def test_corrections_go_by_no_more_noise_than_there_is_if_it_is_blurred_or_the_beam_is_refilled(blur, dimmer):
+    rng, light = np.random.default_rng(0), np.where(np.arange(460) < 75, 5e4 / dimmer, 5e4)[:, None, None]
+    noise = gaussian_filter(rng.normal(size=(460, 1, 512)), (0, 0, blur))
+    counts = (light + np.sqrt(light) * noise).astype("uint16")
+    frames = {"flats": counts[:10], "projections": counts[10:]}
+    settings = Phantom().settings(darks=0, filter="ramlak", sharp=True, keep_bad_frames=True, center_guess=255)
+    noisy, quiet = (
+        summed(RunningSum, settings, frames | {"projections": each[10:]}).slice(0)
+        for each in (counts, (light + 0 * noise).astype("uint16"))
+    )
+    assert 0.6 < summed(SectorSum, settings, frames)._corrections._noise[0, 0] / rms(noisy - quiet) < 1.1
 
 
 def test_a_stripe_at_the_threshold_keeps_the_bound(monkeypatch):
@@ -332,6 +348,9 @@ def test_the_recipe_alone_decides_what_is_summed_in_sectors():
         settings(ring_strength=3),
         turn(center=268, center_guess=260),
         turn(center=99),
+        settings(center=None, flats=1),
+        settings(remove_rings=True, flats=0, flat_value=9),
+        settings(flats=6, closing_flats=5),
     ]
     assert not any(map(in_sectors, [*others, golden.settings(), few.settings(), settings(center_guess=200)]))
 

@@ -14,6 +14,8 @@ LEAST_COLUMNS = 512
 """Narrower slices are quick anyway, and keep the bytes of earlier releases."""
 LEAST_ANGLES, LEAST_TOLERANCE = 128, 5e-5
 """A finer tolerance is lost in single precision."""
+LEAST_FLATS = 2
+"""Late corrections go by the noise. It takes so many opening flats to tell that from a sample's fine grain."""
 MOST_PASSES = 4.5
 """Cells are finished only in the last pass over their direction, and that pass must be long enough to return them."""
 MOST_SHIFT = 0.025
@@ -40,6 +42,9 @@ def in_sectors(settings: ScanSettings) -> bool:
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
     if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES:
+        return False
+    flats, closing = settings.chosen.flats, settings.chosen.closing_flats or 0
+    if (flats - closing or flats) < LEAST_FLATS and (guess is not None or settings.remove_rings or 0 < closing < flats):
         return False
     middle, known = (settings.columns - 1) / 2, [center for center in (settings.center, guess) if center is not None]
     is_centred = all(abs(center - middle) <= CENTRED_WITHIN * settings.columns for center in known)

@@ -51,12 +51,19 @@ class Corrections:
         if self._wobble:
             self._wobble.watch(frames)
 
+    @property
+    def watched(self) -> tuple[np.ndarray, np.ndarray]:
+        """The pairs' numbers and their frames, once all have come."""
+        if self._paired:
+            self._frames = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
+            self._paired.clear()
+        return self._pairs, self._frames
+
     def survey(self, field: FlatField, retrieval: Retrieval | None, good: np.ndarray, noise: np.ndarray) -> None:
         """Once all are watched. `field` is that of the own rows."""
         self._good, self._noise = good, noise
-        self._frames = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
-        self._paired.clear()
-        self._filtered = retrieval.filtered(self._frames)[0] if retrieval else self._frames
+        _, frames = self.watched
+        self._filtered = retrieval.filtered(frames)[0] if retrieval else frames
         self._lines = field.logarithms(self._filtered)
 
     @np.errstate(all="ignore")

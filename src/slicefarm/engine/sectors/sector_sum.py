@@ -150,7 +150,7 @@ class SectorSum(Summing):
     def _arrange(self, views: list[View], flats: np.ndarray) -> list[Plan]:
         self._hopeless |= [span is not None for _, span in views]
         self._raw_field = self._deciding.part(self._own)
-        self._noise.watch_flats(flats[:, self._own], self._raw_field)
+        self._noise.watch_flats(flats[:, self._own], self._raw_field, self._verdicts["flats"] == GOOD)
         return [self._plan] * self._count
 
     def _clear(self) -> None:
@@ -222,7 +222,9 @@ class SectorSum(Summing):
         """Does what it can without the centre, for which the search now begins."""
         if not (corrections := self._corrections):
             return
-        corrections.survey(field.part(slice(self._rows)), self._retrieval, self._screen.good, np.sqrt(self._levels[1:]))
+        (numbers, frames), good = corrections.watched, self._screen.good
+        noise = self._levels[1:] * self._noise.shares(numbers, frames[:, self._own], self._raw_field, good)
+        corrections.survey(field.part(slice(self._rows)), self._retrieval, good, np.sqrt(noise))
         if self._watched:
             self._watched.survey(self._threads)
         if self._watched or self._late_flats:

@@ -477,3 +477,17 @@ def test_a_wide_laminate_that_shakes_is_still_told_so():
         return np.stack([np.interp(columns + shift, columns, line) for shift, line in zip(shifts, lines, strict=True)])
 
     assert codes(report(scan.but(spoil=shaken))) == ["motion"]
+
+
+def test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored():
+    assert codes(report(porous(random_scan(210), size=1.5).but(drift=0.2))) == []
+
+
+def test_no_round_sample_in_a_swaying_beam_is_refused():
+    assert "wrong_angles" not in codes(report(dense_in_a_swaying_beam(random_scan(9109)).but(rows=6)))
+
+
+def test_a_faint_sample_that_turns_casts_doubt_on_the_middle_of_its_furnace():
+    scan = TROUBLED["a furnace: faint"](random_scan(4150).but(rows=4))
+    search = engine.find_center(replace(scan.settings, center=None), scan.read_band)
+    assert search.doubt or search.center == pytest.approx(scan.center, abs=1)

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from experiments.checks.mixups import MIXED_UP, SOUND, Case, trial
+from experiments.checks.scans import random_scan
 from slicefarm.engine.check import listing_frames
 from slicefarm.model.recipe import Flaws, Origin, Rerun
 from tests.engine.test_bad_frames import scan, spoil
@@ -141,3 +142,10 @@ def test_a_file_whose_flats_lead_a_wide_plain_sample_is_refused(attenuation):
 @pytest.mark.parametrize("seed", [10, 29, 239, 383])
 def test_a_beam_that_drops_and_drifts_behind_a_faint_sample_is_no_plain_sample(seed):
     assert SOUND["a beam that dropped"](seed).refusal() == ""
+
+
+@pytest.mark.parametrize("share", [0.5, 0.2])
+def test_no_sample_that_swings_into_view_after_the_beam_drops_is_refused(share):
+    small = random_scan(9102).but(size=0.12, off_axis=2.2)
+    beam = np.where(np.arange(len(small.angles)) < 40, 1, share)[:, None]
+    assert not Case.of(small.but(spoil=lambda transmission: transmission * beam)).refusal()

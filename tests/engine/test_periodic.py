@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from experiments.centers import drifting
 from experiments.centers.periodic import SAMPLES, Rods, in_a_tilting_beam, outcomes, random_scan
 from slicefarm.engine import find_center
 from slicefarm.engine.center import matching
@@ -104,3 +105,36 @@ def test_half_a_turn_of_a_wide_laminate_gets_its_centre_from_its_outline(sample,
 def test_a_beam_that_tilts_does_not_draw_the_centre_of_a_full_turn_aside():
     made = in_a_tilting_beam("wide full turn", 9005, -0.02)
     assert find_center(made.settings, made.read_band).center == pytest.approx(made.center, abs=0.2)
+
+
+def test_two_plates_that_show_hardly_any_detail_get_a_doubt_in_a_beam_that_tilts():
+    made = in_a_tilting_beam("wide full turn", 9009, -0.02)
+    assert "too little detail" in find_center(made.settings, made.read_band).doubt
+
+
+@pytest.mark.parametrize("seed", [32, 251, 263])
+def test_no_centre_rests_on_a_broad_shadow_alone(seed):
+    assert drifting.trial(seed)[0] != "WRONG"
+
+
+@pytest.mark.parametrize("seed", [175, 197, 205])
+def test_details_put_right_a_centre_that_a_tilting_beam_has_moved_by_half_a_period(seed):
+    assert drifting.trial(seed)[0].startswith("right")
+
+
+def test_a_plate_beside_the_edge_is_not_taken_for_the_axis():
+    assert drifting.trial(5031)[0].startswith("right")
+
+
+@pytest.mark.parametrize("seed", [7152, 7488])
+def test_bold_plates_do_not_outweigh_the_faint_overlap_of_a_half_acquisition(seed):
+    assert drifting.trial(seed, sparse=True)[0].startswith("right")
+
+
+@pytest.mark.parametrize("seed", [7145, 7225])
+def test_a_wire_that_races_through_the_view_does_not_draw_the_centre_of_half_a_turn(seed):
+    assert drifting.trial(seed, sparse=True)[0].startswith("right")
+
+
+def test_a_centre_of_mass_is_doubted_if_the_air_is_uneven():
+    assert "rests on the centre of mass" in drifting.trial(7638, sparse=True)[1]

@@ -7,11 +7,7 @@ from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
     "The report can mislead": [
-        Plain("test_science.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
-        Plain("test_science.py::test_a_beam_that_falls_does_not_make_a_wide_porous_sample_unmirrored"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
-        Plain("test_science.py::test_no_round_sample_in_a_swaying_beam_is_refused"),
-        Plain("test_science.py::test_no_sample_that_swings_into_view_after_the_beam_drops_is_refused"),
     ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),

@@ -44,6 +44,8 @@ class Moments:
     peak: float
     unseen: float
     """The share of the peak below which the sample is taken for air."""
+    shadows: np.ndarray
+    """(end, projection): the first and the last bin that are not air."""
 
 
 def noise_of(lines: np.ndarray) -> float:
@@ -93,6 +95,7 @@ def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
         width,
         peak,
         least / peak,
+        np.stack([first, last]),
     )
 
 

@@ -15,11 +15,13 @@ _LEAST_FRAMES, _LEAST_SHARE = 12, 0.7
 _ODD_MASS = 0.15
 """A projection whose mass is this far from the usual one is blocked, or has no beam or no sample."""
 _WORST_ERROR = 0.4
+_ENDS = 4
+"""So many projections at each end all but decide the centre."""
 
 
 @np.errstate(all="ignore")
 def mass_match(angles_deg: np.ndarray, lines: np.ndarray, lit: range) -> Match | None:
-    """`lines` is ln T, (frame, column), from all over the scan."""
+    """`lines` is ln T, (frame, column), from all over the scan. A rival allows for an uneven beam."""
     lines = np.rint(lines[:, lit.start : lit.stop].astype(np.float64) * -FIXED_ONE) / FIXED_ONE
     if not (moments := len(lines) >= _LEAST_FRAMES and lines.shape[1] >= 24 and moments_of(lines, noise_of(lines))):
         return None
@@ -34,7 +36,32 @@ def mass_match(angles_deg: np.ndarray, lines: np.ndarray, lit: range) -> Match |
     error = np.sqrt(_dot(left, left) / (count - 3) * (1 + count / 8) / weight)
     center = _dot(position, level) / weight
     is_sure = error < _WORST_ERROR and 0 < center < lines.shape[1] - 1
-    return Match(lit.start + float(center), math.inf, float(error)) if is_sure else None
+    if not is_sure:
+        return None
+    ends = np.flatnonzero(used)[np.argsort(angles_deg[used], kind="stable")][np.r_[:_ENDS, -_ENDS:0]].reshape(2, -1)
+    moved = math.fsum(_by_the_beam(lines[k], moments.shadows[:, k]) / moments.mass[k[0]] / 2 for k in ends)
+    own = lit.start + float(center)
+    return Match(own, math.inf, float(error), rivals=(own - moved,) * (abs(moved) > _WORST_ERROR))
+
+
+def _by_the_beam(lines: np.ndarray, shadows: np.ndarray) -> float:
+    """The first moment that an uneven beam may add to these shadows, beyond what noise would suggest.
+
+    The air behind the sample is taken to be a straight line. If it slopes otherwise at the sides, it must bend.
+    """
+    line, first, last = lines.sum(axis=0) / len(lines), int(shadows[0].min()), int(shadows[1].max())
+    (across, width), (air, rise) = (
+        _about_means(each[:first], each[last + 1 :]) for each in (np.arange(len(line)), line)
+    )
+    left, slope = _without(air, across), _dot(air, across) / _dot(across, across) - rise / width
+    noise = np.sqrt(_dot(left, left) / len(left) / _dot(across, across))
+    return float(np.sign(slope) * np.fmax(abs(slope) - 2 * noise, 0) * width * width * width / 60)
+
+
+def _about_means(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray, float]:
+    """Both, each less its own mean, and the step from one mean to the other."""
+    low, high = math.fsum(left) / len(left), math.fsum(right) / len(right)
+    return np.r_[left - low, right - high], high - low
 
 
 def _without(values: np.ndarray, term: np.ndarray) -> np.ndarray:

@@ -50,6 +50,18 @@ class Facing(NamedTuple):
         ends = zip(*((row.lit.start, row.lit.stop) for row in rows), strict=True)
         return cls(views, range(*map(statistics.median_low, ends)))
 
+    @property
+    def directions(self) -> int:
+        return int(next(iter(self.views.values())).shape[1])
+
+    @property
+    def is_many(self) -> bool:
+        return self.directions >= MANY_VIEWS
+
+    @property
+    def differences(self) -> "Facing":
+        return Facing({choice: views - views[::-1] for choice, views in self.views.items()}, self.lit)
+
     def best_match(self, least_evidence: float) -> Match | None:
         """Few frames and little blur suit a sharp sample, and more of both a noisy one. The most precise match wins."""
         return self._contested(_most_precise, least_evidence)
@@ -62,7 +74,7 @@ class Facing(NamedTuple):
     def turning_match(self, *rivals: float | None) -> Match | None:
         """Of the differences alone. There is none if the sample looks alike from both sides, or if a rival centre
         stands: one nearby if nothing still has drawn it, or one far away if the differences fit it about as well."""
-        differences = Facing({choice: views - views[::-1] for choice, views in self.views.items()}, self.lit)
+        differences = self.differences
         if not (best := differences._contested(_first_precise, TURNING_EVIDENCE)):
             return None
         for rival in (rival for rival in rivals if rival is not None and abs(rival - best.center) > 1):
@@ -117,12 +129,11 @@ class Facing(NamedTuple):
 
     def _contested(self, choose: Callable[[list[Match]], Match | None], least_evidence: float) -> Match | None:
         """The chosen match, or with many views the one that beats it. Others that nothing beats are its rivals."""
-        scales = list(self._scales())
+        scales = list(self.scales())
         if not (match := choose(_evident((scale.match() for scale in scales), least_evidence))):
             return None
-        many = next(iter(self.views.values())).shape[1] >= MANY_VIEWS
-        centers = contenders(scales, match, MANY_VIEWS_MARGIN if many else FEW_VIEWS_MARGIN)
-        if many and match.center not in centers:  # A few views may well fit a wrong centre better.
+        centers = contenders(scales, match, MANY_VIEWS_MARGIN if self.is_many else FEW_VIEWS_MARGIN)
+        if self.is_many and match.center not in centers:  # A few views may well fit a wrong centre better.
             around = _evident((scale.match(center) for center in centers for scale in scales), least_evidence)
             match = choose([one for one in around if any(is_near(one, center) for center in centers)]) or match
         inner = (center for center in centers if min(center - self.lit[0], self.lit[-1] - center) > RIM * len(self.lit))
@@ -130,13 +141,13 @@ class Facing(NamedTuple):
 
     def _fits(self, center: float, most_blur: float, least_correlation: float) -> bool:
         """Whether the views mirror so well about this centre at some blur, and not by chance."""
-        fits = (scale.fit(center) for scale in self._scales() if scale.blur <= most_blur)
+        fits = (scale.fit(center) for scale in self.scales() if scale.blur <= most_blur)
         return any(correlation > least_correlation and evidence >= ROW_EVIDENCE for correlation, evidence in fits)
 
     def _matches(self, least_evidence: float) -> list[Match]:
-        return _evident((scale.match() for scale in self._scales()), least_evidence)
+        return _evident((scale.match() for scale in self.scales()), least_evidence)
 
-    def _scales(self) -> Iterator[Mirroring]:
+    def scales(self) -> Iterator[Mirroring]:
         widest = max(1, len(self.lit) // 10)
         for choice, lines in self.views.items():
             blur = min(widest, least_blur(choice, lines.shape[-1]))

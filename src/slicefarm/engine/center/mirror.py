@@ -44,11 +44,12 @@ class Mirroring:
     def __init__(self, lines: np.ndarray, blur: int, first: int = 0) -> None:
         slopes = _in_levels(_slopes(lines, blur))
         self.blur, self._first, self._lost = blur, first, lines.shape[-1] - slopes.shape[-1]
-        correlation, overlap = _correlations(slopes) if slopes.any() else (np.zeros(1), np.zeros(1, int))
+        correlation, overlap, power = _correlations(slopes) if slopes.any() else np.zeros((3, 1))
         self._correlation: np.ndarray = correlation
+        self._power = power / np.maximum(overlap, 1)
         self._samples = np.maximum(overlap / (1.5 * blur) - 1, 0) * lines.shape[1]
         self._explained = np.clip(self._correlation, 0, BEST_CORRELATION)
-        self._evidence = -self._samples / 2 * _log(1 - self._explained * self._explained)
+        self._evidence = -self._samples / 2 * logarithm(1 - self._explained * self._explained)
 
     def match(self, near: float | None = None) -> Match | None:
         """The peak with the most evidence, or the one on whose slope this column is."""
@@ -71,6 +72,19 @@ class Mirroring:
             return math.nan, 0
         best = pairing - reach + int(self._correlation[pairing - reach : pairing + reach + 1].argmax())
         return float(self._correlation[best]), float(self._evidence[best])
+
+    def height(self, center: float) -> float:
+        """The correlation about this centre, or that at the top of a peak within half a column. At least 0."""
+        if not 2 <= (pairing := self._pairing(center)) < len(self._explained) - 2:
+            return 0
+        peak = pairing - 1 + int(self._explained[pairing - 1 : pairing + 2].argmax())
+        before, top, after = self._explained[peak - 1 : peak + 2].tolist()
+        rise = (after - before) * (after - before) / (8 * (2 * top - before - after)) if top > max(before, after) else 0
+        return float(min(top + rise, BEST_CORRELATION))
+
+    def mismatch(self, center: float) -> float:
+        """What is left unexplained in each column of the overlap. About the axis that is only noise."""
+        return (1 - self.height(center)) * float(self._power.take(self._pairing(center), mode="clip"))
 
     def _pairing(self, center: float) -> int:
         return round(2 * (center - self._first)) - int(self._lost)
@@ -129,11 +143,12 @@ def _blurred(values: np.ndarray, blur: int) -> np.ndarray:
     return np.asarray(values)
 
 
-def _correlations(slopes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """For each sum of two columns' numbers: how alike the columns so paired are, up to 1, and how many there are."""
+def _correlations(slopes: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """For each sum of two columns' numbers: how alike the columns so paired are, their number, and their power."""
     products, first, end = _products(slopes)
     power = _totals((slopes * slopes).sum(axis=(0, 1)))
-    return -2 * products / (power[end] - power[first] + FAINTEST * power[-1]), end - first
+    paired = power[end] - power[first] + FAINTEST * power[-1]
+    return -2 * products / paired, end - first, paired
 
 
 def _products(values: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -151,7 +166,7 @@ def _totals(values: np.ndarray) -> np.ndarray:
     return totals
 
 
-def _log(x: np.ndarray) -> np.ndarray:
+def logarithm(x: np.ndarray | float) -> np.ndarray:
     """Close enough, from square roots. numpy's own differs between CPUs in its last bits."""
     for _ in range(10):
         x = np.sqrt(x)

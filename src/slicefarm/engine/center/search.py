@@ -3,7 +3,7 @@
 A full turn whose halves may overlap only a little is searched again, from many more directions.
 A wide one is first searched in its first 225 degrees, so that a half acquisition can be summed while it runs.
 Where a half turn stops short, the views have to be extrapolated. The centre of mass then decides, if it can.
-Answers that the turning part of the views contradicts are dropped.
+Answers that the turning part of the views contradicts are dropped. One that details do not bear out is doubted.
 """
 
 import functools
@@ -17,6 +17,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.center.detail import tested
 from slicefarm.engine.center.looks import bad_frames, looks_of, probes
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
@@ -42,7 +43,7 @@ MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
 FEW_DIRECTIONS, MANY_DIRECTIONS = 4, 48
-JOINT_EVIDENCE = 11
+JOINT_EVIDENCE, AMPLE_EVIDENCE = 11, 200
 WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
 USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
 DRAWN_ASIDE = 0.6
@@ -202,11 +203,14 @@ def _search(
         rival = None if uncontradicted(rows, turning, slack) else verdict(list(turning.values()), turning).center
         turning = {}
     rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
-    if 2 * len(by_mass) > len(rows):
+    if is_weighed := 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass)
         named = any(abs(other - search.center) <= SURE_WITHIN + slack for row in rows.values() for other in row.rivals)
         disputed = rows and not named and gap_deg <= WIDEST_GAP_DEG and not uncontradicted(by_mass, rows, slack)
         rival = verdict(list(rows.values()), rows).center if disputed else None
+        if not search.doubt and rival_of(by_mass.values()) is not None:
+            reason = "it rests on the centre of mass, and the beam beside the sample has changed since the flats"
+            search = found(search.center, reason, search.spread, search.by_row)
     elif gap_deg > WIDEST_GAP_DEG:
         return too_short, 0, None
     elif rows:
@@ -231,7 +235,21 @@ def _search(
     is_open = rival is not None and not (is_short or settings.is_full_turn)
     if is_open and (center := by_outline(together, search.center)):
         search = found(center, f"the sample's outline gives it, and its details also match about {search.center:.1f}")
+    if is_open or not (search.doubt or is_weighed):
+        search, other = tested(search, *_witnesses(search.center, seen, shifts, rows), is_open)
+        rival = other if rival is None else rival
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival
+
+
+def _witnesses(
+    center: float, seen: dict[int, _Row], shifts: dict[int, float], rows: dict[int, Match]
+) -> tuple[Facing, float]:
+    """A few of the rows that show this centre best, side by side, and their common shift."""
+    best = [row for row in sorted(rows, key=lambda row: (rows[row].error, row)) if row in seen]
+    first, *others = [row for row in best if abs(rows[row].center - center) <= SURE_WITHIN] or best or list(seen)
+    is_ample = best and rows[first].evidence > AMPLE_EVIDENCE * seen[first].facing.directions
+    beside = [] if is_ample else [row for row in others if abs(shifts[row] - shifts[first]) <= AGREEING]
+    return Facing.joined([seen[row].facing for row in [first, *beside][:FEW_BLOCKS]]), shifts[first]
 
 
 @np.errstate(all="ignore")

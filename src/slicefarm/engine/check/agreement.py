@@ -35,6 +35,10 @@ _TOGETHER = 0.15
 """The least correlation between the directions in which the two halves of a shaken picture move."""
 _AIR, _LEAST_AIR = 0.1, 5
 """Air never has more than this share of the largest p. It takes so many coarse bins of it to show the beam."""
+_MOST_OVER_AIR = 8
+"""So few bins may show only one part in so many of the stripes' variation."""
+_DETAILS = 24
+"""So many of them fit across the view."""
 _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
 """So many patterns that stand still are put down to the beam, and a change must match a move by so many bins."""
 
@@ -129,12 +133,26 @@ class Views:
 
     def change_in_air(self, steps: Steps) -> float:
         """How much neighbours differ where the sample never comes, which is the beam's doing. 0 if there is no air."""
+        return self._in_air(self.lines[steps.later] - self.lines[steps.earlier])
+
+    @property
+    def only_sways(self) -> bool:
+        """Whether the air goes to and fro about as much as the rest varies, so that no sample need have turned."""
+        return self.variation < min(_LEAST_STARVED_VARIATION, _MOST_OVER_AIR * 2 * self._in_air(_brisk(self.lines)))
+
+    def _in_air(self, changes: np.ndarray) -> float:
         darkest = self.lines.max(axis=0)
         air = np.flatnonzero(darkest < _AIR * darkest.max())
         if len(air) < _LEAST_AIR:
             return 0
-        change = (self.lines[steps.later] - self.lines[steps.earlier])[:, air]
-        return float(np.linalg.lstsq(np.vander(air, 2), change.T)[1].mean()) / (len(air) - 2)
+        return float(np.linalg.lstsq(np.vander(air, 2), changes[:, air].T)[1].mean()) / (len(air) - 2)
+
+    @property
+    def details(self) -> "Views":
+        """Without anything as broad as the beam's stripes."""
+        lines, reach = self._fine, max(1, self._fine.shape[1] // _DETAILS)
+        bends = lines[:, reach:-reach] - (lines[:, 2 * reach :] + lines[:, : -2 * reach]) / 2
+        return Views(self.angles_deg, bends, bends[:0], bends[:0], math.inf)
 
     def turns_differ(self, steps: Steps) -> bool:
         """Whether neighbours from different turns differ more than their distance explains, going by a single turn."""
@@ -244,8 +262,7 @@ def starved_views(angles_deg: np.ndarray, lines: np.ndarray) -> Views | None:
         return None
     views = _tamed(angles_deg, np.exp(-lines))
     views.noise = float(levelled(np.diff(views.lines, axis=0)).var())
-    slow = np.linalg.qr(np.vander(np.linspace(-1, 1, len(lines)), 4))[0]  # A drifting beam also changes by small steps.
-    turning = levelled(views.lines - slow @ (slow.T @ views.lines))
+    turning = levelled(_brisk(views.lines))  # A drifting beam also changes by small steps.
     turns = 2 * turning.var() > _LEAST_OVER_CHANGES * np.diff(turning, axis=0).var()
     return views if turns and views.variation > _LEAST_STARVED_VARIATION else None
 
@@ -290,6 +307,12 @@ def _least_between(misfits: np.ndarray) -> np.ndarray:
     beside = np.pad(misfits, ((0, 0), (1, 1)), "reflect")
     before, after = (beside[np.arange(len(at)), at + step] for step in (0, 2))
     return np.asarray(np.maximum(0, least - (before - after) ** 2 / (8 * (before + after - 2 * least) + 1e-30)))
+
+
+def _brisk(lines: np.ndarray) -> np.ndarray:
+    """Without what changes only slowly through the scan."""
+    slow = np.linalg.qr(np.vander(np.linspace(-1, 1, len(lines)), 4))[0]
+    return np.asarray(lines - slow @ (slow.T @ lines))
 
 
 def _variation(lines: np.ndarray) -> float:

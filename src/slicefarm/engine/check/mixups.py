@@ -172,7 +172,8 @@ def _opening_like_flats(
 def _beam_beside_the_sample(views: np.ndarray, showing: np.ndarray, level_within: float) -> np.ndarray | None:
     """Each view's p in air, if the views that show the sample are mostly air, which is bright and level."""
     brightest, middle = np.quantile(views, [0.1, 0.5], axis=1)
-    return middle if np.quantile((middle - brightest)[showing], 0.75) < level_within else None
+    uneven = (middle - brightest) / np.exp(brightest.clip(0, _NO_BEAM) / 2)  # A weaker beam is noisier.
+    return middle if np.quantile(uneven[showing], 0.75) < level_within else None
 
 
 def _behind_a_plain_sample(views: np.ndarray, lit: np.ndarray, clear: float) -> np.ndarray:

@@ -106,7 +106,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if moments and not contained:
         symptoms = _judge_edges(moments, far_side)
     is_wide, least = not contained and _is_wide(lines, far_side), None
-    if views.varies:
+    if views.varies and (is_wide or not views.only_sways):
         of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()), is_wide, has_air=not is_wide)
         if "scale" in symptoms:  # With the wrong scale, one turn looks like several that differ.
             of_views.pop("turns", None)
@@ -395,8 +395,11 @@ def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool, is_wid
     misfits = views.mirror_misfits(others.tolist(), 0.5)
     best = others[misfits.argmin()]
     is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
-    if unexplained > _PLAINLY:
-        return {"scale": 180 / apart[best]} if is_better else {"unmirrored": 1}
+    if unexplained > _PLAINLY and is_better:
+        return {"scale": 180 / apart[best]}
+    if unexplained > _PLAINLY:  # A beam that falls may change its stripes, but it leaves the sample's details.
+        is_the_beams = misfit < views.of_dimming(views.opposite) and views.details.has_mirrored_details(overlap)
+        return {} if is_the_beams else {"unmirrored": 1}
     if is_better and abs(apart[best] - 180) < 40:
         return {"stretch": 180 / apart[best]}
     is_slight = unexplained > _SLIGHTLY + views.of_dimming(views.opposite) / views.variation

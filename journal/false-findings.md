@@ -39,7 +39,20 @@ Of 20 random ones (seeds from 9500), 14 have it at 270 degrees, where 11 did, an
   That cut the false findings from 6 to 2 of 30. But 2 of 10 warnings of a tilt of half a degree went too, with either of two limits, so it was not kept.
   The beam may have caused those two as well: of 20 such scans, 6 are named in a steady beam, and 8 in a falling one.
 
+## A second round
+
+The seeds are new, from 20000 on, but for one known case in each row.
+
+| Change | Sound scans blamed, before and after | Faulty scans named, before and after |
+|---|---|---|
+| The test for level air allows for a weaker beam's noise. It had used the noise from before the drop | 12 and 0 of 41 that swing into view after the beam drops | 75 and 75 of 80 with leading flats |
+| Views are not judged if the air goes to and fro by an eighth as much as they vary, and they vary by under 0.07 | 3 and 0 of 51 dense rods in a swaying beam | 20 and 20 of 20 shuffled ones with grains, in that beam |
+| A misfit that the beam's dimming could explain is dropped if second differences mirror | 12 and 1 of 31 wide, porous samples in a falling beam | 30 and 30 of 32 faint ones that rise or move in that beam |
+
+The last is the attempt that was given up above, and it does cost warnings of a tilt in a falling beam: 6 of 13 became 3 at half a degree, and 7 of 9 became 6 at two degrees.
+In a steady beam, 1 and 8 are named. The warnings at half a degree were hardly more common than those of upright scans, so they told nothing.
+
 ## What is left
 
-A laminate can still get a wrong centre, with a doubt. The porous sample is still blamed, and so are the rods and swinging samples that the table counts. Nothing new was tried for flats in a beam that has settled,
-whose frames [can be those of a faulty scan](bug-sound-flats-refused-as-mixed-up.md).
+Flats in a beam that has settled can still get a warning. Their frames [can be those of a faulty scan](bug-sound-flats-refused-as-mixed-up.md). Four of six such false warnings would go
+if the flats had to equal an end view to within the noise. That was not done, since a sample that stands a little askew for its flats would then pass unnamed.

@@ -46,3 +46,19 @@ Pinsker's inequality, any test names the faulty scan at most sqrt(D / 2) more of
 Moving the thresholds was tried, and [0.7.0 refused 169 of 360 sound scans](bug-shuffled-angles-behind-a-starved-sample.md) for the few more faults that it named.
 
 `tests/engine/test_limits.py` checks that the same faults are named in enough light, that no sound scan is blamed without it, and that a hidden tilt gets no made-up value.
+
+## The centre in a beam that tilts
+
+Only B(u, t) exp(-p(u, t)) is measured, and the flats give B at one time. So a broad change of ln B during the scan is unknown.
+
+**An even sample that is wider than the view** has p = k - a (u - c)^2, to within the noise. About c + d that is the same parabola plus 2 a d (u - c) and a constant, which is a tilt of the beam.
+For a rod of 1.7 detector widths that lets 45% through, a tilt of 1% at the edges is a shift of 1.8% of the width. The two scans have the same counts at every angle.
+
+**Half a turn of a laminate.** Half a turn measures each direction once. So by the Fourier slice theorem, its lines can be read about any centre: they are then those of another sample, with arcs where the first has points.
+Only the seam can object, where the last view must be the first one's mirror image, and the sums over whole lines, which a sample that is wider than the view does not show.
+Plates with the period P that are edge on at the seam mirror about c + P / 2 as well as about c. What is left is the body's parabola, which is a tilt that grows through the scan.
+So these frames are also those of a laminate with other tips, about another centre, in another beam. Preferring the sharper tips would be an assumption about the sample,
+and it is a weak one: the search's measure of sharpness differs by 0.4% between seven such centres, and the true one is not the best.
+
+The search gives a doubt in both cases. `test_half_a_turn_of_a_perfect_laminate_fits_another_centre_in_a_beam_that_tilts_so_the_search_doubts` takes the scan that was expected to fail.
+It shows that the seam closes about the other centre to a fifth of a pixel's noise, with a tilt of under 3.5% at each end, and that the doubt is given.

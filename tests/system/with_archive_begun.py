@@ -25,7 +25,7 @@ def main():
     def begin_and_request(session, method, url, **options):
         if method == "POST" and url.endswith("/archive"):
             requests.Session.request = request
-            if isinstance(folder := names.get("archive"), Path):
+            if isinstance(folder := names.get("archive") or names.get("mount"), Path):
                 folder.mkdir(exist_ok=True)
             with Client([url.partition("/v1/")[0]], options["headers"]["Authorization"].split()[1]) as operator:
                 operator.begin_archive()

@@ -192,6 +192,11 @@ def blocks_of(name: str, read_at: ReadAt, index: Index) -> Blocks:
     return Blocks(index.blocks, at)
 
 
+def unchecked_chunks(name: str, blob: Bytes) -> list[memoryview]:
+    ends = itertools.pairwise(read_index(name, in_memory(blob)).offsets)
+    return [memoryview(blob)[start + CHECKSUM_BYTES : stop] for start, stop in ends]
+
+
 def in_memory(blob: Bytes, start: int = 0) -> ReadAt:
     """`start` is where these bytes begin in the blob."""
     return lambda size, offset: memoryview(blob)[offset - start : offset - start + size]

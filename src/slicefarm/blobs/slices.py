@@ -58,13 +58,13 @@ def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "
     """Checks the whole blob, and raises `DamagedError`. `out` must be C-contiguous, and have the slice's shape.
 
     If `out` holds the parts up to the one whose digest is `base`, the blob may have only those after it.
-    It may also lack the `earlier` ones, which lie between those two.
+    It may also lack the `earlier` ones, which lie between those two, and were checked when they came.
     """
     form, blocks = _opened(name, blob)
     if earlier:  # Joining them would copy megabytes under the interpreter's lock.
-        each = [*(_opened(*part)[1] for part in earlier), blocks]
-        checked = [part.at(place) for part in each for place in range(part.length)]
-        blocks = Blocks(len(checked), checked.__getitem__)
+        chunks = [chunk for part in earlier for chunk in blob_format.unchecked_chunks(*part)]
+        chunks += map(blocks.at, range(blocks.length))
+        blocks = Blocks(len(chunks), chunks.__getitem__)
     with blob_format.decoding(name):
         shape = form.shape(blocks)
     image = _room(shape, out)

@@ -20,13 +20,13 @@ Pattern = tuple[bytes, ...]
 _NUMBERED = re.compile(rb"(PUT [!-~]+/)([0-9]{1,12})(?= )")
 _OWN = re.compile(rb"\r\n(?i:content-length|slicefarm-angles|slicefarm-digests): ([-+.\w]{1,40})(?=\r\n)")
 _MOST_PATTERNS, _LONGEST_HEAD_BYTES = 256, 2048
-_MOST_MEMBERS, _MEMBER_BYTES, _CONVOY_BYTES = 64, 1 << 20, 4 << 20
+_MOST_MEMBERS, _MEMBER_BYTES, _CONVOY_BYTES = 64, 1 << 20, 8 << 20
 _ASKED_BYTES = 128_000
 """A larger body whose sender says `Expect` is not asked for before its turn."""
 _ALL_BYTES = 64 << 20
 """Members' bodies are read before their turn. Beyond this, requests go alone, and wait unread."""
-_GATHER_S = 0.01
-"""While a convoy is under way, the next one waits for its end, or for so long."""
+_LULL_S, _GATHER_S = 0.01, 0.03
+"""While a convoy is under way, the next one waits for its end, for such a lull, or for so long."""
 
 
 class Sharing(NamedTuple):
@@ -67,6 +67,7 @@ class _Line:
     members: list[Member] = field(default_factory=list)
     leaving: asyncio.Handle | None = None
     under_way: int = 0
+    joined_s: float = 0
 
     def joint_head(self, members: list[Member]) -> bytes:
         values = [b",".join(each) for each in zip(*[member.values for member in members], strict=True)]
@@ -108,16 +109,24 @@ class Convoys:
                 await connection.send(CONTINUE)
             body, loop = await connection.read_exactly(size_bytes), asyncio.get_running_loop()
             line.members.append(member := Member(values, body, connection, loop.create_future()))
+            line.joined_s = loop.time()
             if len(line.members) >= min(_MOST_MEMBERS, _CONVOY_BYTES // most_bytes):
                 self._send_off(line)
             elif not line.leaving:
-                line.leaving = loop.call_later(_GATHER_S * bool(line.under_way), self._send_off, line)
+                line.leaving = loop.call_soon(self._gather, line, line.joined_s + _GATHER_S * bool(line.under_way))
             if (answer := await member.answer) is None:
                 self._lines.pop(line.pattern, None)
                 connection.unread[:0] = body
             return Outcome(answer, line.manner.keeps_alive)
         finally:
             self._held_bytes -= size_bytes
+
+    def _gather(self, line: _Line, until_s: float) -> None:
+        loop = asyncio.get_running_loop()
+        if (left_s := min(until_s, line.joined_s + _LULL_S) - loop.time()) > 0.001:  # The loop counts whole ms.
+            line.leaving = loop.call_later(left_s, self._gather, line, until_s)
+        else:
+            self._send_off(line)
 
     def _send_off(self, line: _Line) -> None:
         def end(task: asyncio.Task[None]) -> None:

@@ -12,6 +12,7 @@ from benchmarks.phantoms import Phantom
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_sectors import CLOSING, ORDINARY, Searched
+from tests.system.test_series import begin, random_series, send, volume
 from tests.waiting import eventually
 
 
@@ -54,3 +55,12 @@ def test_a_worker_and_its_forks_end_together_and_another_takes_their_rows(start_
     farm.send(scan, CLOSING)
     farm.check(scan)
     eventually(lambda: all(map(has_ended, family)))
+
+
+def test_brief_volumes_leave_their_forks_whole_and_with_no_early_parts(start_farm):
+    farm = start_farm(workers=1, worker_cores=2)
+    begin(farm, series := random_series(256, rows=20, columns=512, window=128, stride=64, max_projections=256, fps=200))
+    send(farm, series, range(256))
+    for number in range(3):
+        farm.check(volume(series, number))
+    assert [list(folder.iterdir()) for folder in farm.file.parent.glob("store-*/**/drafts")] == [[]] * 3

@@ -207,7 +207,7 @@ class Computer:
         order = Order(detector_of(job.settings, scan.origin), slices, scan.sweep, scan.centers_by_value, exact)
         folder = self._scratch.folder if scan.spills and self._scratch else None
         if piece.fork:
-            return ForkedSums(order, piece.fork, folder)
+            return ForkedSums(order, piece.fork, folder, early=not (scan.is_brief or scan.origin))
         threads = Threads(1) if piece.is_bundle else copy.copy(self._threads)
         threads.memory = FiledMemory(SectorFile.new(folder), folder, memory) if folder else memory
         sums = LocalSums(order, threads)

@@ -1,7 +1,7 @@
 """A process for each core, in which bundles are summed. Threads would mostly wait for the interpreter's lock.
 
-Only small messages are copied. Frames are unpacked into memory that both processes map, and sectors are read from a
-file that both have open. Each piece has a connection of its own, and its sums go when that is closed.
+Only small messages are copied. Frames are unpacked into memory that both processes map, and early sectors are read
+from a file that both have open. Each piece has a connection of its own, and its sums go when that is closed.
 
 The processes share their fate, as threads would: a fork ends with the worker, and the worker dies of whatever has
 killed a fork. See journal/cores-of-a-worker.md.
@@ -9,6 +9,7 @@ killed a fork. See journal/cores-of-a-worker.md.
 
 import contextlib
 import gc
+import itertools
 import logging
 import mmap
 import os
@@ -20,7 +21,7 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 from multiprocessing.connection import Connection, Pipe, wait
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -62,12 +63,13 @@ class Fork:
     """Make it before any thread runs."""
 
     def __init__(self, reserve_bytes: int) -> None:
-        self.room, self.cpu_s = memoryview(mmap.mmap(-1, ROOM_BYTES)), 0.0
-        self.closing = threading.Lock()
+        self.room, self.outlet = (memoryview(mmap.mmap(-1, ROOM_BYTES)) for _ in range(2))
+        """For frames, and for the slice that it has closed last."""
+        self.closing, self.cpu_s = threading.Lock(), 0.0
         self.channel, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.pid = os.fork()
         if not self.pid:
-            _run(far, self.room, reserve_bytes)
+            _run(far, self, reserve_bytes)
         far.close()
 
     def share_its_end(self) -> NoReturn:
@@ -93,9 +95,12 @@ def forks_for(cores: int, reserve_bytes: int, allowed_bytes: float) -> Iterator[
 
 
 class ForkedSums:
-    """Like `LocalSums`. A slice's `whole` is quick only until its fork closes another."""
+    """Like `LocalSums`. A slice's `whole` is quick, and its `chunks` are valid, only until its fork closes another.
 
-    def __init__(self, order: Order, fork: Fork, spills_to: str | None) -> None:
+    Unless its sectors are wanted `early`, they stay in the fork's heap, which has no fresh pages to pay for.
+    """
+
+    def __init__(self, order: Order, fork: Fork, spills_to: str | None, early: bool = True) -> None:
         self.room, self.has_strayed = fork.room, False
         self._fork, self._file, self._spills = fork, SectorFile.new(spills_to), bool(spills_to)
         self._sectors: list[_Places] = [[] for _ in order.slices]
@@ -103,7 +108,7 @@ class ForkedSums:
         self._lock, (self._connection, far) = threading.Lock(), Pipe()
         with far, contextlib.suppress(ConnectionError):
             socket.send_fds(fork.channel, [b"."], [far.fileno(), self._file.descriptor])
-        self._call("begin", order, spills_to)
+        self._call("begin", order, spills_to, early or self._spills)
 
     def add(self, kind: FrameKind, frames: np.ndarray, measured_deg: Sequence[float] | None, is_last: bool) -> None:
         self._sectors = self._call("add", kind, frames.shape, frames.dtype.str, measured_deg, is_last) or self._sectors
@@ -117,7 +122,9 @@ class ForkedSums:
         self.has_strayed, self._flaws[index], places, digest = self._call("close", index, center)
         if places is None:
             return None
-        return Finished(list(map(self._file.read, places)), digest, partial(self._call, "whole", index, center))
+        outlet, read = self._fork.outlet, self._file.read
+        chunks = [cast("bytes", outlet[at.start : at.stop]) if isinstance(at, range) else read(at) for at in places]
+        return Finished(chunks, digest, partial(self._call, "whole", index, center))
 
     def preview(self, index: int, center: float | None) -> tuple[NDArray[np.float32], int]:
         image, projections = self._call("preview", index, center)
@@ -143,29 +150,39 @@ class ForkedSums:
 class _Served:
     """The other end of one `ForkedSums`."""
 
-    def __init__(self, file: SectorFile, room: memoryview, memory: SumsMemory, latest: dict[Any, Finished]) -> None:
-        self._file, self._room, self._memory, self._latest = file, room, memory, latest
+    def __init__(self, file: SectorFile, fork: Fork, memory: SumsMemory, latest: dict[Any, Finished]) -> None:
+        self._file, self._fork, self._memory, self._latest = file, fork, memory, latest
         self._told: list[_Places] = []
 
-    def begin(self, order: Order, spills_to: str | None) -> None:
-        threads = Threads(1)
-        threads.memory = FiledMemory(self._file, spills_to, self._memory)
+    def begin(self, order: Order, spills_to: str | None, is_filed: bool) -> None:
+        threads, self._is_filed = Threads(1), is_filed
+        threads.memory = FiledMemory(self._file, spills_to, self._memory) if is_filed else self._memory
         self._sums, self._count = LocalSums(order, threads), len(order.slices)
         self.preview = self._sums.preview
 
     def add(self, kind: FrameKind, shape: tuple[int, ...], dtype: str, *more: Any) -> list[_Places] | None:
         """Returns each row's sectors, if they have changed."""
-        self._sums.add(kind, np.ndarray(shape, dtype, self._room), *more)
+        self._sums.add(kind, np.ndarray(shape, dtype, self._fork.room), *more)
+        if not self._is_filed:
+            return None
         before = self._told
         self._told = [list(map(self._file.place_of, self._sums.sectors(index))) for index in range(self._count)]
         return None if self._told == before else self._told
 
-    def close(self, index: int, center: float) -> tuple[bool, Flaws, _Places | None, str]:
+    def close(self, index: int, center: float) -> tuple[bool, Flaws, _Places | list[range] | None, str]:
         self._latest.clear()
         if not (finished := self._sums.close(index, center)):
             return self._sums.has_strayed, Flaws(), None, ""
         self._latest[self, index] = finished
-        return False, self._sums.flaws(index), list(map(self._file.place_of, finished.chunks)), finished.digest
+        return False, self._sums.flaws(index), self._hand_over(finished.chunks), finished.digest
+
+    def _hand_over(self, chunks: list[bytes]) -> _Places | list[range]:
+        ends = [0, *itertools.accumulate(map(len, chunks))]
+        if self._is_filed or ends[-1] > ROOM_BYTES:
+            return list(map(self._file.place_of, chunks))
+        for chunk, start in zip(chunks, ends, strict=False):
+            self._fork.outlet[start : start + len(chunk)] = chunk
+        return list(itertools.starmap(range, itertools.pairwise(ends)))
 
     def whole(self, index: int, center: float, slot: str) -> Packed:
         if (self, index) not in self._latest:
@@ -182,21 +199,21 @@ class _Served:
         connection.send((answer, time.process_time() - began_s, time.process_time()))
 
 
-def _run(channel: socket.socket, room: memoryview, reserve_bytes: int) -> NoReturn:
+def _run(channel: socket.socket, fork: Fork, reserve_bytes: int) -> NoReturn:
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
         gc.freeze()  # Or collections would copy the worker's pages, and close descriptors by their old numbers.
         for descriptor in {int(path.name) for path in Path("/proc/self/fd").iterdir()} - {0, 1, 2, channel.fileno()}:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
-        _serve(channel, room, reserve_bytes)
+        _serve(channel, fork, reserve_bytes)
     except Exception:
         log.critical("A summing process has crashed.", exc_info=True, extra={"event": "crashed"})
     finally:
         os._exit(1)
 
 
-def _serve(channel: socket.socket, room: memoryview, reserve_bytes: int) -> None:
+def _serve(channel: socket.socket, fork: Fork, reserve_bytes: int) -> None:
     memory, served, latest = SumsMemory(), dict[Any, _Served](), dict[Any, Finished]()
     if reserve_bytes:
         memory.reserve(reserve_bytes, 1)
@@ -218,6 +235,6 @@ def _serve(channel: socket.socket, room: memoryview, reserve_bytes: int) -> None
                     latest.clear()
                     del served[each]
             elif descriptors := socket.recv_fds(channel, 1, 2)[1]:
-                served[Connection(descriptors[0])] = _Served(SectorFile(descriptors[1]), room, memory, latest)
+                served[Connection(descriptors[0])] = _Served(SectorFile(descriptors[1]), fork, memory, latest)
             else:
                 return

@@ -49,6 +49,15 @@ def test_later_scans_get_only_what_its_sectors_leave_of_the_way_back(unsaved_mb,
     assert shares == pytest.approx([1, early, returning], abs=0.03)
 
 
+def test_later_scans_that_have_nothing_to_send_yet_share_one_early_window():
+    stage, _ = begun()
+    for scan in (later := [stage.accept(f"g/{n}", kestrel(fps=10, deadline_s=600)) for n in range(3)]):
+        stage.save(scan, list(scan.unsaved)[:100])
+    stage.wait(0.2)
+    shares = [stage.farm.fleet.windows_of(scan).early / WINDOW_S / 1e9 for scan in later]
+    assert shares == pytest.approx([1 / 3] * 3)
+
+
 def test_a_worker_hears_of_the_last_saved_part_of_each_new_row():
     stage, scan = begun()
     worker, lease = stage.farm.fleet.leases_by_scan()[scan.id][0]
@@ -84,7 +93,7 @@ def test_searchers_are_told_early_but_timed_only_from_the_last_projection():
 @pytest.mark.parametrize(("queued_mb", "searches"), [(1, True), (20, False), (200, True)])
 def test_on_a_slow_link_the_search_lets_the_last_frames_go_first(queued_mb, searches):
     stage = Stage(workers=1, link_mb_s=8)
-    scan = stage.accept("g/a", settings(16, 640, 200, center=None))
+    scan = stage.accept("g/a", settings(40, 640, 200, center=None, flats=2))
     stage.workers = {name: {"waiting_bytes": {scan.id: (queued_mb * 1e6, 0)}} for name in stage.workers}
     stage.wait(0.2)
     stage.save(scan)

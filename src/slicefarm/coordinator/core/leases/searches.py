@@ -13,8 +13,8 @@ _TIMEOUT_S = 3.0
 _NOTICE_S, _FOLLOWING_S = 3.0, 0.5
 """All workers wait for the centre of a scan in sectors. So its searchers begin early, and get its last frames' news
 at once."""
-_WORTH_WAITING_ROWS = 30_000
-"""Of single frames. A search fetches about a tenth as many."""
+_SEARCHED_ROWS, _SEARCHED_FRAMES, _WORTH_WAITING = 40, 80, 10
+"""About so much is fetched for a search. It lets up to so many times that go first."""
 _SILENT_HOLDS = 3
 _ENOUGH_FOR_TWO = 8
 """Among so many workers, two search such a scan, in case one is slow or lost."""
@@ -29,20 +29,24 @@ def can_be_searched(scan: Scan) -> bool:
 
 
 def _would_delay_frames(scan: Scan, fleet: Fleet) -> bool:
-    """The centre is needed only once they are summed, and by then the link is idle.
+    """On a slow link. The centre is needed only once they are summed, and by then the link is idle.
 
     But a centre far from the guess makes those sums useless, so it waits only for a few times what it would cost.
     """
     reports = (worker.report for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late)
     queued_bytes = sum(report.waiting_bytes.get(scan.id, (0, 0))[0] for report in reports)
-    return HEARTBEAT_S * fleet.meters.fetching.rate < queued_bytes < _WORTH_WAITING_ROWS * scan.settings.row_bytes
+    search_bytes = _SEARCHED_FRAMES * min(_SEARCHED_ROWS, scan.settings.rows) * scan.settings.row_bytes
+    rate, flow = fleet.meters.fetching.rate, fleet.meters.link_flows()[0]
+    is_busy = queued_bytes > HEARTBEAT_S * rate or (bool(scan.unsaved) and flow > rate / 2)
+    return is_busy and search_bytes > max(HEARTBEAT_S * rate, queued_bytes / _WORTH_WAITING)
 
 
 def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
     """Returns those that have news. A searcher's time begins only once the scan can be searched."""
     if scan.settings.center is not None:
         return []
-    is_near = scan.in_sectors and scan.saved_projections and scan.arrival.flowing and scan.arrival.left_s < _NOTICE_S
+    notice_s = _NOTICE_S * (1 + bool(scan.searchers))  # The estimate wavers, and a new searcher fetches all again.
+    is_near = scan.in_sectors and scan.saved_projections and scan.arrival.flowing and scan.arrival.left_s < notice_s
     may_be_off_middle = searched_first(scan.settings) <= scan.saved_projections < scan.settings.angles
     if not ((is_due := can_be_searched(scan)) or is_near or may_be_off_middle):
         scan.searchers.clear()

@@ -26,6 +26,8 @@ FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CUTTING_LEAD, _CATCHING_UP = 1.25, 4
 _MOST_WINDOWS = 3
+_ENDING_S = 1.5
+"""From then on a scan's sectors follow each other faster than its workers report."""
 _UNSEEN_S = 2.0
 """The stores' free space may be so old."""
 _LEAST_CHUNK_ANGLES = 16
@@ -118,11 +120,15 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         if scan in parted:
             kept_bytes[scan] = min(left_bytes[back], _due_bytes(scan, early_bytes[scan.id]))
             left_bytes[back] -= kept_bytes[scan]
-    for scan, kept in kept_bytes.items():
+    for place, (scan, kept) in enumerate(kept_bytes.items()):
         spare_bytes = left_bytes[back] + kept
-        windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
         needed_bytes = early_bytes[scan.id] if scan.in_sectors else _due_bytes(scan, _slices_bytes(scan))
-        left_bytes[back] = max(0, spare_bytes - needed_bytes)
+        if scan.in_sectors and scan.arrival.flowing and scan.arrival.left_s < _ENDING_S and not scan.placing:
+            needed_bytes = spare_bytes
+        # Only the first is given room that it may not use, or all their next sectors could set out at once.
+        taken_bytes = min(spare_bytes, max(needed_bytes, bool(place) * spare_bytes / (len(kept_bytes) - place)))
+        each_bytes = (taken_bytes if place else spare_bytes) / max(1, len(waiting[scan.id, 1]))
+        windows[scan.id], left_bytes[back] = replace(windows[scan.id], early=each_bytes), spare_bytes - taken_bytes
     live = (scan for scan in scans if (scan.waits or scan.parts.in_order) and not scan.placing)
     fleet.own_windows = {(s.id, boot): own for s in live for boot, own in _keeping_together(s, fleet, windows[s.id])}
     return windows

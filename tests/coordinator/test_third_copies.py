@@ -101,6 +101,18 @@ async def test_third_copies_all_but_stop_while_frames_queue_and_go_on_straight_a
 
 
 @in_no_time
+async def test_a_drain_goes_on_while_frames_queue():
+    world = await world_of(stores=4, stall_after_s=1000)
+    await world.send(world.open(angles=100))
+    world.open(angles=200)
+    for store in world.farm.fleet.stores.values():
+        store.queued_at_s = world.farm.fleet.now_s + 1000
+    with patch("slicefarm.coordinator.core.upkeep.pacing._BATCH_BLOBS", 1):
+        await world.drain("s0")
+        await world.until(lambda: world.is_drained("s0"))
+
+
+@in_no_time
 async def test_scans_that_are_repaired_together_do_not_queue_at_the_emptiest_store(monkeypatch):
     monkeypatch.setattr("tests.coordinator.world.DISK_BYTES", 2 * 10**12)
     world = await world_of(stores=12, ended_copies=2)

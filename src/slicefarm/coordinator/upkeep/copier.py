@@ -125,9 +125,11 @@ class Copier:
 
     async def _rest(self, copy: Copy, took_s: float) -> None:
         farm, rested_s = self._farm, 0.0
-        while (
-            due_s := rest_s(copy, took_s, farm.fleet, farm.placing.closing, farm.audits.has_repairs_waiting)
-        ) > rested_s:
+
+        def is_urgent() -> bool:
+            return bool(farm.audits.repairs_pending) or any(it.scans_to_move for it in farm.fleet.stores.values())
+
+        while (due_s := rest_s(copy, took_s, farm.fleet, farm.placing.closing, is_urgent())) > rested_s:
             await asyncio.sleep(min(RETRY_S, due_s - rested_s))
             rested_s = min(due_s, rested_s + RETRY_S)
 

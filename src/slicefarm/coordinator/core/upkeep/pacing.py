@@ -36,11 +36,11 @@ def streams_at(store: str, purpose: Purpose, fleet: Fleet) -> int:
     return 1 + (purpose is not Purpose.MOVE) if _serves_a_scan(store, fleet) else STREAMS
 
 
-def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str], repairs_wait: bool) -> float:
+def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str], is_urgent: bool) -> float:
     """After a request. It takes longer the less time scans leave, so this goes by what is spare.
 
     A mere move also gives way at the stores of scans that are `closing`, since it would lengthen their tails. While
-    frames or slices queue, it all but stops, unless a repair waits for its scan's turn.
+    frames or slices queue, it all but stops, unless a repair or a drain is pending, which `is_urgent` says.
     """
 
     def has_a_queue(store: str) -> bool:
@@ -50,7 +50,7 @@ def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str], rep
         gives_way = has_a_queue(store) or (copy.purpose is Purpose.MOVE and store in closing)
         return (_SHARE_BESIDE_A_QUEUE if gives_way else _SHARE_BESIDE_SCANS) if _serves_a_scan(store, fleet) else 1
 
-    if copy.purpose is Purpose.MOVE and not repairs_wait and (has_a_queue(copy.source) or has_a_queue(copy.target)):
+    if copy.purpose is Purpose.MOVE and not is_urgent and (has_a_queue(copy.source) or has_a_queue(copy.target)):
         return 2 * _ROUND_S
     return min(took_s * (1 / min(share(copy.source), share(copy.target)) - 1), 2 * _QUEUE_REMEMBERED_S)
 

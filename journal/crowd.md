@@ -117,3 +117,14 @@ The coordinator used 0.37 to 0.41 cores (0.46 to 0.53).
 The first whole run, on a quiet machine, had no late scan and no wrong slice. But tails went from at most 2.0 s before the loss to 12.5 after it, and the leader used 0.89 of a core.
 A quarter of the three coordinators' time was in TLS handshakes. A connection to a standby was closed after 15 s of silence, and greeted every 20 s. So they were opened again all the time, and many were closed when the standby took over.
 They are now greeted every 12 s. Also, the leader calls 25 stores a second back and not all, and a crowd's idle workers count towards the length of a tick.
+
+That did not cure it. Two more runs on a quiet machine, of 74086924 and 11ea31dc, again had no late scan and no wrong slice.
+
+| | First | Second |
+|---|---|---|
+| Worst tail before the loss; after it, s | 3.6; 18.1 | 4.4; 16.5 |
+| The leader's cores (in its busiest 5 s) | 0.87 (0.97) | 0.81 (0.97) |
+
+In both, a coordinator that was still running lost the lead to another, so the benchmark may have stopped the rack of a former leader.
+The leader's one thread is full, and its beats probably queue behind its other work. In a profile of the core alone, with 1,000 workers and 100 stores, the ticks were two thirds,
+mostly the judge. But the whole core was under half of a core with the profiler's own cost, so the rest is the shell's: over a thousand calls a second, readers and audits.

@@ -250,3 +250,48 @@ The one status was asked for just after all four stores had been killed. It warn
 | The first node of a cold start died, or lost its folder | All stores were locked out, which 0.8.0 did not do. Fixed in ff819ccd |
 | Reads that bypassed etcd's log | A paused etcd before 3.5.28 can answer those from an old copy. That was found by reading, and not reproduced. They go through the log again since 19e60bea |
 | 96 small files, against the slices of the same frames with their true angles | The first of three equally long TIFF parts passed for the whole scan, and two sound lists of angles were refused. Both are fixed. A list that ends in a repeated 0 still needs `--trust-angles` |
+
+## From 0.7.0 to 0.9.0, run by run
+
+Each line names its commit. "Before" names the commit that first recorded a run whose own was not noted. 49c6fdc and b8a5f14 are just before 0.7.0,
+and ran on virtual machines of four cores. The later ones ran on a few cores of a busy machine, unless their line says otherwise. None of these runs lost an acknowledged frame or gave a wrong slice.
+
+| Check | Commit | Result |
+|---|---|---|
+| `campaign`, seeds 0 to 199 | 49c6fdc | 198 seeds kept every promise. Seeds 78 and 89 broke `archive_matches` and `reruns_admitted`. [Bugs that do just that](bug-failures-with-no-cause.md) are fixed |
+| `campaign` with the sequel, seeds 60 to 95 | 3d49b8c | 35 seeds kept every promise. In seed 69 `ready` waited for a false alarm, whose [cause is fixed](bug-deleted-draft-blames-the-disk.md) |
+| `overload` for `compute`, `memory`, `link` and `disk`, once each on four cores of a busy machine | 0.9.0 | Every promise was kept, with delays of under 0.9 s against 2 |
+| `overload --scarce sums` | Before 1561309 | Every promise was kept, with tails of up to 47 s |
+| `overload --scarce stores`, on four cores of a busy machine | 0.9.0 | It **broke `earlier_scans_undelayed`**. Two pairs could not be compared, and the third differed by 7.7 s |
+| `shares`, `crowd` | a980d6d | Every promise was kept |
+| `day` | 49c6fdc | Every promise was kept on 32 shared cores. On four, it broke `level_tails`, and `everything_finishes` when the last scans were not read back in time. So it did on three, before 9eed067 |
+| `day --periods 42` | ed37505 | It **broke `level_tails` and `level_usage`**. One period's worst tail was 2.51 s, against 1.60 at first. Two ledger members grew from about 160 to 210 MB, and a store's open files from 162 to 229 |
+| `campaign`, seeds 0 to 17, six at once on 28 free cores | 045a516 | Every promise was kept |
+| `campaign`, seeds 100 to 199, four at once on ten cores of a busy machine | e22635a | 96 kept every promise. Seeds 134 and 138 broke `tokens_work`, by [a bug that is fixed](bug-poll-gets-another-tokens-refusal.md). Seed 151 **broke `back_after_second_restart`**, with 10.8 s against 10, and seed 158 **`readable_with_one_down`**, with 6.4 s against 5. Those cores were saturated, which is the likely cause but is not proven |
+| `campaign`, seeds 18 to 34, four at once on twelve cores that the tests also used | bd4f1c7 | 14 kept every promise. Seed 20 **broke `quick_takeover`**, with 3.08 s against 3, and seeds 21 and 28 **`readable_with_one_down`**, with 6.6 and 6.7 s. In each, requests took about 1 s even before the fault |
+| `campaign`, seeds 20, 21, 28, 134, 151 and 158, together on 32 free cores | e9ea59a | Every promise was kept. That fits starvation as the cause of the missed times, and does not prove it |
+| A separate client with TLS, for 22 minutes: 59,589 requests and 236 faults, 24 of them losses of power | e22635a | No promise was broken. Times were not judged, since the machine was busy |
+| `campaign`, seeds 0 and 1, together on three cores of a busy machine | a953b9f | Both **ran out of time**, since the checker itself starved: its timeouts of 2 s took 4 s. Alone on those cores, and on 14ada01, each kept every promise |
+| `campaign`, seeds 0, 1, 2, 6 and 7, each on three cores of a busy machine | 14ada01 | Three kept every promise. Seed 2 **broke `spare_node_can_go` and `frames_read_back`**: with a store stopped, most reads timed out for a minute, though both copies were sound. Readers [starved in the same way](bug-readers-starve-on-a-crowded-machine.md) in a directed run. Seed 6 ran out of time, and broke `everything_finishes` and `back_after_second_restart` |
+| `campaign`, seeds 2 and 6, each on three cores of a less busy machine | 8fc153f | Seed 6 kept every promise. Seed 2 **broke `readable_with_one_down`** alone, with 6.0 s against 5, while saving a frame took 0.6 to 0.9 s |
+| Random scans and re-runs against `reconstruct`, with kills, pauses and little memory | b65906b | 315 were compared, and had the same bytes. `reconstruct` [refused three wrongly](bug-lost-beam-passes-for-the-sample.md) |
+| A separate client on one machine, with 15 kills, pauses and restarts | b8a5f14 | The promises on frames and slices held |
+| A rush of large slices behind a link of 15 MB/s | 94a681d | None of 9 accepted scans missed its deadline of 20 s, and the first was delayed by 0.7 s |
+
+Power loss and partitions on separate machines were [last tried on 0.6.0](#a-separate-client-on-twelve-machines).
+
+## Seed 8 starves the checker
+
+On three cores of a busy machine, seed 8 broke `everything_finishes` twice, and `readable_with_one_down` the first time. It has 15 nodes, and cuts their power.
+The leader served again 15 s after the power was back, yet nearly every request timed out for another 35 to 50 s.
+
+The checker itself was stuck. Its probes, which have a thread of their own, started 17 requests in 10 s instead of 200. Each timeout closes a connection, and so costs a new handshake,
+and with asyncio's own loop the two threads hand the interpreter over at every socket call.
+
+| The checker | Seed 8, one run each |
+|---|---|
+| As it was, with no compiled bytecode | Stuck. 387 s, and 925 core-seconds |
+| With bytecode, and references forked from a process that has imported the command | Stuck. 404 s, and 1,026 core-seconds, beside other tests |
+| **Also on uvloop (kept)** | Every scan finished, and the slowest read took 1.7 s where it had taken 5.4 and 4.3 |
+
+No limit, rate or seed was changed. The third run then failed by a mistake in the forking: two threads read one exit status, and the second took it for 255. They now take turns.

@@ -74,3 +74,20 @@ The last row shows no growth. Each repair took under a second, so it may show on
 An empty fourth store came within ten points of the others in 4.6 s, at 70 MB/s on three busy cores. Balancing moves one scan at a time, and reads every copy that stays.
 
 A longer comparison on a quiet machine was mostly lost, since its runs with large frames passed their time limit while they were still filling the stores.
+
+## Growing with the stores, and giving way at full ones
+
+To see growth, `benchmarks.repair --link-mbit 200` caps what each store receives. What a store sends is not capped. Reading the planner showed one obstacle:
+each scan chose its targets alone, so all that were repaired together chose the emptiest store. A plan now counts the copies of the other rounds that are under way.
+
+| MB/s on a quiet machine, one run each | Before | After |
+|---|---|---|
+| 6 stores, each receiving 25 MB/s (`--scans 12 --rows 64 --columns 1024 --angles 500 --bin 4 --events gone`) | 61 | 64 |
+| 18 stores, with 36 scans | 83 | 111 |
+| Frames of 16 kB on four stores, with all of loopback at 1 Gbit/s | 93, or 74% | 98, or 79% |
+
+So repair grows, but three times the stores give 1.7 times the rate. These repairs take under 5 s with their last audits, and a scan this small has one target and one of only six turns.
+The 66% that small frames got earlier was on three busy cores, and nothing was changed for them.
+
+Third copies were meant to get a tenth of a store's time while frames queue there. But a rest was at most 2 s, and a batch takes about 1 s on a full store, so they got a third.
+A series on saturated stores had 5,802 copies made beside it. A move now rests for 10 s while the queue lasts, unless a repair or a drain is pending. Its gain for that series was not measured.

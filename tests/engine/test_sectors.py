@@ -202,6 +202,16 @@ def test_corrections_go_by_no_more_noise_than_there_is_if_it_is_blurred_or_the_b
     assert 0.6 < summed(SectorSum, settings, frames)._corrections._noise[0, 0] / rms(noisy - quiet) < 1.1
 
 
+def test_a_grain_that_differs_in_every_projection_is_not_taken_for_noise_even_if_the_flats_are_dimmer():
+    rng, settings = np.random.default_rng(0), Phantom().settings(darks=0, center_guess=255)
+    flats = rng.poisson(1e4, (10, 1, 512)).astype("uint16")
+    plain, grainy = (
+        summed(SectorSum, settings, {"flats": flats, "projections": rng.poisson(light).astype("uint16")})
+        for light in (np.full((450, 1, 512), 4e4), rng.normal(4e4, 1e3, (450, 1, 512)))
+    )
+    assert (grainy._corrections._noise < 1.2 * plain._corrections._noise).all()
+
+
 def test_a_stripe_at_the_threshold_keeps_the_bound(monkeypatch):
     monkeypatch.setattr("slicefarm.engine.sectors.bounds._OTHERS_SHARE", 1)  # It may not take the exact pass.
     assert (trial(30217)[1] < 1 / 30).all()

@@ -46,8 +46,10 @@ class Noise:
         lines = np.broadcast_to(np.stack(self._lines), (len(WATCHED), good.shape[1], settings.columns))
         sound = good[WATCHED].reshape(-1, 3, good.shape[1], 1).all(axis=1)
         bends = ((lines[::3] - 2 * lines[1::3] + lines[2::3]) * sound).swapaxes(0, 1)
-        measured, half_depth = _sigmas(bends, 6), scatter(lines[-1])[:, 0] / 3
-        finest, usual = np.minimum(measured, self._of_flats * (1 + half_depth + half_depth * half_depth / 2))
+        measured, half_depth = _sigmas(bends, 6), scatter(lines[-1])[:, 0] / 3 * good[WATCHED[-1]]
+        dimness, noisier = self._dimness[-1], 1 + half_depth + half_depth * half_depth / 2
+        noisier = np.where(dimness < _PLAINLY_LESS, np.sqrt(dimness), noisier)  # The flats may have had less light.
+        finest, usual = np.minimum(measured, self._of_flats * noisier)
         sigmas, gains = np.array([measured[0], usual, usual], float), _gains(settings.filter, settings.sharp, decay)
         # At low frequencies the ramp is a difference over two columns. What the filter passes beyond that is finer.
         finer = max(0, 1 - 1 / (8 * math.pi * math.pi * gains[1]))

@@ -83,7 +83,7 @@ Plates that are edge on at both ends are about as sharp about every rival. But t
 
 Those four were wrong before too. Asked about *any* doubt, the outline took a furnace's tube for the sample, so it is asked only if another peak is left. A refusal was not chosen, since four in five of the doubted centres were right even then.
 
-**Still open.** A beam that tilts leaves a ramp too.
+**Left open then.** A beam that tilts leaves a ramp too.
 
 That also drew the centres of 3 of 15 full turns 1.3 to 1.5 columns aside, with no doubt. From 48 directions, the most blurred match had the highest correlation, and ruled out the sharp ones that were right.
-A match with a correlation over 0.85 may now be an eighth of that blur away. That mends two. The third has two plates and hardly any detail in view, and is still 1.4 columns off with no doubt.
+A match with a correlation over 0.85 may now be an eighth of that blur away. That mends two. The third has two plates and hardly any detail in view, and was still 1.4 columns off with no doubt. [A later fix](bug-centres-without-detail.md) doubts it.

@@ -124,6 +124,7 @@ def test_details_put_right_a_centre_that_a_tilting_beam_has_moved_by_half_a_peri
 
 def test_a_plate_beside_the_edge_is_not_taken_for_the_axis():
     assert drifting.trial(5031)[0].startswith("right")
+    assert "so near the edge" in drifting.trial(30217)[1]
 
 
 @pytest.mark.parametrize("seed", [7152, 7488])
@@ -134,6 +135,11 @@ def test_bold_plates_do_not_outweigh_the_faint_overlap_of_a_half_acquisition(see
 @pytest.mark.parametrize("seed", [7145, 7225])
 def test_a_wire_that_races_through_the_view_does_not_draw_the_centre_of_half_a_turn(seed):
     assert drifting.trial(seed, sparse=True)[0].startswith("right")
+
+
+def test_nor_does_the_report_advise_a_centre_that_such_a_wire_has_drawn():
+    wires = [(315 + 253j, 2.5, 2.5, 0.02), (128 + 326j, 5, 5, 0.02)]
+    assert "MISLED" not in outcomes(Rods(wires, np.arange(601) * 0.297, 640, 292.77, rows=4))
 
 
 def test_a_centre_of_mass_is_doubted_if_the_air_is_uneven():

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from slicefarm.engine.center.extrapolating import without_reach
-from slicefarm.engine.center.matching import BORNE_OUT, LEAST_LIKENESS, PRECISE, Facing, least_blur
+from slicefarm.engine.center.matching import LEAST_LIKENESS, PRECISE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match, Mirroring, logarithm
 from slicefarm.engine.center.rivals import LEAST_EVIDENCE, WORTH_A_LOOK
 from slicefarm.engine.center.verdict import SURE_WITHIN, found
@@ -109,7 +109,7 @@ def _closer(facing: Facing, center: float, others: Sequence[float]) -> tuple[flo
         (scale.mismatch(other) / scale.mismatch(center), other)
         for scale, turning in (zip(facing.scales(), facing.differences.scales(), strict=True) if others else ())
         for other in (others if scale.fit(center)[1] else ())
-        if scale.fit(other)[0] > BORNE_OUT
+        if scale.fit(other)[0] > _CLEAR
         and turning.fit(other)[0] > LEAST_LIKENESS
         and turning.mismatch(other) < turning.mismatch(center)
     )

@@ -48,6 +48,8 @@ WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
 USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
 DRAWN_ASIDE = 0.6
 """In columns."""
+NEAR_EDGE = 0.15
+"""Of the width."""
 LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
@@ -83,6 +85,9 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
     if rival is not None and (search.by_row or not search.doubt):
         reason = f"opposite views also match about column {rival:.1f}, as they may if the sample repeats itself"
+        return found(search.center, reason, search.spread, search.by_row)
+    if not (search.doubt or settings.is_full_turn or NEAR_EDGE < search.center / settings.columns < 1 - NEAR_EDGE):
+        reason = "it is so near the edge that the two ends of half a turn may match there by chance"
         return found(search.center, reason, search.spread, search.by_row)
     return search
 

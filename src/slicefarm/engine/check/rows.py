@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from slicefarm.engine.center.extrapolating import without_reach
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
 from slicefarm.engine.center.rivals import is_near
 from slicefarm.engine.check.agreement import Views, starved_jump, starved_views
@@ -255,6 +256,8 @@ def _mirror_centers(
     if not turning and (some := match or by_mass) and facing.is_still_and_uneven(some.center):
         is_vague, by_mass = True, None
     match = match._replace(error=columns / 4) if match and is_vague else match
+    if (drawn := turning or match) and (true := without_reach(facing, drawn.center)) is not None:
+        bias += abs(true - drawn.center)
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
     closely = not _settles(by_mass, settings.center)
     if by_mass and settings.is_full_turn and not facing.are_alike(by_mass.center, closely):

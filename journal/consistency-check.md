@@ -61,3 +61,42 @@ Doubting any gap of over 3.5 steps also doubted a sound scan that stops three de
 
 A doubt travels as a note, and is known by its last sentence. A field of the settings would be tidier, but scans that 0.4.0 stored
 have their doubts only as notes, and this way they keep them too.
+
+## Counts and costs of earlier releases
+
+`python -m experiments.checks --seeds 30 --first-seed 2000 --data ../shared/data` makes 30 random scans of each kind, of
+64 rows and 128 to 640 columns, and prints these figures. A few limits were set with these seeds. The rows after the
+third are from 0.5.0.
+
+| Scans | Result |
+|---|---|
+| 960 good ones: noisy, faint, dense, wide, with empty rows, drifting or flickering beams, fringes, or unusual angles | 3 false alarms, all `motion` over three turns in a flickering beam that falls by 30%. None was refused |
+| 171 good ones with slits, stripes, a furnace, white spots, diffraction or a refill (`--seeds 3 --first-seed 5000`, not tuned to) | No false alarm, and no centre of the search was off by over a pixel. [Round and faint samples](../docs/engine.md#finding-the-centre) are the hardest |
+| 135 good ones that are starved of counts, periodic, porous, or round in a drifting beam (`--seeds 15 --first-seed 20`, not tuned to) | No false alarm |
+| 600 with a fault, and the sample in view | 593 named it, 4 had another finding, and 3 none. Of the 7, 2 had angles 10% too large, and 2 were time series |
+| 480 with a fault, and a sample wider than the view | 419 named it, 16 had another finding, and 45 none. Most misses are a wrong scale, or interlaced frames declared in order |
+| The tooth, the pin and the synthetic detector | No finding. Of 10 wrong lists of angles for the first two, 9 were refused. The pin with halved angles gets only the warning about a wedge |
+| 696 bands of the tooth's and the pin's rows, half of them cropped | 12 had `changing_sample`, all at the pin's tip |
+
+The next table is from `--only 'a tilt' --seeds 20 --first-seed 2000`, which tilts 512 rows by 1 degree and 64 rows by 2.
+
+| Error, as median and worst | Centre, pixels | Tilt, degrees |
+|---|---|---|
+| 512 rows | 0.008, 0.06 | 0.002, 0.005 |
+| 512 rows, wider than the view | 0.04, 0.40 | 0.006, 0.02 |
+| 64 rows | 0.007, 0.08 | 0.06, 0.29, and unknown in 8 |
+| 64 rows, wider than the view | 0.05, 0.62 | 0.07, 0.45, and unknown in 7 |
+
+`python -m experiments.checks.tail --data-in /dev/shm --workers 2 --worker-cores 1` gave these figures for 0.5.0, on a 32-core machine that other work had
+loaded twice over:
+
+| Scan | The check, core-seconds | Share of all nodes' CPU time | Share of the workers' |
+|---|---|---|---|
+| 3000 x 128 x 2048, on 4 workers | 0.95 | 1.4% | 3.3% |
+| 750 x 256 x 512 | 0.26 | 2.2% | 7% |
+| 400 x 128 x 256 | 0.13 | 3.3% | 18% |
+
+These runs checked 6 or 8 rows. Such scans have 9 rows checked, so expect shares of up to half as much again. At most 16 rows are checked, so a Kestrel scan's share is smaller: 0.4% of the engine's time alone, by
+`python -m experiments.checks.cost`. The last fits run beside the last sums. With `--link-mb-s 30`, the middle scan's tail was
+6.52 to 6.59 s, and 6.57 to 6.63 s with `--unchecked`. With no cap the cores are the limit, and the medians of six runs were
+0.98 and 0.82 s.

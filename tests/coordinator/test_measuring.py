@@ -283,6 +283,14 @@ def test_readers_take_turns_only_while_stores_with_hardly_any_cpu_save_frames(ch
     assert 10 <= turns <= 40 if is_paced else turns > 400
 
 
+def test_the_quiet_end_of_a_scan_does_not_undo_what_starved_stores_have_shown():
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 20, **STARVED | {"frames": 38})
+    stores_work(stage, 2, **STARVED | {"frames": 10, "cpu_s": 0.04})
+    for number in range(3):
+        assert stage.accept(f"g/{number}", settings(rows=8, columns=64, angles=300, fps=38))
+
+
 def test_a_new_leader_knows_that_the_stores_are_starved():
     stage = Stage(workers=8, store_speed=1)
     stores_work(stage, 10, **STARVED)

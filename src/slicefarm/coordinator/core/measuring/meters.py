@@ -187,7 +187,9 @@ class Meters:
             self.store_cores.set(cores_each * stores / cores)
             if flow["frames"]:
                 left_s = flow["cpu_s"] * self.serving_speed - serving_s(0, 0, moved_bytes)
-                starvation.requests_took(left_s / serving_s(flow["frames"], flow["bands"], 0), elapsed_s)
+                starvation.requests_took(
+                    left_s / serving_s(flow["frames"], flow["bands"], 0), elapsed_s, flow["frames"]
+                )
         starvation.believed(believed := self.store_cores.rate * cores / stores)
         is_pressed = starvation.holds and believed < HARDLY_ANY_CORES and flow["frames"]
         self._reading_gap_s = min(1, self.cpu_s(_FRAMES_A_READ, 0, 0) / believed / stores) if is_pressed else 0

@@ -24,8 +24,8 @@ _LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
 _SCAN_S, _MOST_FOR_SCANS = 0.03, 0.25
 """Any scan costs the stores so much, for its files, manifest and audit. That hides their speed beyond this share."""
 _SLOWEST_STORE = 0.1
-_FRAMES_A_READ = 9
-"""Stores with hardly any CPU are sent one reader in the time that they need for so many frames."""
+_FRAMES_A_READ = 18
+"""Stores with hardly any CPU are sent one reader in the time of so many frames. A read costs about two."""
 _WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
 _LINK_SETTLING_S = _WORKERS_WINDOW_S + 2
 """Transfers count only when they end, so a queue's first seconds read low."""

@@ -78,9 +78,9 @@ def _detail(facing: Facing, center: float, least_evidence: float) -> Detail:
     scales, lit = list(_scales(facing)), facing.lit
     beside = (match for scale in scales if (match := scale.match(center)) and _is_at(match, center))
     own = min((match for match in beside if match.evidence >= least_evidence), key=lambda m: m.error, default=None)
-    if wider := _wider(scales, center):
+    if (wider := _wider(scales, center)) and _to_edge(lit, wider.center) > 2 * _to_edge(lit, center):
         return Detail(own, wider.center, math.inf)
-    centers, reach = [own.center if own else center], _REACH * min(center - lit[0], lit[-1] - center)
+    centers, reach = [own.center if own else center], _REACH * _to_edge(lit, center)
     peaks = (peak for scale in scales for peak in scale.peaks(least_evidence, _MOST_PEAKS))
     for peak in sorted(peaks, key=lambda peak: peak.error):
         if not any(_is_at(peak, other) for other in centers):
@@ -114,6 +114,10 @@ def _closer(facing: Facing, center: float, others: Sequence[float]) -> tuple[flo
         and turning.mismatch(other) < turning.mismatch(center)
     )
     return min((each for each in shares if each[0] < 1 / 2), default=None)
+
+
+def _to_edge(lit: range, center: float) -> float:
+    return min(center - lit[0], lit[-1] - center)
 
 
 def _is_at(peak: Match, center: float) -> bool:

@@ -1,5 +1,7 @@
 """What `ready` waits for."""
 
+import time
+
 import msgspec
 import pytest
 
@@ -19,3 +21,14 @@ def test_it_waits_only_for_standbys_that_its_own_file_lists(monkeypatch, is_list
     monkeypatch.setattr(readiness, "_listens", lambda _: True)
     monkeypatch.setattr(readiness, "_ask", lambda *_: msgspec.json.encode(status))
     assert (name in readiness._lacking(own, None, [], repaired=True)) == is_listed
+
+
+@pytest.mark.parametrize("slow", ["_forget_those_that_left", "_ledgers_lacking"])
+def test_a_slow_answer_does_not_let_ready_pass_while_a_repair_is_pending(monkeypatch, slow):
+    answers = ["a repair", "", "a repair", "", ""]
+    monkeypatch.setattr(readiness, "_STEADY_S", 0.05)
+    monkeypatch.setattr(readiness, "_lacking", lambda *_, **__: answers.pop(0))
+    for name in "_forget_those_that_left", "_ledgers_lacking":
+        monkeypatch.setattr(readiness, name, lambda *_, wait_s=0.1 * (name == slow): time.sleep(wait_s))
+    readiness.wait_until_whole(config(), 60)
+    assert not answers

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import logging
+import math
 import socket
 import ssl
 import time
@@ -53,16 +54,19 @@ def retire(config: ClusterConfig, workers: list[str]) -> None:
 def wait_until_whole(config: ClusterConfig, timeout_s: float) -> None:
     """Until every listed node serves, and everything saved has two copies. Waiting does not cure lost frames."""
     access = operator_access(config)
-    began = steady_since = time.monotonic()
-    while time.monotonic() - steady_since < _STEADY_S:
+    began, steady_since = time.monotonic(), math.inf
+    while True:
+        asked_at = time.monotonic()
         if lacking := _ledgers_lacking(config, access) or _lacking(config, access, [], repaired=True):
-            steady_since = time.monotonic()
-            if steady_since - began > timeout_s:
+            steady_since = math.inf
+            if time.monotonic() - began > timeout_s:
                 # Without a leader nobody would say which stores are down as well.
                 silent = ", ".join(store.name for store in config.membership.values() if not _listens(store))
                 also = f" There is no answer from {silent}." if silent else ""
                 raise unavailable(f"After {timeout_s:g} s the cluster still waits for {lacking}.{also}")
             _forget_those_that_left(config, access)
+        elif asked_at - (steady_since := min(steady_since, time.monotonic())) >= _STEADY_S:
+            return  # Only good answers count. Time also passes while a busy leader is being asked.
         time.sleep(0.1)
 
 

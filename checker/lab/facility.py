@@ -40,7 +40,7 @@ class Facility:
             await asyncio.sleep(step.for_s)
 
     async def wait_until_ready(self) -> None:
-        await _slicefarm("ready", "--config", self._cluster.config_file, "--patience-s", REPAIR_WITHIN_S)
+        await self._slicefarm("ready", "--config", self._cluster.config_file, "--patience-s", REPAIR_WITHIN_S)
 
     def _two_stores(self, settled: Audit, rng: random.Random) -> list[Process]:
         """The two that share the most, but for those with the only copies of a scan that has not ended."""
@@ -67,7 +67,7 @@ class Facility:
         with self._saboteur.recorded("join", [new], ""):
             new.release = self._cluster.processes[0].release
             new.start()
-            await _slicefarm("join", new.node.name, "--config", self._cluster.grown_file)
+            await self._slicefarm("join", new.node.name, "--config", self._cluster.grown_file)
             self._cluster.processes.append(new)
 
     async def _leave(self, step: Step, rng: random.Random) -> None:
@@ -77,7 +77,7 @@ class Facility:
             msgspec.json.encode(self._cluster.access)
         )
         with self._saboteur.recorded("leave", [old], ""):
-            await _slicefarm("leave", old.node.name, "--cluster", file)
+            await self._slicefarm("leave", old.node.name, "--cluster", file)
             self._cluster.processes.remove(old)
             old.kill()
 
@@ -93,6 +93,7 @@ class Facility:
             await asyncio.sleep(0.1)
         return next(it for it in (*self._cluster.processes, *self._cluster.spares) if it.node.name == status.leader)
 
-
-async def _slicefarm(*words: object) -> None:
-    await asyncio.to_thread(call, *SLICEFARM, *map(str, words))
+    async def _slicefarm(self, *words: object) -> None:
+        """A cluster that has been finalised refuses the earlier release, so the operator upgrades too."""
+        installed = ["env", f"PYTHONPATH={release}"] if (release := self._upgrade.finalised) else []
+        await asyncio.to_thread(call, *installed, *SLICEFARM, *map(str, words))

@@ -15,6 +15,8 @@ class Upgrade:
         self._saboteur, self._cluster, self._wait_until_ready = saboteur, cluster, wait_until_ready
         self._nodes, self._release = cluster.processes, cluster.scratch / "next"
         self._stages = iter([self._go_forward, self._go_back, self._finish])
+        self.finalised: Path | None = None
+        """The next release's folder, once there is no way back."""
 
     async def take_next_stage(self, rng: random.Random) -> None:
         await next(self._stages)(rng)
@@ -34,6 +36,7 @@ class Upgrade:
             before, after = await operator.versions(), await operator.finalize()
         if after.version != before.version + 1:
             raise RuntimeError(f"Finalising took the cluster from version {before.version} to {after.version}.")
+        self.finalised = self._release
 
     async def _roll(self, nodes: list[Process], release: Path | None, rng: random.Random) -> None:
         for process in nodes:

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from slicefarm.coordinator.core.costs import fewest_shares
+from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.model.messages.workers import WINDOW_S, Part
 from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings, worker_report
 
@@ -56,6 +57,17 @@ def test_later_scans_that_have_nothing_to_send_yet_share_one_early_window():
     stage.wait(0.2)
     shares = [stage.farm.fleet.windows_of(scan).early / WINDOW_S / 1e9 for scan in later]
     assert shares == pytest.approx([1 / 3] * 3)
+
+
+@pytest.mark.parametrize("has_begun", [True, False])
+def test_busy_stores_take_only_what_is_due_of_sectors_that_have_begun(has_begun):
+    stage, scan = begun()
+    parts = [Part(scan.id, 0, "d", "", HOLDERS, 1)] * has_begun
+    stage.workers = {name: {"early_bytes": {scan.id: 10**7}, "parts": parts} for name in stage.workers}
+    stage.wait(0.2)
+    stage.farm.fleet.meters.stores_are_busy = True
+    share = grant_windows([scan], stage.farm.fleet, Slack())[scan.id].early / WINDOW_S / 1e9
+    assert share == pytest.approx(0.1 * has_begun, rel=0.1)
 
 
 def test_a_worker_hears_of_the_last_saved_part_of_each_new_row():

@@ -37,7 +37,8 @@ def _would_delay_frames(scan: Scan, fleet: Fleet) -> bool:
     queued_bytes = sum(report.waiting_bytes.get(scan.id, (0, 0))[0] for report in reports)
     search_bytes = _SEARCHED_FRAMES * min(_SEARCHED_ROWS, scan.settings.rows) * scan.settings.row_bytes
     rate, flow = fleet.meters.fetching.rate, fleet.meters.link_flows()[0]
-    is_busy = queued_bytes > HEARTBEAT_S * rate or (bool(scan.unsaved) and flow > rate / 2)
+    is_coming = bool(scan.unsaved) or fleet.now_s - scan.silent_since_s < HEARTBEAT_S / 2  # No report has them yet.
+    is_busy = queued_bytes > HEARTBEAT_S * rate or (is_coming and flow > rate / 2)
     return is_busy and search_bytes > max(HEARTBEAT_S * rate, queued_bytes / _WORTH_WAITING)
 
 

@@ -121,7 +121,7 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
             kept_bytes[scan] = min(left_bytes[back], _due_bytes(scan, early_bytes[scan.id]))
             left_bytes[back] -= kept_bytes[scan]
     for place, (scan, kept) in enumerate(kept_bytes.items()):
-        spare_bytes = left_bytes[back] + kept
+        spare_bytes = kept + (0 if fleet.meters.stores_are_busy else left_bytes[back])
         needed_bytes = early_bytes[scan.id] if scan.in_sectors else _due_bytes(scan, _slices_bytes(scan))
         if scan.in_sectors and scan.arrival.flowing and scan.arrival.left_s < _ENDING_S and not scan.placing:
             needed_bytes = spare_bytes
@@ -135,10 +135,16 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
 
 
 def _sending_parts(scans: Sequence[Scan], fleet: Fleet, reserved_bytes: float) -> set[Scan]:
-    """Those in sectors, and those that end soon enough to be cutting layers."""
+    """Those in sectors, and those that end soon enough to be cutting layers.
+
+    Busy stores take only the first scan's sectors, once those have begun. They must write them in any case, and
+    later scans may be what keeps them busy.
+    """
     rate = fleet.transfer_rates()[1]
     link_rate = max(rate, fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
-    parted = [scan for scan in scans if goes_in_parts(scan, link_rate) and not fleet.meters.stores_are_busy]
+    if fleet.meters.stores_are_busy:
+        scans = [scan for scan in scans[:1] if scan.in_sectors and scan.parts.in_order]
+    parted = [scan for scan in scans if goes_in_parts(scan, link_rate)]
     if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rate:
         return set()
     all_s = sum(map(_slices_bytes, parted)) / rate

@@ -1,13 +1,18 @@
 """What `ready` waits for."""
 
+import http.server
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
 
+from slicefarm.client.access import Access
 from slicefarm.local import readiness
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.health import Alarm, Health, RoleHealth
+from slicefarm.model.versions import KNOWN, Span
+from slicefarm.net.handshake import VERSION_HEADER, Handshake
 from tests.coordinator.stage import config
 
 
@@ -32,3 +37,17 @@ def test_a_slow_answer_does_not_let_ready_pass_while_a_repair_is_pending(monkeyp
         monkeypatch.setattr(readiness, name, lambda *_, wait_s=0.1 * (name == slow): time.sleep(wait_s))
     readiness.wait_until_whole(config(), 60)
     assert not answers
+
+
+def test_a_cluster_that_has_gone_on_to_a_later_release_is_not_taken_for_silent(caplog):
+    class Refusing(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.send_response(503)
+            self.send_header(VERSION_HEADER, Handshake(Span(KNOWN.newest + 1, KNOWN.newest + 1), "next").header)
+            self.end_headers()
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Refusing) as server, ThreadPoolExecutor(1) as thread:
+        thread.submit(server.handle_request)
+        ledger = msgspec.structs.replace(config().ledgers[0], port=server.server_port)
+        assert readiness._ask(ledger, Access([ledger.url], "token"), "POST", "/status") is None
+    assert "ledger runs next" in caplog.text

@@ -21,10 +21,10 @@ from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.health import Retirement
-from slicefarm.net.handshake import VERSION_HEADER, Handshake
+from slicefarm.net.handshake import VERSION_HEADER, Handshake, IncompatibleError
 from slicefarm.net.tls import trusting
 
-log = logging.getLogger(__name__)
+log, _handshake = logging.getLogger(__name__), Handshake()
 
 _TIMEOUT_S = 60
 _TIMEOUT_S_PER_PROCESS = 1
@@ -152,7 +152,9 @@ def _ask(node: Node, access: Access, method: str, path: str, body: bytes | None 
                     return response.read()
                 if response.status in (401, 403):
                     _warn_once(f"{node.name} refuses this configuration's credentials. Is its secret the same?")
-    except (ConnectionError, TimeoutError, ssl.SSLEOFError, http.client.HTTPException):
+                elif offer := response.headers.get(VERSION_HEADER):
+                    _handshake.check(offer, lambda: node.name)  # It logs which release must be upgraded.
+    except (ConnectionError, TimeoutError, ssl.SSLEOFError, http.client.HTTPException, IncompatibleError):
         pass  # It is down or still starting, which the caller reports.
     except OSError as error:
         _warn_once(f"Cannot ask {node.name}: {error}")

@@ -71,9 +71,18 @@ def _note_peak(process: psutil.Process, role: str) -> None:
         Path(f"/proc/{process.pid}/clear_refs").write_text("5")  # The peak begins anew.
 
 
+def _core_s() -> float:
+    """Of this process and all that it has started."""
+    core_s = 0.0
+    for process in psutil.Process(), *processes_by_role():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            core_s += sum(process.cpu_times()[:4])
+    return core_s
+
+
 @contextlib.contextmanager
 def _step(name: str) -> Iterator[None]:
-    began_s = time.monotonic()
+    began_s, had_core_s = time.monotonic(), _core_s()
     _peaks_gb.clear()
     _waits_s.clear()
     yield
@@ -81,7 +90,8 @@ def _step(name: str) -> Iterator[None]:
     for process, role in processes_by_role().items():
         _note_peak(process, role)
     peaks = ", ".join(f"{role} {peak}" for role, peak in _peaks_gb.items() if peak > 0.15 or role == "command")
-    print(f"{name}: {took_s:.1f} s, bystander {max(_waits_s, default=0):.2f}. GB: {peaks}", flush=True)
+    core_s, wait_s = _core_s() - had_core_s, max(_waits_s, default=0)
+    print(f"{name}: {took_s:.1f} s, {core_s:.1f} core-s, bystander {wait_s:.2f} s. GB: {peaks}", flush=True)
 
 
 @contextlib.contextmanager

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import socket
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 
 import msgspec
@@ -38,6 +38,7 @@ class ViewService:
     ) -> None:
         self._channel, self._members, self._disk, self._step = channel, members, disk, step
         self._pool, self._allowance = Pool(lambda _: "", dial=self._dial), Allowance()
+        self._queues = defaultdict[Priority, asyncio.Lock](asyncio.Lock)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -109,8 +110,9 @@ class ViewService:
         return message_response(await asyncio.to_thread(find))
 
     async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:
-        async with self._step(priority):  # While scans lack CPU, viewers wait here.
-            pass
+        # One at a time keeps each turn of the loop short, so a crowd gets what scans leave and is no strain itself.
+        async with self._queues[priority], self._step(priority):  # While scans lack CPU, viewers wait here.
+            await asyncio.sleep(0)
         server = f"//viewing-{self._members.digest}"  # A change takes a new connection, which tells of it.
         return await self._pool.request("POST", server, path, message, timeout_s=_TIMEOUT_S)
 

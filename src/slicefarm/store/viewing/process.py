@@ -41,6 +41,7 @@ from slicefarm.net.server import checks, read_message
 from slicefarm.net.tls import authorities
 from slicefarm.store.viewing.gathering import Gatherer
 from slicefarm.store.viewing.pieces import Cutter, Piece, Place
+from slicefarm.store.viewing.trays import Filler
 
 log = logging.getLogger(__name__)
 
@@ -123,16 +124,25 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
     async def give_piece(request: web.Request) -> web.StreamResponse:
         return Pieces(await ask(node.name, await read_message(request, Piece)))
 
+    def make_chunk(look: Look, box: Box) -> Awaitable[Bytes]:
+        nonlocal used_at
+        used_at = time.monotonic()
+        return gatherer.gather(look, box)
+
     def noting_use(request: web.Request, handler: Handler) -> Awaitable[web.StreamResponse]:
         nonlocal used_at
         used_at = time.monotonic()
         return handler(request)
 
     def adopt() -> None:
-        message, descriptors, _, _ = socket.recv_fds(channel, _MOST_MESSAGE_BYTES, 1)
-        for descriptor in descriptors:
+        message, descriptors, _, _ = socket.recv_fds(channel, _MOST_MESSAGE_BYTES, 2)
+        if descriptors:
             config.membership.change(msgspec.msgpack.decode(message, type=Changes | None))
-            front.adopt(socket.socket(fileno=descriptor), None)
+        match descriptors:
+            case [far]:
+                front.adopt(socket.socket(fileno=far), None)
+            case [far, file]:
+                Filler(far, file, make_chunk)
         if not message:
             has_ended.set()
 

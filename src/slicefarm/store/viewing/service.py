@@ -22,6 +22,7 @@ from slicefarm.net.front import Pieces, Streamed
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import charged_to, message_response, read_message, require_still_in_force
 from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.viewing.trays import Trays
 
 _BAND_VOXELS, _BANDS_AT_ONCE = 1 << 20, 3
 """A region is made while it is sent, so it takes little memory, however large it is."""
@@ -38,7 +39,7 @@ class ViewService:
     ) -> None:
         self._channel, self._members, self._disk, self._step = channel, members, disk, step
         self._pool, self._allowance = Pool(lambda _: "", dial=self._dial), Allowance()
-        self._queues = defaultdict[Priority, asyncio.Lock](asyncio.Lock)
+        self._trays, self._queues = Trays(self._hand_over), defaultdict[Priority, asyncio.Lock](asyncio.Lock)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -63,13 +64,12 @@ class ViewService:
                     request.transport.abort()
         return response
 
-    async def _send_chunk(self, request: web.Request, response: web.StreamResponse, look: Look) -> None:
-        body = await self._ask("/bands", msgspec.msgpack.encode((look, look.box)), Priority.NEW_READ)
+    async def _send_chunk(self, request: web.Request, response: Streamed, look: Look) -> None:
+        await self._take_turn(Priority.NEW_READ)
+        body = await self._trays.chunk(look, self._members.digest)
         await require_still_in_force(request)
         response.content_length = len(body)
-        await response.prepare(request)
-        if request.method != "HEAD":
-            await response.write(body)
+        await response.prepare(request, [body] * (request.method != "HEAD"))
 
     async def _stream(self, request: web.Request, response: web.StreamResponse, look: Look) -> None:
         messages = (msgspec.msgpack.encode((look, band)) for band in look.box.bands(_BAND_VOXELS))
@@ -109,10 +109,13 @@ class ViewService:
         slices = await read_message(request, list[Held])
         return message_response(await asyncio.to_thread(find))
 
-    async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:
-        # One at a time keeps each turn of the loop short, so a crowd gets what scans leave and is no strain itself.
+    async def _take_turn(self, priority: Priority) -> None:
+        """One at a time keeps each turn of the loop short, so a crowd gets what scans leave and is no strain itself."""
         async with self._queues[priority], self._step(priority):  # While scans lack CPU, viewers wait here.
             await asyncio.sleep(0)
+
+    async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:
+        await self._take_turn(priority)
         server = f"//viewing-{self._members.digest}"  # A change takes a new connection, which tells of it.
         return await self._pool.request("POST", server, path, message, timeout_s=_TIMEOUT_S)
 
@@ -121,6 +124,9 @@ class ViewService:
         with far, contextlib.ExitStack() as on_failure:
             on_failure.enter_context(near)
             far.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
-            socket.send_fds(self._channel, [msgspec.msgpack.encode(self._members.changes)], [far.fileno()])
+            self._hand_over([far.fileno()])
             on_failure.pop_all()
         return near
+
+    def _hand_over(self, descriptors: list[int]) -> None:
+        socket.send_fds(self._channel, [msgspec.msgpack.encode(self._members.changes)], descriptors)

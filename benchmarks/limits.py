@@ -108,6 +108,7 @@ def _bystander(client: Client, cluster: Path) -> Iterator[None]:
             _waits_s.append(time.monotonic() - began_s)
 
     with Client.from_file(cluster) as own, ThreadPoolExecutor(1) as thread:
+        own.open(_SMALL, settings)
         asking = thread.submit(keep_asking)
         try:
             yield
@@ -238,7 +239,7 @@ def measure(arguments: argparse.Namespace) -> str:
         with local_cluster(folder / "cluster", plan) as cluster, Client.from_file(cluster) as client:
             with _bystander(client, cluster):
                 with _step("submit"):
-                    _run("submit", file, "--scan", f"{_SCAN}-file", "--cluster", cluster, "--deadline-s=3600")
+                    _run("submit", file, "--scan", f"{_SCAN}-file", "--cluster", cluster)
                 assert np.array_equal(client.slice(f"{_SCAN}-file", row), expected[row])
                 client.delete(f"{_SCAN}-file")
                 file.unlink()

@@ -201,13 +201,16 @@ def test_a_boxs_bands_are_its_voxels_in_order(most):
     assert [voxel for band in box.bands(most) for voxel in corners(band)] == corners(box)
 
 
-@pytest.mark.parametrize("shape", [(1, 2, 2), (2, 2048, 2048), (7, 301, 301), (600, 3, 3), (97, 530, 530)])
+@pytest.mark.parametrize(
+    "shape", [(1, 2, 2), (2, 2048, 2048), (7, 301, 301), (600, 3, 3), (97, 530, 530), (13, 8193, 8193)]
+)
 def test_the_chunks_of_each_level_cover_it_once_and_lie_in_the_volume(shape):
     pyramid = Pyramid(title="", shape=shape)
     for level in range(pyramid.levels):
         array = pyramid.document(f"{level}/.zarray", None)
         counts = [-(-size // chunk) for size, chunk in zip(array["shape"], array["chunks"], strict=True)]
         boxes = [pyramid.chunk(f"{level}/{z}/{y}/{x}")[1] for z, y, x in np.ndindex(*counts)]
+        assert np.prod(array["chunks"]) <= 48**3 and array["chunks"][0] * shape[1] ** 2 <= 48 * 8192**2
         assert sum(box.voxels for box in boxes) == np.prod(array["shape"]) > 0
         assert boxes[-1].rows.stop <= shape[0] and boxes[-1].start[2] + (boxes[-1].shape[2] << level) <= shape[2]
         for key in (f"{level}/{counts[0]}/0/0", f"{level}/0/0/{counts[2]}", f"{level}/0/0/0/0", "99/0/0/0"):

@@ -15,6 +15,8 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.looking import CHUNK_SIDE, Box, Grey, Triple, dtype_of
 
 _SMALLEST_SIDE = 256
+_HUGE_SIDE = 8192
+"""Wider slices get thinner chunks, so that the decoded slices of one chunk never take over 6.4 GB."""
 _CHUNK_KEY = re.compile(r"(0|[1-9][0-9]{0,8})(/(0|[1-9][0-9]{0,8})){3,4}")
 
 
@@ -70,8 +72,9 @@ class Pyramid(msgspec.Struct, frozen=True, kw_only=True):
         return self.shape[0] // self._bins(level)[0], self.shape[1] >> level, self.shape[2] >> level
 
     def _chunk_shape(self, level: int) -> Triple:
-        """Those of a thin level are wider, so that they hold as much."""
+        """Thin ones are wider, so that they hold as much."""
         depth, side, _ = self._shape(level)
+        depth = min(depth, CHUNK_SIDE // 4) if self.shape[1] > _HUGE_SIDE else depth
         side = min(side, CHUNK_SIDE * math.isqrt(max(1, CHUNK_SIDE // depth)))
         return min(depth, CHUNK_SIDE), side, side
 

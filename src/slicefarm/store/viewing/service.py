@@ -22,11 +22,10 @@ from slicefarm.net.front import Pieces, Streamed
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import charged_to, message_response, read_message, require_still_in_force
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.viewing.trays import Trays
+from slicefarm.store.viewing.trays import TIMEOUT_S, Trays
 
 _BAND_VOXELS, _BANDS_AT_ONCE = 1 << 20, 3
 """A region is made while it is sent, so it takes little memory, however large it is."""
-_TIMEOUT_S = 120.0
 
 
 class ViewService:
@@ -117,7 +116,7 @@ class ViewService:
     async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:
         await self._take_turn(priority)
         server = f"//viewing-{self._members.digest}"  # A change takes a new connection, which tells of it.
-        return await self._pool.request("POST", server, path, message, timeout_s=_TIMEOUT_S)
+        return await self._pool.request("POST", server, path, message, timeout_s=TIMEOUT_S)
 
     def _dial(self, _: str) -> socket.socket:
         near, far = socket.socketpair()

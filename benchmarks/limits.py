@@ -182,7 +182,8 @@ def _open_page(cluster: Path, row: int) -> None:
         page.set_default_timeout(1000 * _PATIENCE_S)
         browser.sign_in(page, access.endpoints[0], access.token, browser.scan_address(_SCAN))
         page.get_by_role("heading", name=f"Row {row}, final").wait_for()
-        page.get_by_role("button", name="Enlarge").nth(1).wait_for()
+        if row:  # A lone row has no cuts.
+            page.get_by_role("button", name="Enlarge").nth(1).wait_for()
 
 
 def _export(cluster: Path, folder: Path, expected: Any) -> None:

@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import math
+import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +23,7 @@ from slicefarm.net.tasks import all_of
 
 _FINEST_STEP = 0.01
 _SHOWN_QUANTILES = 0.001, 0.9995
+_SAMPLED_PIXELS, _LINES, _THREADS = 1 << 21, 64, 4
 _ABOUT = "sweep.txt"
 
 
@@ -46,6 +49,11 @@ def listed_sweep(row: int, setting: str, numbers: tuple[float, ...]) -> Sweep:
     return Sweep(row=row, centers=numbers) if setting == "center" else Sweep(row=row, setting=setting, values=numbers)
 
 
+def _contrast_of(image: NDArray[np.float32]) -> list[float]:
+    """Of a wide slice, every few lines tell enough."""
+    return list(map(float, np.quantile(image[:: 1 + image.size // _SAMPLED_PIXELS], _SHOWN_QUANTILES)))
+
+
 class Pictures:
     """A folder with one PNG for each slice, at full size. Centres all get the contrast of the first that is saved.
 
@@ -66,22 +74,26 @@ class Pictures:
         """After the first, many threads may call it at once."""
         with writing_to(self._folder):
             if not self._contrast:
-                self._contrast = np.quantile(image, _SHOWN_QUANTILES).tolist()
+                self._contrast = _contrast_of(image)
                 self._folder.mkdir(parents=True, exist_ok=True)
                 (self._folder / _ABOUT).write_bytes(self._about)
             is_own = self._sweep.setting  # Another setting may scale the values.
-            black, white = np.quantile(image, _SHOWN_QUANTILES).tolist() if is_own else self._contrast
-            levels = np.clip((image - black) * (255 / ((white - black) or 1.0)) + 0.5, 0, 255).astype(np.uint8)
+            black, white = _contrast_of(image) if is_own else self._contrast
+            levels, gain = np.empty(image.shape, np.uint8), 255 / ((white - black) or 1.0)
+            for first in range(0, len(image), _LINES):
+                levels[first : first + _LINES] = np.clip((image[first : first + _LINES] - black) * gain + 0.5, 0, 255)
             Image.fromarray(levels).save(
                 self._folder / f"{self._sweep.name}_{self._sweep.numbers[index]:{'07g' if is_own else '07.2f'}}.png",
                 compress_level=1,
+                compress_type=zlib.Z_RLE,  # Repeats in noise are chance. Seeking them is slower, and makes files larger.
             )
 
     def save_all(self, sweep: Path) -> None:
         """From a .npy file. The middle one goes first, since it sets the contrast."""
         slices = np.load(sweep, "r")
-        for index in sorted(range(len(slices)), key=lambda index: index != len(slices) // 2):
-            self.save(index, slices[index])
+        self.save(middle := len(slices) // 2, slices[middle])
+        with ThreadPoolExecutor(_THREADS) as threads:
+            list(threads.map(lambda index: self.save(index, slices[index]), set(range(len(slices))) - {middle}))
 
     async def save_scan(self, client: AsyncClient, swept: str, on_progress: OnProgress) -> None:
         """Saves every slice of `swept`, the re-run that made this sweep."""

@@ -248,6 +248,10 @@ def _check_and_show(client: Client, seen: list[Seen]) -> None:
         (z, y, x), n = each.start, each.bin
         voxels = client.volume(each.scan, range(z, z + n))[:, y : y + n, x : x + n * len(each.line)]
         assert np.array_equal(voxels.reshape(n, n, -1, n).mean((0, 1, 3), np.float64).astype("f4"), each.line), each
+    if len(scans := {each.scan for each in seen}) > 1:
+        print(
+            "The longest:", {scan: round(max(each.took_s for each in seen if each.scan == scan), 2) for scan in scans}
+        )
     for case, took in times.items():
         spread = "n = {}, median {:.2f}, p99 {:.2f}".format(len(took), *np.percentile(took, [50, 99]))
         print(f"{case}: {spread if len(took) > 9 else ', '.join(f'{each:.2f}' for each in took)} s", flush=True)

@@ -85,7 +85,7 @@ class Pictures:
             Image.fromarray(levels).save(
                 self._folder / f"{self._sweep.name}_{self._sweep.numbers[index]:{'07g' if is_own else '07.2f'}}.png",
                 compress_level=1,
-                compress_type=zlib.Z_RLE,  # Repeats in noise are chance. Seeking them is slower, and makes files larger.
+                compress_type=zlib.Z_RLE,  # Seeking repeats in noise takes longer, and makes files larger.
             )
 
     def save_all(self, sweep: Path) -> None:

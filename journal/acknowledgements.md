@@ -1,0 +1,66 @@
+# What frames and readers waited for
+
+## The problem
+
+In [the quarter scan](../docs/performance.md), acknowledgements should take 0.1 s at p99, and one reader should have the volume 3 s after the last frame. These took turns on 32 Zen 3 cores of a noisy host:
+
+| | ebd5ab56 | 74086924 |
+|---|---|---|
+| Core-seconds | 281, 190, 216 | 203, 193, 196 |
+| Tail, s | 8.9, 3.3, 6.7 | 3.5, 2.6, 2.6 |
+| In hand, s | 11.0, 7.9, 9.3 | 7.7, 7.4, 7.6 |
+| Acknowledgement p99, s | 4.2, 0.43, 0.49 | 1.3, 0.75, 0.77 |
+
+In the later commit the workers took about 117 core-seconds, the stores 67 and the ledger 8. Its backlog of frames grew slightly, so acknowledgements had probably become slower. The volume was in hand no sooner than with 0.8.0.
+
+Stores now count the time of each step, in the metric `store_step_seconds`, and the tail benchmark prints it. `experiments/acknowledging` gives finer steps.
+The runs below first touched 96 GB of the virtual machine's memory. A page that the host has yet to supply cost up to 4 s a GB on another such machine, and that had hidden everything else.
+
+## Readers
+
+| Cause | Change |
+|---|---|
+| A store whose loop was late rested after each read, for eight times as long as the read had taken on that late loop. That rule is for stores with a fraction of a core | No rests if it has over three cores and is using over 0.6. Readers still go one at a time |
+| The rule held for 3 s after the last slice was saved. With no frame to wake the gate, a store then served ten reads a second | It ends 0.5 s after |
+| An awaited slice queued behind reads of early parts. On four cores it was stored after 0.57 s, and read after 1.13 | Early parts go last |
+| The reader joined each slice's 6 MB of parts under the interpreter's lock, and checked them again | It unpacks them where they lie. Leaving out the join, with an aligned volume, took a slice from 33 ms to 25 on busy Zen 5 cores |
+| Each of its 16 threads idled during its own next round trip | 16 requests are under way beside those that are being unpacked |
+
+These were timed only together, and with a limit of 8 MB on the early parts in a disk's queue. The second check was still in. The host was quiet.
+
+| Seconds, in turn | b4a53dd9 | With those changes |
+|---|---|---|
+| Tail | 3.23, 2.78, 2.36 | 2.18, 2.06, 2.18 |
+| First look | 2.49, 2.20, 2.01 | 1.37, 1.28, 1.33 |
+| In hand | 7.44, 7.17, 6.63 | 5.40, 5.00, 5.64 |
+| Acknowledgement p99 | 0.66, 0.67, 0.75 | 0.60, 0.57, 0.63 |
+
+**Part of the wait was the benchmark's own.** At the tail it looked for each node's children, which reads all of `/proc` 28 times, on the reader's event loop. That alone took 0.7 s on a machine with 600 processes.
+It now finds them before the scan. All earlier figures for "in hand" have that pause, and so do those of 0.8.0.
+
+## Frames
+
+In those runs a request waited 1 to 3 ms for its turn. Its body took 51 to 59, its two copies 91 to 106, and its record 91 to 110. So no one queue was to blame, and every step was slow.
+The slowest acknowledgement took 0.2 s in the scan's first eighth, and 0.4 to 0.8 in each later one. What begins then is sectors. All 512 rows finish one at the same moment, and four workers sent it as up to 48 parcels at once.
+Each parcel takes several threads at two stores, beside 20 busy workers' cores.
+
+A worker now spreads each round of its rows over half a second, and over less as the scan ends. Behind a link that needs longer than that, nothing changes.
+
+## Small requests
+
+[Convoys](bulk-path.md#the-third-pass) took only requests whose heads were equal but for the frame's number. The length, the angle and the digest may now differ too.
+A member may say `Expect`, up to 128 kB, and may open or close its connection. A convoy gathers for up to 30 ms while frames keep coming, as the Python client does.
+
+## What lost, or was not built
+
+| Option | Finding |
+|---|---|
+| A shorter time slice for nodes' threads, by `sched_setattr` | A chain of six processes beside five busy loops on four cores took 3.5 and 3.4 ms, and with slices of 0.3 ms took 3.3 and 3.0. Dropped |
+| Early parts wait unread at the store's gate | A slow or paused worker would then hold the room. The worker knows the burst's size, so it does the pacing |
+| A shorter pause in the ledger | It is at most 35 ms, and it is why the ledger takes 8 core-seconds and not 13 |
+| Allocating a pack ahead | On ext4, direct writes into a hole take turns. Eight threads wrote pieces of 512 kB at 423 and 514 MB/s, and into allocated room at 1,116 and 1,005. With 4 MB it was 950 against 1,400. But a pack's size tells which bytes must be examined after a crash, so this changes its format |
+
+## Wrong guesses
+
+- The gate's window would hold frames back. They waited 2 ms there.
+- Unpacking sectors would be bound by the interpreter's lock. It only seemed so on a machine whose cores were taken away.

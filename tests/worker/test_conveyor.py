@@ -62,6 +62,13 @@ def test_it_stages_past_a_missing_frame_but_computes_only_up_to_it():
     assert not conveyor.waits_for_data()
 
 
+def test_a_lagging_workers_larger_window_is_for_more_chunks_of_the_same_size():
+    (job,) = conveyor_with({"a": range(41)}).jobs.values()
+    job.chunk_angles, job.least_angles, job.scan.windows = 64, 1, Windows(10 * job.band_bytes)
+    usual, job.scan.windows = job.fetch_angles, Windows(30 * job.band_bytes, lag=3)
+    assert 1 < job.fetch_angles == usual < 10
+
+
 def test_frames_that_have_crossed_leave_the_window_before_the_rest_of_their_chunk():
     conveyor = conveyor_with({"a": range(41)})
     (job,) = conveyor.jobs.values()

@@ -164,7 +164,7 @@ class Job(Generic[Pixels]):
 
         Shares with margins are few, and keep their cores so busy that a wait for a chunk is never made up.
         """
-        fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
+        fitting = self.scan.windows.fetching / self.scan.windows.lag / 2 / FRAME_PACKING / self.band_bytes
         return int(min(self.chunk_angles, max(self.least_angles, fitting) / (1 + bool(self.settings.margin_rows))))
 
     def transfer_ended(self, began_s: float, now_s: float, in_vain: bool) -> None:

@@ -173,8 +173,8 @@ class _Worker:
             return conveyor.next_compute(self._computer.speed) if cores < 2 * self._cores else None
 
         def next_fetch() -> FetchChunk[Pixels] | None:
-            has_a_lane = sum(chunk.share_to_come for chunk in fetching.running.values()) <= _FETCH_LANES - 1
-            return conveyor.next_fetch(time.monotonic()) if has_a_lane else None
+            lanes = sum(chunk.share_to_come / chunk.job.scan.windows.lag for chunk in fetching.running.values())
+            return conveyor.next_fetch(time.monotonic()) if lanes <= _FETCH_LANES - 1 else None
 
         fetching: Stage[Any] = of_jobs(3 * _FETCH_LANES, next_fetch, self._fetch)
         adding: Stage[Any] = of_jobs(2 * self._cores, next_chunk, self._add, on_threads=True)

@@ -96,7 +96,9 @@ class Windows(msgspec.Struct, frozen=True, array_like=True):
     fetching: float = math.inf
     returning: float = math.inf
     early: float = 0
-    """For early parts of slices, which get what no scan needs."""
+    """For early parts of slices, which mostly get what no scan needs."""
+    lag: float = 1
+    """`fetching` is so many times that of its team. A link is shared by requests, so it sends more, not larger ones."""
 
     def opens_after(self, before: "Windows") -> bool:
         return bool((self.fetching and not before.fetching) or (self.returning and not before.returning))

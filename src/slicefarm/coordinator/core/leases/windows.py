@@ -71,6 +71,7 @@ def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
 def _keeping_together(scan: Scan, fleet: Fleet, usual: Windows) -> Iterator[tuple[str, Windows]]:
     """By boot. A worker may fetch more if it is more frames behind than its team's median.
 
+    With margins the link is often the limit, so one that is ahead may also fetch less.
     Those that had slow paths for their early parts have more left to return, and get the way back in proportion.
     """
     team = dict[str, tuple[int, float, float]]()
@@ -80,11 +81,12 @@ def _keeping_together(scan: Scan, fleet: Fleet, usual: Windows) -> Iterator[tupl
     row_bytes = statistics.median_low([fetching / rows for rows, fetching, _ in team.values()] or [0]) * scan.waits
     mean_bytes = statistics.fmean([returning for *_, returning in team.values() if returning] or [0])
     for boot, (rows, fetching, returning) in team.items():
-        lag_bytes = fetching - row_bytes * rows if row_bytes else 0
-        fetching = min(max(usual.fetching, usual.fetching / 2 + lag_bytes), _MOST_WINDOWS * usual.fetching)
+        behind = (fetching - row_bytes * rows) / max(1, usual.fetching) if row_bytes else 0
+        beyond_noise = behind - min(max(behind, -1 / 2), 1 / 2)
+        lag = min(max(1 + beyond_noise, 1 / 2 if scan.settings.margin_rows else 1), _MOST_WINDOWS)
         share = min(max(returning / mean_bytes, 1 / _MOST_WINDOWS), _MOST_WINDOWS) if returning else 1
         is_long = mean_bytes > _MOST_WINDOWS * usual.returning  # Otherwise it is over before anyone could adapt.
-        yield boot, Windows(fetching, usual.returning * (share if is_long else 1), usual.early)
+        yield boot, Windows(lag * usual.fetching, usual.returning * (share if is_long else 1), usual.early, lag)
 
 
 def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_bytes: float = 0) -> dict[str, Windows]:

@@ -111,6 +111,8 @@ to 60 and whose disk it shared. They include the final sync. Percentages are of 
 | 256 slices of 1024², by the command, begun during the scan | Seconds after the last slice is final | 0.9 and 0.9 | 0.7 and 0.4 | 1.1 and 0.9 |
 
 So an export mostly fills a link, and only HDF5 comes near a fast disk. At a load of over 100, the first row took 7.6 to 9.5 s.
+`--tails 2` adds the exports that follow a scan. To cap the link, run the benchmark inside `unshare -n`, after `ip link set lo up` and
+`tc qdisc add dev lo root tbf rate 2gbit burst 8mb latency 20ms`. Its network probe carries the unpacked size.
 The last row's scan had a tail of 1.3 to 1.4 s alone, up to 1.5 s beside TIFF or Zarr, and 1.9 s beside HDF5. An export of 3,001
 slices of 33² takes about a second. The command takes another 0.6 s to start.
 

@@ -27,3 +27,14 @@ So blobs stay whole, and a store needs 16 times the largest of them in memory. T
 Eight frames of 16,384 x 16,384 16-bit pixels went to two stores on a virtual disk, four at a time. Half came from the Python client and half by plain HTTP, and one was read back.
 The stores peaked at 1.7 and 1.3 GB, and the client at 1.8 GB with its own frame. A scan of 32 kB frames ran beside them, all on four cores. Its frames were acknowledged in 16 ms at p50 and 0.27 s at worst, and read within 0.36 s.
 That is one run, with the stores' free space overstated so that the scan was admitted.
+
+## What trying each interface found
+
+| What | Was | Now |
+|---|---|---|
+| `reconstruct` of frames of 16,384 x 16,384 | It began to write 17.6 TB, and would have filled the disk | It is refused at once, as an export is |
+| A cropped, scaled or binned export on the user's machine | By its code, three float64 copies of a slice. A binned stack also held `bin` whole slices | It adds a few slices and lines at a time. A crop in 16 bits peaks at 2.95 GB, and a plain export at 2.93 |
+| Zarr chunks | 48 slices take 26 GB decoded, so a smaller cache would decode them all for each chunk | Chunks are 12 x 96 x 96 above 8,192 pixels. No volume of that width and depth was run |
+| A sweep's pictures, 11 of 4,099 pixels | The command took 18 s, of which the sweep itself took 3.4 | 11.6 s, of which 3.8. Each is one run on two busy cores |
+
+For the pictures, zlib's run-length strategy is 14% quicker than its level 1, and makes files 19 to 44% smaller. The contrast comes from a sample of the lines.

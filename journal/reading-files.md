@@ -95,3 +95,6 @@ a rounding that the engine makes anyway, so they are converted with a note.
 - A title with a comma made `0,250` two columns. Whole numbers around a comma now need a header that names a counter.
 - `scan_2.10.tif` came before `scan_2.2.tif`, since names may also hold decimal angles.
 - A table whose angle column was empty gave its counter as the angles.
+- A spreadsheet's `1,000` or `1.000` after `990` was read as one degree. It is refused now, if reading it as a thousand would make the largest step smaller.
+- A total under a column of file names passed for one more angle.
+- Still so: in a lone column, a first angle with a word before it passes for a title. Only the count of the angles then shows it.

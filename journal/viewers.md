@@ -129,17 +129,46 @@ Each had eight threads, on another such host. The second run reopened the first 
 | A block for them | 2; 5 | 1.4; 4.0 | |
 | What they add to a tail | 0.5 | 0.03 | |
 
+## A cheaper first look, and a lighter store
+
+A profile of a first coarse look had no hot spot. By count, a slice in sectors moved about 130 MB through memory, and 48 of those were its pixels: written once, and read for the digest and for the sketch.
+
+| Change | Its own gain, on two cores of a busy machine |
+|---|---|
+| The decoder adds up blocks of 8 x 8 in place of writing pixels. Such a sketch rests on the blob's checksums, and not on the digest | 30, 31 and 39 ms a slice with AVX2 became 24, 34 and 29 |
+| The viewing process's heap is in huge pages | 36, 33 and 29 ms became 32, 27 and 25, as tried with glibc's tunable |
+| A store lets viewers' requests through one at a time. Four in each turn of its loop could make that late, which its gate takes for a lack of CPU | Not measured alone |
+| Chunks come from the viewing process on *trays* of shared memory, and not by HTTP | Not measured alone |
+
+With the last two, a lone viewer's chunk cost the store 2.5, 2.3 and 1.7 ms, against 2.4, 2.3 and 1.5 before. So a lone viewer gains nothing, and any gain is a crowd's.
+
+All four were run once at full size, with four stores on another host, on a reopened volume. The run that should have set trays against HTTP ran out of time while its host was short of CPU.
+
+| Seconds | Target | Before | After |
+|---|---|---|---|
+| Three cuts of 256 by Zarr, cold; their core-seconds | 3 | 4.3; 90 | 4.0; 66 |
+| The first vertical cut | 5 | 3.9 | 3.8 |
+| A window by Zarr | 2.5 | 1.8 to 2.2 | 1.4 to 1.8 |
+| A Zarr window for 16 viewers: median; p99 | 5 at p99 | 6.6; 8.7 | 3.5; 8.5 |
+| A block for them at p99, by `region`; by Zarr | 2; 5 | 2.5; 6.0 | 2.2; 5.3 |
+| What they add to a tail | 0.5 | 0.27 | 0.00 |
+
+The benchmark's order changed too. Its warm windows used to follow a lost cache and a look by `region`, so the homes were still fetching their slices. They now follow a coarse Zarr look.
+
 ## Left to do
 
-- **The coarse cuts miss their target.** They cost about 90 core-seconds, which is 2.8 s on all 32 cores, so decoding must get cheaper. And the viewing processes use only 24 cores at best, with four stores or eight. What they wait for was not found.
-- **So do 16 Zarr viewers.** With four stores, the busiest used 1.5 cores, its viewing process 1.0 and the coordinator 0.5. Eight nearly meet the target, so the limit is in each store.
-  Its event loop or its gate is the likely cause, and a chunk is just large enough to be lent to a thread at each hop. Neither was checked.
-- One viewer's Zarr window is sometimes over its target too.
-- Nothing is decoded before the first look. So a volume that nobody has opened is still cold a minute after it is final.
+- **The coarse cuts miss their target.** They took 1.4, 2.4 and 0.2 s. Their CPU would now fit, but each viewing process used only 4.4 of its 8 threads' cores, and its loop 0.2.
+  The time has stayed near 4 s with a quarter less work, and with twice the stores. A decoding holds the interpreter's lock for only 0.6 ms, sleeps 5 to 20 times, and takes under 50 page faults.
+  What is left is slow waking, or a limit of the whole machine, such as on reading 3.4 GB/s from files in memory. Decoding in 32 bare processes would tell which.
+- **So does the p99 of 16 viewers.** No loop was over 0.6 of a core. With 38 windows, that p99 is nearly the longest, and two viewers open a cold volume. The benchmark now gives the longest for each volume, but has not been run so.
+- Whether trays are worth their code has not been shown. If a crowd does as well without them, delete them.
+- A Zarr window is slower while homes still fetch, the more so with many stores. Eight stores were not run again.
+- Nothing is decoded before the first look. So a volume that nobody has opened is still cold a minute after it is final. Sketching slices as they are published was weighed, and dropped, since it would lengthen the tail where stores share the workers' cores.
 
 ## Wrong guesses
 
 - Homes halved the CPU for a chunk, and were expected to double what 16 viewers get. They changed that by under a tenth.
+- The first look was taken to be bound by memory traffic. A third less of that left its time nearly as it was.
 - Sixteen threads a store were expected to fill the idle cores. The coarse cuts then took 6.5 to 6.7 s in place of 6.0.
 - Each slice first went to whichever of its holders came next in a ring of all stores, from a start that moved with the layer. That is even only while slices are scattered. With a scan on one pair of four stores, the first gets up to three quarters of the rows.
   The holders now take turns.

@@ -43,3 +43,19 @@ the cluster full is still refused once.
 We exempted a group's only scan, which was a wrong guess. The outside check sent one scan worth 1,000 s of computing with a
 deadline of a day, and every other group was refused until it ended. Refusing long scans would have made them impossible. Such
 a scan is now put behind another group's, but only in place of a refusal or a long wait, and only while it still meets its deadline.
+
+## Small frames in a folder
+
+Each blob is a file in each of two trees, and each was written and synced before the next began. Bundles, as on S3, would cure that, but would change the stored format.
+
+| For 1,000 files of 10 kB on a busy virtual disk, one run each | Seconds | Core-seconds |
+|---|---|---|
+| One by one | 6.2 to 6.6 | 1.5 |
+| On 8 threads; on 32 | 3.1; 3.2 | 1.6; 2.0 |
+| **Write 128 and start their writeback, and then sync and rename each (kept)** | 1.0 | 0.3 |
+| The same, with the syncs on 16 threads | 0.9 | 0.4 |
+
+One `syncfs` was not tried. It would wait for other programs' data on a shared file system. A request's groups double from one file, so that a slow file system still ends it in time.
+
+A whole scan gained far less. `benchmarks.archive --archive-dir FOLDER --shape "--rows 8 --columns 128 --angles 5000 --fps 1000"` went from 35 s to 22, and the stores from 31 core-seconds to 17, in one run each on two busy cores.
+Each copy is also read back from the medium, one at a time, which took 1.5 ms a file there. That would be next.

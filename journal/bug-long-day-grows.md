@@ -1,6 +1,6 @@
 # Memory, open files and tails grow over a long day
 
-Found by `python -m checker day --periods 42`. [Earlier attempts](history.md#why-a-long-day-kept-growing) left the cause open. **It is still open:** two causes are fixed, but no long day has passed.
+Found by `python -m checker day --periods 42`. [Earlier attempts](history.md#why-a-long-day-kept-growing) left the cause open. **It is still open:** several causes are fixed, but no long day has passed.
 
 A model ran that day on three cores, sampled each process, and counted the objects of four.
 
@@ -106,3 +106,19 @@ Shorter headers would save about 1 MB over the long day, and were not built.
 With those two changes the day then ran for 30 minutes on five cores, and was stopped unjudged. The members were sampled once a minute. In the second and third minutes they had 150 to 153 MB, and the one that all nodes call 156 to 158.
 In the last three they had 162 to 165, and 180 to 183. The rule allows about 176 and 183. So **the full day would probably still fail, by that one member.**
 Go's heap stayed level from the tenth minute on, and the database grew by 4 MB. But that member's Python process went from 94 to 107 MB, while the others' gained 1. Its cause was not looked for.
+
+## That member's blocks, and a whole day without them
+
+The member that the stores call remembered the last 4,096 blocks that it had written, to spare itself a read. Nearly all were full, and would never be added to again. It now forgets a block after 30 s.
+
+The long day then ran to its verdict on 74086924 with that change, on six cores of a busy machine. Builds and other clusters used those cores at times. No slice or frame had wrong bytes. **It failed.**
+
+| | Result |
+|---|---|
+| Memory | Within `level_usage` on every node. That member's Python process stayed at 93 to 96 MB. With its etcd it went from 160 to at most 185.8 MB, where 186.1 is allowed. The leader went from 123 to 140 |
+| `level_usage` | Broken by the standby's open files in periods 16 and 17, with 89 and 87 against 86 |
+| `level_tails`, `no_failed_scan` | Broken in periods 15 to 22, with tails of up to 22 s and 37 refusals. The tails were also too long in period 5, and with 20 s during the restart. There is no trend |
+| `everything_finishes`, `frames_read_back` | Broken when the 1,008 s for reading back ran out, beside the references. Of 133,000 reads in that time, 112 timed out, and none got 503 |
+
+The baseline is poor too. The median tail was 4 to 5 s from when the last frame was due, but 0.8 s from when it was saved. The checker's detectors have eight requests in flight,
+and a frame's acknowledgement took 0.31 s at the median, so they fell behind. A status took 0.17 s. Whether that is the machine or the ledger's gathering of writes was not found out.

@@ -295,3 +295,16 @@ and with asyncio's own loop the two threads hand the interpreter over at every s
 | **Also on uvloop (kept)** | Every scan finished, and the slowest read took 1.7 s where it had taken 5.4 and 4.3 |
 
 No limit, rate or seed was changed. The third run then failed by a mistake in the forking: two threads read one exit status, and the second took it for 255. They now take turns.
+
+## Just before 0.9.0
+
+These ran one at a time, on three to five cores of a busy machine, between 7759aaea and fd890641.
+
+| Run | Result | Seconds; core-seconds |
+|---|---|---|
+| `campaign`, seed 8 | Every promise was kept | 292; 750 |
+| `campaign`, seed 9 | Every promise was kept | |
+| `series`, seed 8 | Every promise was kept | 90; 190 |
+| `lost_rack,two_disks,join,leave`, seed 8 | Every promise was kept | 311; 760 |
+| Those and `mixed_versions`, seed 8 | **The run failed** after its sixth step, and was not repeated. The checker ran the earlier release's `ready` on a finalised cluster, which rightly refused it. It now runs the later one | 801; 2,150 |
+| `mixed_versions,join`, seed 30, with that fix. The seed was chosen for a short upgrade with a join after it | Every promise was kept | 571; 1,500 |

@@ -81,3 +81,20 @@ This is a plain slice in the quarter scan, on a quiet machine without AVX-512, b
 | 55 | 78 | 34, of which waking is 21 | 19 | 13 | 12 | 7 | 247 |
 
 So on that processor the kernels alone take more than the target.
+
+## Beyond the engine
+
+This is one worker of five cores with 128 plain Kestrel rows and TLS, by `perf` and `py-spy`, on a busy machine with AVX-512. A slice took 200 ms.
+
+| In the forks | ms | In the main process | ms |
+|---|---|---|---|
+| The engine's C | 88 | Python | 17 |
+| The operating system, of which clearing pages is 10 | 25 | The operating system | 16 |
+| Python and numpy | 12 | numpy, nearly all for the report's rows | 10 |
+| zstd and hashing | 9 | Unpacking; TLS | 7; 3 |
+| Copies | 7 | Copies | 7 |
+
+The report costs the same for any number of rows, and was about 18 ms of these. No other single cause outside the engine reaches a twentieth.
+
+The sectors of brief volumes and of re-runs are never read early, so they now stay in the fork's heap, and leave it through shared memory. For 300 angles of 1,000 columns, in four turns, the main process took 1.8 to 2.2 ms a slice
+in place of 2.5 to 4.0. The fork took 23 to 28 ms in place of 25 to 29.

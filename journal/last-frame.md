@@ -65,8 +65,6 @@ These are single runs of ordinary scans, with about 32 rows for each two-core wo
 | The leader killed; paused | 3.9; 3.5 |
 | A worker paused, whose rows two others had to repeat | 5.2 |
 
-Not built: `Client.slice` could fetch its row's early parts while it waits, as `Client.volume` does. At full size 0.4 s pass from the stored slice to the reader, and I do not know how much of that is its 6 MB.
-
 ## Faults at the end
 
 These have 900 angles of 128 x 640 in 10 s, with four uncapped workers behind 17.5 MB/s. The lost worker held half of the rows, and their frames need 2.9 s of that link.
@@ -92,3 +90,28 @@ One of 1,500 angles of 32 x 1024 behind 16 MB/s had 5.3, 5.6 and 5.4 s with them
 Disk is won back only where a slice goes as pixels: in re-runs, in small scans, and in rows that the link has no time for. A row now begins its parts only while those that have begun are up to date.
 With four interlaced passes, 89 MB returned became 82, and the tail 3.2 s in place of 3.5. The engine changed between those two runs too.
 Having idle stores repack sectors as pixels was not built, since a store never replaces a sound copy.
+
+## Phase retrieval, again
+
+That scan's tail crept back to 6.5 s. Its frames need 33 s of the link, and 2.2 s of last parts follow the sums, so about 5.3 s is the floor. Its workers are busy for 96% of the time, and never make up a wait.
+These are single runs at a load of 60 to 100, each with the changes above it. Runs of one commit differ by 0.3 s or more.
+
+| Loss | Change | Last fetch; tail, s |
+|---|---|---|
+| | None | 3.9; 7.1, and 4.6; 8.3 |
+| The link is shared by store. Requests at one took 1.4 s while others took 0.3, and the sums wait for the oldest | A chunk is shared evenly among its stores, counting what they still owe | 4.3; 7.3 |
+| The hedger for the last second had no history, and repeated 1.3% of all frames | It shares what the other has learnt | 3.9; 6.6 |
+| The search took 0.55 s of the full link. Lag was counted in bytes, though bands differ | On a slow, busy link the search follows the frames. Lag is counted in frames | 2.9; 5.7 |
+| All chunks under way end together | Those with margins are half as large | 2.9; 5.3 |
+| Later runs had 6.2 and 6.8 s. A lagging worker's larger window gave it larger chunks, and so no more connections | It sends more requests of the usual size | 2.9; 5.5, and 3.1; 5.7 |
+| One edge share kept up with the detector, at the others' cost | A share that is ahead gets down to half a window | 5.4, 5.5 and 5.3 |
+
+Twice as many of the smaller chunks under way gave 5.7 s, since each then took 0.8 s. I worked out staggered ends on paper, and they gain no more than deferring the search.
+
+The ordinary scan had 3.1 to 3.5 s at that load. Once, its searcher was let go because the estimate of the scan's end wavered, and another fetched everything again. The search's last frames also delayed the scan's own by 0.3 s. It now has 2.6 s.
+
+## The first look
+
+At full size, 0.33 to 0.42 s passed from the stored slice to its reader. A frame of the same 6 MB takes about as long to be saved there, so the bytes are the likely cause.
+`Client.slice` now fetches its row's early parts while it waits. Each of its waits of 0.5 s names the parts that it has by then. The gain was not timed by itself.
+The larger loss there is the last frame, which is saved 0.6 to 1.0 s after it is due. In an ordinary scan the closing flats then take 0.1 to 0.15 s, and the corrections of the row's bundle 0.2 to 0.4 s.

@@ -58,3 +58,9 @@ and the next request on each of the client's 16 connections failed. Other reads 
 
 The fault run with bad sectors once ended with a store that reported trouble for over a minute. It had restarted with the notes of a scan's drafts, but without that scan's pack, and took the missing file for a fault of its disk.
 Drafts only save time, so any error in finding them again now just leaves the row without one.
+
+## A paused store at full size
+
+That gave a tail of 8.0 s, against 5. A backup's rows took 2 s for an early part and 1.8 s for their join. Each time the remaining store had to fill in a third, which is 6 MB a row, in one request after another.
+One connection there seems to carry about 20 MB/s. It now uses up to eight connections to each peer, or one for huge slices, which also bounds its memory. The gain was not timed by itself.
+Sending such rows whole from the worker would be as quick there. But with four stores half of all rows would then cross the shared link again.

@@ -78,3 +78,7 @@ These are the seconds to a whole overview, in turn with 0.6.0. The detector, two
 | No centre | 3.4, 6.2, 6.5 | 1.7, 6.0, 4.2 | 1.7, 1.4 |
 
 It took 0.3 to 0.65 of the same scan's tail, and so follows the cores that are to be had. The aim of 2 s was met in 7 runs of 15.
+
+## The overview on five busy cores
+
+With frames of 384 x 1024, it was whole within 2 s of the last frame in 7 runs of 15. It took 1.0 to 3.0 s for a scan with running sums and 1.4 to 6.0 s for one without, which was at most two thirds of that scan's tail.

@@ -85,8 +85,25 @@ A stride that is no whole number of turns needs new tables for each volume, whic
 | The same with 24 workers of one core | Stopped after 65 s, start-up included | | |
 | 6 workers of four cores again, with 12 stores | 289 | 19 | 16.2; 10.5 |
 
-**The aim of 2 s is missed, and the cause of what is left is not known.** In the second run nearly half of the cores were idle, so a lack of CPU is not all of it, as I had concluded from the first.
-Twice the stores changed only their own CPU. Both times a worker made 48 slices a second on 1.7 of its four cores, so the next place to look is what a worker waits for, such as its windows.
+In the second run nearly half of the cores were idle, and a worker made 48 slices a second on 1.7 of its four. I suspected its windows, and then the scan's homes. A trace at half the rows showed windows of 50 MB or more, and homes span all stores at this rate.
+
+**The workers wait for the stores.** Each store used 1.0 to 1.4 cores, which is about what its one interpreter allows. In the trace a last part took 0.27 s to be saved, and a parcel of early parts 0.75 s.
+A volume of 0.3 s went as early parts and a join, or else in a request for each row, and a worker has eight of those under way. Rows that queued were then packed as pixels, at 6 to 9 ms each.
+
+A volume whose frames take under a second now sends no early parts. It returns whole sectors, four rows to a request, unless its window is full.
+These runs took turns on 32 cores without AVX-512, for 10 s, with 6 workers of four cores, 6 stores and 4 senders. The host was busy, so they are sorted by how long the cores waited for it.
+
+| | Waiting for the host, s | Frames; slices a second | Worst tail, s | Workers' cores |
+|---|---|---|---|---|
+| Before | 4 | 911; 329 | 7.8 | 11.6 |
+| | 198 | 661; 163 | 24.7 | 10.0 |
+| | 263 | Stopped after 55 s | | |
+| Whole sectors, in batches | 27 | 879; 369 | 6.8 | 16.2 |
+| | 32 | 878; 411 | 5.5 | 16.3 |
+| | 156 | 722; 201 | 18.1 | 10.4 |
+
+**The aim of 2 s is still missed.** The frames alone fall behind. At 37 ms a slice the workers would also need 20 cores, beside 9 for the other nodes and some for the senders.
+[Keeping such sectors out of files](cores-of-a-worker.md#beyond-the-engine) came later, and saves 1 to 3 ms.
 With a deadline of 2 s the series was refused, but for lack of disk speed, and so with no stride.
 
 ## Tiny frames and slices

@@ -40,6 +40,26 @@ These are single runs of 128 Kestrel rows on two workers of two cores, on a busy
 
 An ordinary scan's worker is large because of kept frames and each core's scratch space. Twice the rows added 2.1 MB for each, as planned.
 
+## At four times the memory, for the release
+
+The layout is the same, at 100 frames a second, with all nodes on five cores of a machine at a load of 60 to 80. One pass over the frames is 1,005 MB.
+
+| Scan | Tails if it fits, s | At four times, s | MB fetched at four times |
+|---|---|---|---|
+| Plain, in turn | 3.5, 2.6, 2.6 | 5.9, 2.2, 2.7 | 1,015, 1,005, 1,005 |
+| Ordinary | 3.7 | 3.5 | 1,014 |
+| Margins of 20 rows, at 3.5 times | | 2.6 | 1,321 |
+| Ordinary with those margins, at 4.7 times | 7.6 | **15.7** | 1,959 |
+
+The last one misses the aim of 2 s more. Its margins take 229 MB of the worker's 450, and each row keeps 6 MB in memory, so only 37 of 64 rows are summed during the scan.
+By those sizes, four times takes workers with about 1 GB for sums. That was not run.
+
+## Lending stays
+
+Scans were to stop lending memory to each other once sums were small. They are not: a Kestrel row is planned at 24 to 29 MB, since any row may need the exact pass, and not every worker has a disk.
+With lending switched off in the scheduler alone, 9 of 28 simulated scenarios about memory failed. In one, a short scan's tail was 43 s against a deadline of 25.
+Some fail only because admission counts on lending, and would become refusals. But two show an earlier scan that waits for a later one's memory, which the fifth promise forbids.
+
 ## What is left
 
 - The machine had memory to spare, so the files stayed in its cache. No run made a disk write and read them back, and none had a container's limit.

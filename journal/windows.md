@@ -36,3 +36,21 @@ reasons below.
 0.5.0 took a store's limit to be the work that it did while it was last busy, and counted neither bands nor readers. Readers beside a slow scan then set that
 limit to almost nothing, and admission refused everything. Now a cost in CPU time is given to each frame, band and byte, and the stores' speed is that work over the CPU time that they really used.
 A second gauge holds the share of their cores that they get, and falls only while requests queue. Nothing probes it, so a low reading doubles every 30 s unless it recurs.
+
+## Early parts in the queue's order
+
+The spare way back was first split evenly among all scans in sectors. That broke the fifth promise: behind 3 MB/s, a scan's tail was 1.1 s alone, 3.0 with one later scan, and 5.2 with five.
+
+| Change | Result, in single runs on a busy machine |
+|---|---|
+| Workers report their unsaved sectors, and each scan gets what the earlier ones leave. A scan also keeps from later scans' slices what it needs to be done four times over by its end | 1.7 s with five. With 19 a tail still grew by up to 2.2 s |
+| Every later scan with nothing to report had the whole window. They now share it, and a scan in its last 1.5 s leaves none | With 18 it grew by 1.3 and 1.7 s. The later scans' frames had made the stores busy, which shut all early windows |
+| Busy stores still take what is due of the first scan's sectors | Not timed |
+
+The leader could estimate the need from the scan's mean rate, with no report. But sectors come in bursts, and with several passes only at the end.
+
+## Keeping a team together on the way back
+
+With four interlaced passes at full size, workers had stored their slices between 2.4 and 8.8 s after they heard of the last frame, and the median one after 6.1 s. All had the same window, whatever they had left.
+Where returning takes over three windows, each now gets from a third to three times the usual one, in proportion to what it has left. That has only a test of the grants.
+It cannot reach the target of 6 s, since the median worker was later than that.

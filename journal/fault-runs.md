@@ -303,7 +303,7 @@ These ran one at a time, on three to five cores of a busy machine, between 7759a
 | Run | Result | Seconds; core-seconds |
 |---|---|---|
 | `campaign`, seed 8 | Every promise was kept | 292; 750 |
-| `campaign`, seed 9 | Every promise was kept | |
+| `campaign`, seeds 9 and 10 | Every promise was kept | 238; 710 for both |
 | `series`, seed 8 | Every promise was kept | 90; 190 |
 | `lost_rack,two_disks,join,leave`, seed 8 | Every promise was kept | 311; 760 |
 | Those and `mixed_versions`, seed 8 | **The run failed** after its sixth step, and was not repeated. The checker ran the earlier release's `ready` on a finalised cluster, which rightly refused it. It now runs the later one | 801; 2,150 |

@@ -39,15 +39,41 @@ The budget is in memory, so a new leader takes that of any scan which was moved 
 In one run on three capped workers of a busy machine, half a second of work had a tail of 0.6 s, and the large scan's went from 16.1 to 17.5 s.
 In another, four scans of 0.35 s came 2.5 s apart. Two were final in 1.0 and 0.8 s, and the large one's tail went from 17.0 to 17.7 s. The other two waited for it, since each was charged as if a worker were lost. They are now charged what they will take.
 
+`python -m benchmarks.small_scans --gups 0.25` now repeats that. The four were final in 0.71, 0.66, 0.69 and 0.66 s, and the large one's tail went from 16.2 to 17.8 s, in one run on a busy machine.
+A fifth would wait, since the large scan's promise comes first.
+
+A live scan at the end of the queue keeps a small one behind the large one too. I let small scans pass those, within the same budget, and undid it: a scan that is sending is promised its place, and one with a long deadline had no budget at all.
+Moving the live one forward as well was not built. It would hold memory that the large one needs, for as long as its detector takes.
+
 ## Lending memory stays
 
 Sectors were meant to end it. But narrow scans, `tolerance` 0 and golden angles have no sectors, and any row may need the exact pass, so a task still reserves a whole grid.
 Without lending, a slow detector would keep every other scan out, which breaks `fitting_work_accepted`.
 
+A series counted as two volumes' sums for its whole length, and lent none. So a slow one that used a quarter of the memory kept every other scan out.
+It now counts the volumes that overlap, and the finishing one for its share of the time. It lends until its next volume is due.
+
+## Room for sectors
+
+Room is reserved for slices as pixels, and sectors take up to 1.5 times that, or 3 for a full turn without its centre. Early parts stopped when only reserved room was left. But a worker that had
+once had a window could still close every row in sectors, and a later scan could be promised the same room.
+
+| Option | Outcome |
+|---|---|
+| Reserve for sectors at admission | Not built. It refuses a long series for room that is only ever a convenience |
+| Have the worker ask again for each row | Not built. Its orders are old by then, and a row that is half sent is cheapest to finish |
+| **Keep the surplus for a scan or volume before its first window, and never take it back** | Chosen. Without the room, it returns pixels |
+
+## Advice in a refusal
+
+A series that was refused for disk speed got no stride because none fitted: its frames alone were too much. It is now told a rate. Strides, rates, centre guesses and widths are all tried against the same forecasts and room before they are named.
+
 ## A full turn without a centre
 
 A centred one and a half acquisition are declared in the same words, and the second has four times the pixels. If only the first fits, no answer is right for both: accepting risks a deadline, and refusing turns away work that fits.
 The deadline wins. But the wide case is now only one kind of bad luck, and not added to a lost machine. And `center_guess` settles it, as the refusal says.
+That advice was false in two cases. A guess counted only for scans in sectors, and it never settles a lack of room, which `slice_width` does. Both are mended.
+What is left is a limit of the inputs: `test_a_full_turn_that_fits_only_if_it_is_centred_is_told_how_to_say_that` has twins that are declared alike, of which one fits and one does not.
 
 ## A scan with phase retrieval behind another
 

@@ -37,3 +37,24 @@ For the second row, a refused scan of the check's batch of nine was offered agai
 **Cost.** A cluster's start takes 0.25 s longer. On a machine so crowded that the stores get under 0.4 of a core each, fewer scans are accepted. A burst of scans that are heavy on the stores' CPU is taken more nearly one at a time.
 
 **Tests.** Those from `test_stores_that_wait_for_a_core_get_only_what_they_can_save_and_no_disk_is_blamed` on, in `tests/coordinator/test_measuring.py`.
+
+## Three more causes
+
+The check needs 114 frames a second from 0.15 of a core. On a machine with a load of 60 to 100, whose caches are always cold, the stores saved 13 to 20, and the check ran out of time.
+Timing each task's steps and each thread's jobs showed a third of their CPU going to idle chores, and half to what a batch costs however small it is. The rest was flat.
+
+| Cause | Change | By itself, one or two runs each |
+|---|---|---|
+| Batches held 1.2 frames. Saving one took longer than gathering the next, so several were under way and shared the CPU | A strained store lets its batches end before it sends more | Three scans went from 13 to 19 frames a second. One alone gained nothing |
+| Readers were meant to get a ninth, and took over half. The gate meters only reading, but the connection, the link's signature and the look at the ledger cost more | The leader hands out links in turns while each store has under an eighth of a core | Twenty reads a second took a scan from 20 to 49 s. Now it took 16.6 and 16.5 s beside them, and 17.8 and 13.6 s alone |
+| The reading that admission kept was the last one, of a scan's end, when a few frames bear all the chores | It is now a mean over 10 s, with the cost weighted by frames | Stores that had just saved 98 frames a second refused a third scan of 38. Now they take it |
+
+To see the logic apart from the machine, I gave the stores 0.45 of a core with the same pauses, and tripled the leader's threshold for readers. That is not the check, but it is about what cold caches had cost.
+With all three changes it kept every promise, in one run, and earlier scans were delayed by 1.76 s of the 2 allowed. Readers had a sixth there, so their turns were then halved.
+**The check as it is was not seen to pass, and cannot on so busy a machine.**
+
+| Tried or weighed | Outcome |
+|---|---|
+| One store for all frames, so that batches hold eight | 30 frames a second against 19. That is far too few still, and a plain client would have no other store |
+| Dropping the rule that frames wait only 2 s beside a sending scan, since the gate keeps an order | With 0.27 of a core, two later scans took the first one's tail to 3.7 and 3.9 s. The rule stays |
+| A queue of readers at the leader | Not built. Each turn would go to a reader who is about to give up, so turns go by lot |

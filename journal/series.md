@@ -116,3 +116,21 @@ A volume of 8 tiny rows costs a worker 12 to 15 ms, so admission now counts 5 ms
 
 At 61,700 frames a second the coordinators used 1.2 cores and the ledger 1.6. Most of the leader's share of a frame goes into segments' audits and manifests.
 Comparing the stores' summaries first would spare the listings. That is not built.
+
+## A backlog that kept itself going
+
+Under a backlog the leader spent a third of its time on ticks, and each final volume made it walk over all open ones several times. So the further behind a series was, the less of the leader was left to catch up.
+These are the cores that the pure core took in replays with made-up workers, on a busy machine. Each is one run, and equal runs differ by a fifth.
+
+| Replay | Change | Before | After |
+|---|---|---|---|
+| 270 tiny volumes a second on 20 workers, 256 open | While half the limit is open, more are opened only on ticks. A worker's time for a volume is remembered until the next tick. Slices are published by the batch | 1.09 | 0.87 |
+| 26,000 tiny slices a second, 31 volumes open | The same | 0.64 | 0.65 |
+| 1,865 frames a second in windows of 1,500, on 64 workers: taking in frames | Volumes get their frames 32 times a window, and with the last one. Each report used to walk over the whole window | 0.37 | 0.13 |
+
+The first two rows had Python's usual garbage collection. With the leader's own setting, the first took 0.40 after the change.
+Both already left out of judging the volumes that only wait behind others, which was not timed by itself. Judging had been 13% of a real leader's time under a backlog.
+
+A new leader waited 0.8 s before it leased anything, although all nodes report much sooner. It now leases once every store and every worker on the roster has.
+
+Gathering a flood of records for 0.1 s in place of 35 ms, and a larger heap for etcd, were tried on a busy machine. Neither showed a gain above the noise, so neither was kept.

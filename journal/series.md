@@ -134,3 +134,24 @@ Both already left out of judging the volumes that only wait behind others, which
 A new leader waited 0.8 s before it leased anything, although all nodes report much sooner. It now leases once every store and every worker on the roster has.
 
 Gathering a flood of records for 0.1 s in place of 35 ms, and a larger heap for etcd, were tried on a busy machine. Neither showed a gain above the noise, so neither was kept.
+
+### On 32 cores
+
+`python -m benchmarks.series --rows 2048 --fps 220 --batch 8 --seconds 8 --workers 20 --stores 6` ran 74086924 and 9ae036ee in turn, without AVX-512. Workers and stores also changed between them.
+In the third pair the host was busy.
+
+| | Before | After |
+|---|---|---|
+| Slices a second | 6,700; 6,400; 5,600 | 14,500; 12,900; 7,800 |
+| Backups | 1,817; 2,912; 2,551 | 230; 301; 1,135 |
+| Coordinators' cores | 0.91; 0.85; 1.03 | 0.86; 0.76; 0.89 |
+
+**The aim of 25,000 is missed.** The workers still use only half of their cores, and the leader is still nearly full. Backups are still given with no fault, and why was not found.
+
+The rest are single runs of the later commit.
+
+| Flags | Result |
+|---|---|
+| `--rows 2 --fps 63000 --stride 16000 --seconds 8 --senders 6 --workers 2 --stores 20` | 61,200 frames a second, with the ledger on 1.47 cores. The aim is one. It also made 202,000 further copies |
+| `--fps 4400 --seconds 18 --workers 10 --stores 4 --kill ...`, on 16 cores | Worst tails of 1.22, 0.84 and 1.96 s for a worker, a store and the leader. The last had been 2.9 |
+| `benchmarks.series_rush --fps 800 --deadline-s 4 --workers 2 --seconds 15`, with 3 and with 8 offered | One was accepted either way, and made 47 volumes a second with tails under 0.4 s |

@@ -52,3 +52,20 @@ None of these options was built. The savings are estimates from the lines that e
   error in place of ours. The test of a full disk caught it.
 - A first test of the export's memory compared the peaks for 32 and 160 rows. For Zarr, one peak varies by 30 MB with how its eight threads overlap, and
   480 rows took no more than 160. So the test fixes the threads, and bounds each format's peak in slices.
+
+## The roles' constants and loops in 0.9.0
+
+The aim was fewer of both than in 0.8.0, in `coordinator/`, `store/`, `worker/`, `net/` and `ledger/`. **It is met for loops, and missed for constants.**
+
+| | 0.8.0 | 0.9.0 |
+|---|---|---|
+| `while True` loops | 71 | 68 |
+| Names in capitals at the top of a module | 799 | 968 |
+| Those whose value has no string and no call. An earlier count of 0.8.0 gave 642 | 650 | 802 |
+| Lines | 26,000 | 36,200 |
+
+Of the 152 more, 63 are in the coordinator, 25 in the worker, 23 in the store, 21 in `net/` and 20 in the ledger.
+`vulture`, and a search for names that are never read, found one dead constant and two loaders that only tests used. Those went. One rule of admission [was tried for deletion](bug-admission-misjudges-starved-stores.md#three-more-causes), and is still needed.
+Writing numbers in place would lower the count and simplify nothing.
+
+Every role gets its stores from `model/membership.py`. Only the configuration's own checks and `local/relay.py` read the file's list as well. An import contract keeps all shells but a term's loader from the catalog.

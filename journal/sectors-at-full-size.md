@@ -63,3 +63,8 @@ These are single runs of 7c4e5f63. Every slice was right. Dask was left for late
 The full link then made workers look late, and 69 backups fetched 11 GB more. The scaled run had not shown it, because eight workers leave the plan little choice.
 Now a live scan with margins gets no more tasks than are best with no allowance for slow workers, but with the allowance for a slow link. That gives 38 tasks of 54 rows, or 28 GB.
 Keeping the old slack of one second gave 43 tasks, which would have filled 98% of the link.
+
+## The release
+
+The manual's headline figures are for this layout, and one machine has twice given the wrong answer for it. **What are the release's tails on 64 workers, in turn with 0.8.0, and did the changes above mend the long ones?**
+That takes three turns for the plain and the ordinary scan, and one run for each other kind and fault, for Dask, and for [the quarter of 10 GB/s](ten-gigabytes.md).

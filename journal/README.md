@@ -155,6 +155,7 @@ showed, its cause, its fix and its test.
 - [checker](checker.md): The outside checker, and what it found.
 - [steady-tests](steady-tests.md): Virtual time, stated capacities and the quick tier.
 - [fault-runs](fault-runs.md): Results of fault runs.
+- [outside-record](outside-record.md): A second client and judge for the promises of 0.9.0, and four faults that were found.
 - [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.
 - [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.
 - [manual](manual.md): What a newcomer could not follow, and how the manual was rewritten.

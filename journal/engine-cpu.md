@@ -70,6 +70,21 @@ The targets are missed. These are three runs in turn of `times --processes 28`, 
 | Of that, after the last frame | 69, 73, 69 | 59, 58, 55 | |
 | Reading it | 34, 33, 33 | 28, 28, 27 | |
 
+### A last round, with the same bytes
+
+Logarithms and exponentials now go four vectors abreast, and AVX2 transposes in half the shuffles. By itself, transforming eight lines fell from about 38 to 36 µs, and turning a strip from 11.4 to 10.2.
+For whole slices that is within the noise. These are three runs in turn of 28 processes, with only AVX2.
+
+| ms for a slice | Before | After |
+|---|---|---|
+| Ordinary | 194, 203, 183 | 196, 175, 172 |
+| With passes of 16 projections | 207, 213, 186 | 207, 183, 192 |
+| With bundles of 8 | 201, 194, 175 | 197, 183, 176 |
+| Plain, which ran last, beside fewer others | 161, 160, 114 | 152, 131, 129 |
+
+Spreading is a quarter of an ordinary slice, flattening a sixth, and the FFTs a twelfth. The spreading loop's time is even over its 910 instructions, of which 623 are the arithmetic that the bytes call for.
+Letting the multipliers do some of the FFT's additions gained nothing. We see no way to the target that keeps the bytes.
+
 ## What failed, or was not built
 
 - **Fused multiply-adds.** On a Zen 3, with only AVX2, the inner loop took 29.0 ms with them and 23.6 without, and a whole ordinary slice 150 and 143 at best. A CPU that cannot fuse needs libm for the same bytes, which made sectors a hundred times slower.

@@ -66,3 +66,16 @@ With it the link was half idle for the first ten seconds, probably through hedge
 
 Admission at first refused such a scan, with a forecast of 92 s. It took the few busy workers for an uneven share of the link, although they
 have all of it. It now forecasts 12 s, as for a plain scan, and about 36 s if the flats come last and the frames do not pack.
+
+## Where a small scan's tail goes
+
+A scan of 900 x 160 x 640 with phase retrieval, rings and closing flats had a tail of 6.5 s on six capped workers, and we took the filter for the cause. It is not.
+These are ms of CPU for one worker's 27 rows, with AVX2 on a busy machine. With the filter, its band has 57 rows.
+
+| | During the scan | Closing flats | Corrections | Pixels |
+|---|---|---|---|---|
+| Without the filter | 450 | 75 | 165 | 135 |
+| With it | 1,100 | 200 | 180 | 140 |
+
+The filter itself is 260 ms of that. The cap on updates makes adding take 19 s in any case, so only the last three columns reach the tail. Besides that, 100 kB a row are returned at the end,
+with or without the filter, which is 2.2 s of that link. The rest must come from the tasks' heights and their margins on the link.

@@ -157,7 +157,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     obstacle: str | None = None
     """What keeps it from being read for now, such as a full disk. Its copy may be sound, and the newest."""
     unopenable: bool = False
-    """The obstacle is that etcd does not start on its files, as happens once it has learnt of its own removal."""
+    """The obstacle is that etcd does not start on its files, as when it died unaware of its promotion."""
     written_off: list[str] | None = None
     """The words in its `ACCEPT_LOSS_FILE`, if it has one. They name members whose disks are gone for good."""
     excused: list[str] = []

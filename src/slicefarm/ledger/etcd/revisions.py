@@ -50,12 +50,12 @@ def fit_to_log(path: Path, log: Path) -> None:
     """
     if exists(path) and path.stat().st_size:
         with path.open("r+b") as file:
-            if 0 < (end := last_index(log)) < _place_of(database := BoltFile(file)):
+            if 0 < (end := last_index(log)) < place_of(database := BoltFile(file)):
                 os.pwrite(file.fileno(), end.to_bytes(8), database.offset_of(b"meta", _PLACE))
                 os.fsync(file.fileno())
 
 
-def _place_of(database: BoltFile) -> int:
+def place_of(database: BoltFile) -> int:
     return int.from_bytes(dict(database.bucket(b"meta")).get(_PLACE, b""))
 
 
@@ -127,7 +127,7 @@ class _OldChanges:
 
 
 def _check_place(database: BoltFile, revision: int, tick: bytes | None, log: Path) -> None:
-    applied = _place_of(database)
+    applied = place_of(database)
     # Each revision after the first took an entry of the log. This is all that can be told of what 0.3.0 wrote.
     require(
         applied >= revision - 1 or not has_writes_after(applied, entries_backwards(log)),  # See `fit_to_log`.

@@ -11,6 +11,7 @@ from slicefarm.ledger.etcd.disk import SEGMENT_BYTES, Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
+from slicefarm.ledger.etcd.removal import leave_removed_seat
 from slicefarm.ledger.etcd.revisions import check_database, find_anchor, fit_to_log
 from slicefarm.ledger.protocol import DiskReport
 from slicefarm.model.errors import Problem
@@ -58,6 +59,7 @@ async def _extract(disk: Disk, spawner: Spawner) -> None:
     timeout_s = _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S
     await disk.make_room(disk.copy_bytes())
     await asyncio.to_thread(fit_to_log, disk.database, disk.log)
+    await asyncio.to_thread(leave_removed_seat, disk.database, disk.log)
     async with spawner.salvager() as child:
         try:
             async with asyncio.timeout(timeout_s + disk.copy_bytes() / _START_BYTES_PER_S):

@@ -14,7 +14,8 @@ from slicefarm.ledger.etcd.protobuf import fields
 _FRAME = struct.Struct("<I4x")
 """The size of the record that follows, which is padded to a multiple of 8 bytes."""
 _KIND, _CONTENT = 0x08, 0x1A
-_ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
+_METADATA, _ENTRY, _STATE, _SNAPSHOT = 1, 2, 3, 5
+_METADATA_SEAT = 0x08
 _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_REQUEST = 0x10, 0x18, 0x22
 _STATE_COMMIT = 0x18
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 0x08, 0x10
@@ -63,6 +64,17 @@ def last_index(directory: Path) -> int:
             if len(last) == 2:
                 break
     return max(last.values(), default=0)
+
+
+def seat_in(head: bytes) -> tuple[int | None, int]:
+    """Whose log a segment that begins so is of, and where that varint starts."""
+    for start in _starts(head):
+        (size,) = _FRAME.unpack_from(head, start - _FRAME.size)
+        with contextlib.suppress(IndexError, KeyError):
+            texts, numbers = fields(head[start : start + size])
+            if numbers[_KIND] == _METADATA:  # The content ends its record, and begins with the seat's tag.
+                return fields(texts[_CONTENT])[1][_METADATA_SEAT], start + size - len(texts[_CONTENT]) + 1
+    return None, 0
 
 
 def _records_backwards(

@@ -46,10 +46,23 @@ Each parcel takes several threads at two stores, beside 20 busy workers' cores.
 
 A worker now spreads each round of its rows over half a second, and over less as the scan ends. Behind a link that needs longer than that, nothing changes.
 
+**That showed no gain.** On another machine of the same kind, b80ce100 had a p99 of 0.62 and 0.54 s, and 1.77 while its host was busy. The steps took as long as before. The pacing was not timed in turn by itself.
+So bursts are not the cause, or not the only one. Sectors add three quarters to the bytes that the stores write, and the reader's early reads begin at the same time. What each step then waits for, a core or the interpreter's lock, was not found.
+A run without the reader, and the threads' times in the run queue, would tell. The reader still ends 1.9 to 3.0 s after the tail, and that was not traced at this size either.
+
 ## Small requests
 
 [Convoys](bulk-path.md#the-third-pass) took only requests whose heads were equal but for the frame's number. The length, the angle and the digest may now differ too.
 A member may say `Expect`, up to 128 kB, and may open or close its connection. A convoy gathers for up to 30 ms while frames keep coming, as the Python client does.
+
+`benchmarks.ingest --scans 4 --fps 3500 --seconds 3 --workers 4 --stores 2` took three turns on 16 Zen 3 cores. The longer gathering was not timed apart there.
+
+| `--way` | Frames a second: 0.8.0 | b80ce100 | Stores' µs for each: 0.8.0 | b80ce100 |
+|---|---|---|---|---|
+| `packed,expect` | 7,875, 7,742, 6,093 | 7,296, 6,320, 8,425 | 572, 580, 723 | 275, 308, 230 |
+| `close` | 9,363, 8,964, 7,113 | 6,456, 5,664, 7,518 | 536, 549, 672 | 315, 342, 266 |
+
+A new connection for each frame is still slower, since one core accepts them all. Angles were not timed against 0.8.0.
 
 ## What lost, or was not built
 
@@ -62,5 +75,6 @@ A member may say `Expect`, up to 128 kB, and may open or close its connection. A
 
 ## Wrong guesses
 
+- Spreading the sectors would mend the acknowledgements.
 - The gate's window would hold frames back. They waited 2 ms there.
 - Unpacking sectors would be bound by the interpreter's lock. It only seemed so on a machine whose cores were taken away.

@@ -282,3 +282,12 @@ Taken in turn, by [the same method](../docs/performance.md#what-the-fixes-of-080
 | Small frames a second, of 10,000 offered | 9,816, 9,883, 9,859 | 9,879, 9,823, 9,879 |
 | Their acknowledgements at p99, s | 0.18, 0.13, 0.16 | 0.40, 0.45, 0.35 |
 | CPU of all nodes for each, µs | 721, 621, 637 | 716, 780, 701 |
+
+## Phase retrieval at full size
+
+The manual gave this plan up to 0.8.0.
+
+A Kestrel scan with margins of 55 rows, behind a 1 GB/s link, goes to 12 workers with 4 GB for sums each. It fetches 1.6
+times the frames, which just fits into the scan's 30 s. With wider margins, less memory or the flats last, the rest is
+fetched after the scan and adds to the tail. Losing one of those workers also costs more than in a plain scan.
+[The journal](phase-retrieval.md) has the measurements.

@@ -23,13 +23,13 @@ followed them word for word, from the README on. No person has done so yet.
 | Everywhere | Tail, tier, link, zone, admission, ledger and Kestrel were used before any page for users had explained them | A glossary |
 | Series | One command with a placeholder `D/`, and then HTTP fields. Exporting and re-running had to be pieced together from three pages, and no program sent a series | A command or program for each task |
 | Deployment | It never said what the roles do. Step 1 mixed commands for all machines with those for the tier. Step 2 had the edit before the command that makes the file. No step said what success looks like | Rewritten in that order |
-| Backup | `backup --out` into a folder that does not exist failed, and named a temporary path | Reported, and the page makes the folder |
+| Backup | `backup --out` into a folder that does not exist failed, and named a temporary path | `backup` makes the folder |
 | Restore | No index had the word. `slicefarm rebuild` failed as written, for lack of `--cluster`. "Give every group a new token" failed, since `token --out` keeps the old file. Nothing said to `chown` | A page of its own, with commands |
 | Restoring a store | The steps were spread over a section on formats, a table cell in another page and a remark in a third. None said how to find a scan's id | In that page too |
 | Health | It listed each code's timers, but neither the command's output nor what to do | A column for what to do |
 
 One restore failed for another reason. `up` ran under `timeout`, and ended some 60 ms before its coordinator, which then wrote `ledger-mark`
-again after it had been deleted. The ledger's log named the file, and the same steps then worked.
+again after it had been deleted. The ledger's log named the file, and the same steps then worked. `up` now waits for its nodes even after a second signal.
 
 ## Choices
 
@@ -39,5 +39,13 @@ again after it had been deleted. The ledger's log named the file, and the same s
   logs joined health.
 - **The changelog keeps three things:** what users gain, what they must do, and which results may be wrong. Lists of fixes that need no
   action went. [bugs](bugs.md) and the `bug-*.md` entries have those.
+- **Proofs went to the journal**: what each erasure waits for, and the rules for marks.
 - **Upgrade steps were checked by program as well as by reading.** Every command, flag and default, exported name and client method of 0.8.0
-  was compared with today's. Only the default of `--pause-s` had gone.
+  was compared with today's. Only the default of `--pause-s` had gone. Reading the two manuals side by side found
+  more habits with no step: `up` no longer creates an outside archive, every frame passes through the spool, `previous` needs `--tomoscan`, and
+  `--no-live-view` no longer checks the frames' timing.
+
+## What is left
+
+The aim was a third fewer words. The changelog fell from 14,152 to about 5,200, but the documents as a whole only by about a tenth. Most of the
+rest is reference, with a limit or a format in nearly every sentence, and the commands and explanations that were missing took back what was cut.

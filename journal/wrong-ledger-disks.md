@@ -125,3 +125,13 @@ I also keyed "since it began to ask" by the node's name. The simulation then let
 
 `tests/ledger/test_attendance.py` runs 150 seeded lives for each kind of trial and of ordinary fault through the real vetter. `test_lineage.py` has etcd's votes, `test_rollback.py` real processes,
 and `python -m tests.ledger.soak SEED SECONDS --trials` leaves a trial's etcd disk in under load.
+
+## The rules, in short
+
+| What the mark shows | What the ledger does |
+|---|---|
+| The ledger is older than the mark | It raises the alarm `ledger_rolled_back` |
+| The mark is from another history, or from writes that the cluster has gone on without | It refuses that node, which counts as down. If a node on a second machine is refused at the same time, it raises the alarm |
+| The ledger has restarted and changed scans without this node, as in a trial on copied disks | It serves the node only once running nodes bear that out. A store needs another store for that, if any took part. A node on an old disk needs running stores on two other machines, or on the other of two |
+
+Machines are told apart by the stores' `machine` or `host`, and a coordinator counts as the store on its host, if there is one. If all nodes have one `host`, each counts as a machine.

@@ -151,3 +151,31 @@ def test_after_a_power_cut_two_members_serve_on_the_operator_s_word_and_tokens_k
         eventually(lambda: health() == {200})
         farm.restart("ledger-2")
         succeeds("ready", "--config", folder / "config.toml")
+
+
+def test_an_archived_rerun_that_is_computed_again_before_the_rebuild_returns_to_the_archive(tmp_path):
+    def status():
+        return farm.get("/v1/scans/g/shelved").json()
+
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        flags = "--rows 4 --columns 32 --angles 16 --projections 48 --window 16"
+        succeeds("simulate", "--cluster", farm.file, "--scan", "g/series", *flags.split())
+        farm.signal("worker-0", signal.SIGSTOP)
+        assert farm.ask("PUT", "/v1/scans/g/series/reruns/shelved", json={"filter": "hann"}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.signal("worker-0", signal.SIGCONT)
+        eventually(lambda: status()["state"] == "complete")
+        assert farm.ask("POST", "/v1/scans/g/shelved/archive").ok
+        eventually(lambda: status()["archive"] == "done" and not farm.cluster()["audits_pending"])
+        before = farm.get(path := "/v1/scans/g/shelved/volumes/2/slices/1").content
+
+    lose_ledger(folder, backup)
+    (folder / "archive").rename(tmp_path / "unmounted")  # So no audit gets there before the worker.
+    with running(folder, coordinators=1) as farm:
+        eventually(lambda: status()["state"] == "complete")
+        shutil.rmtree(folder / "archive", ignore_errors=True)
+        (tmp_path / "unmounted").rename(folder / "archive")
+        succeeds("rebuild", "--cluster", farm.file)
+        assert status()["archive"]
+        eventually(lambda: status()["archive"] == "done" and not farm.cluster()["audits_pending"])
+        assert farm.get(path).content == before and not farm.cluster()["lost_scans"]

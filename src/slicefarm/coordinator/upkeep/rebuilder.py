@@ -4,6 +4,7 @@ It only adds what the ledger lacks, so it can be cut short and run again.
 """
 
 import asyncio
+import contextlib
 import contextvars
 from collections.abc import Callable, Coroutine
 from typing import Any, NamedTuple, TypeVar
@@ -83,7 +84,20 @@ class _Rebuilder:
                 continue
             if obstacle := await self._adopt(each):
                 self._progress.left[each.label.header.id] = obstacle
+        await self._archive_again()
         self._farm.audits.survey_due = self._progress.done = True
+
+    async def _archive_again(self) -> None:
+        """Workers may have completed a scan anew since the restore, although it had ended and been archived."""
+        term = self._term
+        await term.settle()
+        for name, header in (await term.history.named(self._archived)).items():
+            if header.phase == "complete" and not header.archive and not is_inner(header.id):
+                found = await self._find(header.id, header)
+                if found and not found.manifest.holders:
+                    with contextlib.suppress(Problem):  # It is deleted, or no longer on the stores: see `Restored`.
+                        self._farm.upkeep.archiving_requested(await term.scan(name))
+        await term.settle()
 
     async def _ask_all(self, ask: Callable[[str], Coroutine[Any, Any, T]]) -> dict[str, T]:
         """A store that is away may be the only one to know of a deletion."""

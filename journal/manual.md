@@ -45,6 +45,20 @@ again after it had been deleted. The ledger's log named the file, and the same s
   more habits with no step: `up` no longer creates an outside archive, every frame passes through the spool, `previous` needs `--tomoscan`, and
   `--no-live-view` no longer checks the frames' timing.
 
+## A second reading
+
+A model that had not read the code followed the rewritten pages: the README, the tutorial up to step 5, a series, a link in zarr-python, a
+deployment on loopback with a store joining and one leaving, and both restores. It did not try systemd, accounts, TLS or a graphical viewer.
+The restored frames and slices had the same pixels. These things were mended:
+
+- The viewers' examples named a scan that no earlier step makes, and a column that the first scan lacks. zarr also needs `fsspec` for a link.
+- The deployment had no steps for a trial on one machine, where `certificates` fails.
+- `rebuild` said that one scan was back when all three were, since it leaves out those in the backup.
+- `health` prints `Data is lost`, not `data_lost`. The restore did not say that repairs make a lost folder again, or what to wait for between stores.
+
+One message is still at odds with the manual. When every manifest is lost, the status advises an incomplete re-run, though
+[the manual](../docs/retention.md#lost-and-unreachable-data) says that re-runs are lost with the manifest.
+
 ## What is left
 
 The aim was a third fewer words. The changelog fell from 14,152 to about 5,200, but the documents as a whole only by about a tenth. Most of the

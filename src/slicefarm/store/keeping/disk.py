@@ -103,7 +103,8 @@ class Disk(BlobSource):
         try:
             yield
         except OSError as error:
-            self.complaints.add("The disk refused a write", error.strerror)
+            if error.errno != errno.ENOENT:  # The scan was erased meanwhile. The pulse sees if all folders are gone.
+                self.complaints.add("The disk refused a write", error.strerror)
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
 
     def pack_to_write(self, scan_id: str) -> Pack:

@@ -30,7 +30,7 @@ None of these shows a broken promise, so none has an expected failure. They were
 | Run | Why it is no open bug |
 |---|---|
 | [Tails of 8.2 and 43.4 s](direct-writes.md#all-of-it-together) with direct writes | Both were within the deadline of 60 s. That build sent every large blob past the cache, and was never released. Two later runs had 6.2 and 3.9 s |
-| [Four Kestrel scans on 16 workers](../docs/performance.md#not-measured-for-this-release), with tails of 25 to 45 s | They missed a benchmark's target of 11 s, and not the deadline. The run ended before its slices were compared, so none was seen to be wrong. It stays a matter of speed |
+| [Four Kestrel scans on 16 workers](earlier-figures.md#backlogs-at-full-size), with tails of 25 to 45 s | They missed a benchmark's target of 11 s, and not the deadline. The run ended before its slices were compared, so none was seen to be wrong. It stays a matter of speed |
 | [One of seeds 7100 to 7103 did not end](store-front.md#faults) | Four clusters, their checkers and 2,500 slow connections shared eight cores, and a status took 1.6 s. The checker gives up after a fixed time, which needs processors to spare. The same seeds kept every promise at half that load |
 
 ## Seed 1, twice

@@ -270,7 +270,7 @@ That may not explain the link at 200%, where seed 10 missed four deadlines altho
 
 ## The cost of the fixes on ed37505
 
-Taken in turn, by [the same method](../docs/performance.md#what-the-fixes-of-080-cost).
+Taken in turn, by [the same method](#what-the-fixes-of-080-cost).
 
 | Measure | 0.7.0 | ed37505 |
 |---|---|---|
@@ -291,3 +291,178 @@ A Kestrel scan with margins of 55 rows, behind a 1 GB/s link, goes to 12 workers
 times the frames, which just fits into the scan's 30 s. With wider margins, less memory or the flats last, the rest is
 fetched after the scan and adds to the tail. Losing one of those workers also costs more than in a plain scan.
 [The journal](phase-retrieval.md) has the measurements.
+
+## Faults on 64 workers, with 0.7.0
+
+A fault hits every node on one machine, 0.05 s before the last frame is due.
+
+| With 0.7.0, one run each | Tail, s | First look, s |
+|---|---|---|
+| A worker killed | 6.8 | 2.4 |
+| A store killed | 8.2 | 1.7 |
+| The leading coordinator killed, with its ledger member | 6.2 | 3.1 |
+| All flats last | 10.5 | 1.6 |
+| On 256 workers of one core | 5.9 | 1.4 |
+| Four scans 35 s apart, with 16 readers, who waited 1.6 s at p99 | 7.2, 7.0, 6.8, 5.9 | 1.4 to 1.9 |
+
+## Four beamlines on 256 workers
+
+Four unlike detectors send 11 scans in 45 s, with 15,264 slices between them. Each worker has one core. With 0.5.0 the leader stopped answering, and the scans never finished.
+
+| Case, with every run | All done, s | Worst tail, s | Worst first look, s | Acknowledgement p99, s | The leader's cores |
+|---|---|---|---|---|---|
+| Target; bold figures miss it | 52 | 10 | 2 | 0.5 | 0.3 |
+| No fault | 49.9, 49.7, 49.9 | 8.3, 8.9, 7.1 | **3.5, 2.7, 2.4** | **1.8, 1.9, 1.4** | **0.37, 0.40, 0.39** |
+| 0.6.0, between those | 50.0 | 9.5 | 2.3 | 1.5 | 0.37 |
+| The leader killed at the peak, which may cost 3 s | 50.7 | 11.1 | 5.2 | 6.4 | 0.40 |
+| A store killed at the peak | 49.5 | 11.5 | 2.2 | 1.4 | 0.39 |
+| Workers capped at 1 GUPS, ideally done in 67.1 s | **91.0** | 46.6 | 18.7 | 5.6 | 0.42 |
+
+With 0.7.0 no lease expired, and no update was repeated. The pace is set by [the slowest stores](crowding.md).
+
+## Against Dask distributed
+
+Dask ran the same engine on the same kind of machines, and staged frames during the scan, [as described here](../docs/../experiments/README.md#dask).
+In one run each, its tail was 31.3 s with exact float32, as its users would have it, and 10.5 s with the rounding and coder of 0.5.0. It was not run in turn with this release.
+
+## What the fixes of 0.8.0 cost
+
+The two versions took turns on one otherwise idle machine with 32 AMD EPYC cores. The first run of 0.7.0 was also the machine's first. 0.8.0 is 5cc5799 here, and ed37505 for the export.
+
+| Measure | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Tail, s | 1.54, 1.22, 1.19 | 1.33, 1.36, 1.44 |
+| First look, s | 0.21, 0.18, 0.17 | 0.22, 0.24, 0.24 |
+| Core-seconds of all nodes | 93, 60, 62 | 68, 63, 63 |
+| Of those, the ledger's | 14.5, 16.1, 16.7 | 19.9, 17.0, 16.7 |
+| Memory of a worker, MB | 780, 767, 724 | 769, 924, 868 |
+| Small frames a second, of 10,000 offered | 9,900, 9,870, 9,893 | 9,859, 9,876, 9,872 |
+| Their acknowledgements at p99, s | 0.20, 0.14, 0.16 | 0.33, 0.28, 0.36 |
+| CPU of all nodes for each, µs | 650, 635, 644 | 704, 715, 702 |
+| Export of 1 GB to HDF5, s | 2.06, 1.96, 1.96 | 2.19, 2.05, 2.31 |
+
+So the median scan takes 2% more CPU, and a small frame 9% more. The slowest acknowledgements of small frames take twice as long.
+The median tail is 0.14 s longer.
+The rows on small frames are from the second command. The export is of 256 slices of 1024 x 1024, from `slicefarm up`; as TIFFs or Zarr it is no slower.
+
+```sh
+python -m benchmarks.tail --rows 512 --columns 1024 --angles 1500 --fps 200 --workers 6 --worker-cores 2 --coordinators 3 --data-in /dev/shm
+python -m benchmarks.ingest --fps 2500 --seconds 6 --workers 8
+```
+
+## Backlogs at full size
+
+On an earlier version, a backlog on 64 workers lost 5.3% of their time, against a target of 2%.
+Four scans on 16 workers and 16 stores fell behind, with tails of 25 to 45 s against a target of 11, and that run ended before its slices were checked.
+
+## A crowd of workers, on 0.6.0
+
+Each column is **one run** of commit f19fcb7 on a quiet machine, with `--processes 20`. All 15,264 slices were right in each,
+and the machine was never saturated. Bold figures miss their target. [0.5.0 never finished](local-collapse.md) on 256 workers.
+
+| | Target | 256 workers | 1,000 workers | 256, compute-bound |
+|---|---|---|---|---|
+| All done, s | 52 on 256 workers | 49.5 | 50.1 | 50.7 |
+| Worst tail, s | 10 on 256 | 5.0 | 5.1 | 8.7 |
+| Worst first look, s | 2 on 256 | 0.4 | 0.4 | **4.0** |
+| Acknowledgements, p99, s | 0.5 on 256 | 0.28 | 0.21 | **1.44** |
+| The leader's cores (in its busiest 5 s) | 0.3; 0.6 with 1,000 | **0.42** (0.58) | **0.73** (0.82) | **0.56** (0.67) |
+| Updates repeated | 1% | 0% | 1.0% | 0.4% |
+| Leases expired | None | 0 | 0 | **8** |
+
+The compute-bound run was not compared with one on 64 workers, so its scaling is not measured.
+
+## A long history
+
+```
+python -m benchmarks.history --scans 5000 --archived 545000
+python -m benchmarks.history --scans 100 --angles 3000 --rows 2048
+```
+
+Every node is real. The finished scans are written straight to etcd and to two stores' disks, with tiny blobs. A takeover
+reads only the active scans. The leader then compares each scan that is on the stores with the stores' summaries, and audits
+those that differ. The same *comparison* follows every store's start or loss. These figures are from an early
+state of 0.5.0, and were not measured again on the release.
+
+| | Ten years: 550,000 scans, 5,000 of them on the stores | 100 scans of 5,051 blobs, as Kestrel's |
+|---|---|---|
+| Three stores start, until the coordinator hears them | 1.0 s | 0.6 s |
+| From the leader's SIGKILL until its standby admits scans | 3.7 s, and 2.2 s at a load of 25 | 2.1 s |
+| A tiny scan, from opening to complete, during / after the comparison | 1.3 / 0.64 s | 0.20 / 0.15 s |
+| The oldest scan's status, during the comparison | 0.04 s | 0.01 s |
+| Repairing a copy that a reader found missing, during the comparison | 2.3 s | 0.35 s |
+| From the kill to the comparison's end | 11 s | 3.2 s |
+| Listing the newest or the oldest 50 | 0.3 s | 0.05 s |
+| A leader's first search for an old name, in one group / in all | 7 / 13 s | 0.04 s |
+| Its later searches | 0.04 s | 0.04 s |
+| The leader's memory | 96 MB | 88 MB |
+| A ledger member's database | 516 MB | 0.5 MB |
+| Load | 69 | 57 |
+
+A standby waits only 5 s for the leader, so such a first search may get 503 there. Trying again goes on where it stopped.
+
+Beside its running scans, a leader keeps at most 48 scans (about 120 MB at Kestrel's size) and 32 MB of searched names.
+With 1,000 abandoned scans of 3,000 angles it reached 302 MB while 200 were running, and was back 0.8 s after a kill.
+
+A takeover reads every running scan. With 199 of 30,000 angles, a slice could be read again 1.6 to 2.2 s after the leader was killed (0.8.0, three
+free cores, five kills). Without processors to spare that takes longer, and a crowd of callers can itself cause a takeover: a leader that cannot write for 1.2 s looks dead.
+
+New scans, readers and known repairs do not wait for the comparison. These do:
+
+- After a takeover or a change of stores: erasing deleted scans, moving slices to the tier, and `repairs_pending` reaching 0.
+- After a store's loss and [its grace](../docs/retention.md#when-a-store-goes-silent): an old scan's second copies, until its turn comes or a reader misses one.
+
+The comparison also runs by itself, for a fiftieth of the time. With 12,000 tiny scans, at a load of 60, `slicefarm ready`
+returned 4 s after a store's restart, and 5 s after the coordinator's. The first start after an upgrade audits every scan.
+
+Admission forecasts the running scans once, which takes 4 ms with 10 of them and 50 ms with 200, and reuses that for 5 ms a scan.
+Each further answer takes 1 to 2 ms.
+
+## The shift on 0.7.0
+
+Each column is **one run** of 0.7.0 (b8a5f14, or f9d21a5 just before it), on a virtual machine with 32 AMD EPYC cores that ran little else. Seeds 31 and 32
+were first used for these runs. Times are in seconds, and bold figures miss their target. No lease expired, and no update was repeated.
+
+| | Target | Compute, 60% | Link, 60% | Compute, 200% | Compute, 400% | Compute, 400% | Link, 400% |
+|---|---|---|---|---|---|---|---|
+| Seed | | 31 | 31 | 31 | 21 | 32 | 32 |
+| Scans past their deadline | None | 0 | 0 | 0 | 0 | 0 | 0 |
+| Refused, of about 34 (needlessly) | At 60%, 1 needlessly | 0 | 0 | 11 (5) | 10 (0) | 10 (1) | 10 (3) |
+| Most behind the ideal | 2 at 60% | **4.1** | **3.1** | 3.2 | 5.2 | 5.3 | 7.9 |
+| Lost share | 3% with compute at 200% | 2.8% | 0.6% | **5.8%** | 2.3% | 2.4% | 4.9% |
+| Work | | 57% | 64% | 80% | 90% | 80% | 88% |
+| Acknowledgements, p99 | 0.25 at 60% | **1.30** | **0.41** | 0.16 | 0.12 | 0.12 | 0.10 |
+
+The stores' disk and CPU were last made scarce on 0.6.0, at 200%. No deadline was missed, but acknowledgements took 13.5 and 16.0 s at p99, and **32% and 55%** of
+the frames' bytes were sent in vain, against a target of 5%. [The journal](shift-runs.md) has those runs, and the waits of readers and refusals.
+In [one run of 0.8.0](bug-starved-stores-collapse.md) on a busy machine, with the stores' CPU at 200%, every scan finished. But **5 of 11 missed their deadlines**, and 69% of the bytes were sent in vain.
+
+## The shift on 0.8.0 beside 0.7.0
+
+The two took turns on one otherwise idle machine with 32 cores, with one run for each of the seeds 51, 52 and 53. 0.8.0 is 33674a3 here.
+Neither missed a deadline or repeated an update, and every slice was right.
+
+| Scans refused (needlessly) | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Compute, 60% | 0, 0, 0 | 0, 0, 0 |
+| Compute, 200% | 5 (2), 6 (1), 8 (2) | 6 (3), 6 (1), 8 (2) |
+
+## A rush, faults and small frames, on 0.6.0
+
+These are **one run each** on 0.6.0, except for the small frames. `--compare` and the matrix give the most that any scan's tail grew.
+No deadline was missed, and no fault made the cluster refuse a scan.
+
+```
+python -m benchmarks.shift --seed 21 --load 2 --compare without-rush
+python -m benchmarks.shift.matrix --seeds 22 --scarces compute --loads 0.6 --faults kill-worker kill-store kill-leader pause-leader
+python -m benchmarks.ingest --fps 5000 --seconds 6
+```
+
+| | Target | Measured | Met? |
+|---|---|---|---|
+| What a rush costs the scans before it | +1 s | +0.05 s | Met |
+| A killed worker | +3 s | +0.6 s | Met |
+| A killed store | +3 s | +0.5 s | Met |
+| A killed leader | +3 s | +1.3 s | Met |
+| A leader paused for 10 s | +3 s | +3.1 s | Missed narrowly |
+| Small frames, one to a request, on three stores of four cores | 20,000 a second | [14,400 to 16,600](../docs/performance.md#from-a-sender-to-the-workers) of 20,000 offered, in 0.9.0 | Missed |

@@ -90,4 +90,4 @@ Four unlike detectors send 11 scans in 45 s, with 15,264 slices between them. Ea
 
 No lease expired in any of them.
 **The limit here is most likely the stores' CPU.** Their usual machine uses 1.4 of its two cores, half of that in the network's tunnels, and none gets more than 1.7.
-Meanwhile the link is often little more than half full. [With CPU to spare](../docs/scale.md#a-crowd-of-workers) and scaled scans, the worst tail is about 5 s.
+Meanwhile the link is often little more than half full. [With CPU to spare](earlier-figures.md#a-crowd-of-workers-on-060) and scaled scans, the worst tail is about 5 s.

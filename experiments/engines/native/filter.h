@@ -8,7 +8,14 @@
 
 static inline int smaller(int a, int b) { return a < b ? a : b; }
 
-#include "correct.h" /* The package's own. */
+/* The package's own, with what it expects of the package's vectors.h. */
+#define INLINE TARGET static inline
+#define LANES WIDTH
+enum { ABREAST = 1 };
+#define EACH_ABREAST(vectors, value) for (int v = 0; v < ABREAST; v++) vectors[v] = value;
+INLINE void store(float *to, Floats vector) { memcpy(to, &vector, sizeof vector); }
+#include "correct.h"
+#undef LANES
 
 #define EACH_LANE for (int lane = 0; lane < LANES; lane++)
 

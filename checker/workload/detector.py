@@ -51,26 +51,14 @@ class Detector:
 
     async def send_through(self, fault: Callable[[], Awaitable[None]]) -> None:
         """The fault runs beside its last frames, once the stores have early parts of every row."""
-        frames = list(self.scan.frames)
+        frames, name = list(self.scan.frames), self.scan.name
         self.client.history.add(self.scan.declared())
         await self._open()
         await self.stream(frames[: (first := 2 * len(frames) // 3)], untidy=False)
-        rest = await self._wait_for_parts(frames[first:])
-        await asyncio.gather(fault(), self.stream(rest, untidy=False))
-        await self.wait_for("complete")
-
-    async def _wait_for_parts(self, unsent: list[str]) -> list[str]:
-        """Nobody works on a stalled scan, so from then on it gets a frame a second. Returns the half or more left."""
-        name, has_stalled, sent, polls = self.scan.name, False, 0, 0
         while len(await self.client.rows_with_parts(name)) < self.scan.rows:
-            if has_stalled and sent < len(unsent) // 2:
-                await self.stream([unsent[sent]], untidy=False)
-                sent += 1
-            elif not has_stalled and (polls := polls + 1) % 10 == 0:
-                report = (await self.client.insist(self.client.status, name)).report
-                has_stalled = bool(report and report.state == "stalled")
-            await asyncio.sleep(1 if has_stalled else 0.1)
-        return unsent[sent:]
+            await asyncio.sleep(0.1)
+        await asyncio.gather(fault(), self.stream(frames[first:], untidy=False))
+        await self.wait_for("complete")
 
     async def run_tidily(self) -> bool:
         """Asks once, and returns whether the scan was accepted."""

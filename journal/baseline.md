@@ -30,3 +30,8 @@ ran in turn, three times each. Lost share is left out for the later commit, whic
 | 3b110b4 | 24.3, 24.3, 24.4 | 2.8, 2.0, 3.0 | | 67, 63, 65 |
 
 The baseline's kernel took 0.62 core-seconds a Kestrel slice alone on one AVX-512 core. Here, on 24 busy cores, it took about 2.5.
+
+## From outside, against 0.9.0
+
+The benchmarks no longer run in that checkout, since they import too much of the package. `experiments/any_release.py` needs only the command and HTTP, so it times any version.
+[The manual](../docs/performance.md#against-earlier-releases-scaled) has its figures: 29 s for b05c6ae, 4.6 for 0.8.0 and 1.2 for 0.9.0.

@@ -100,3 +100,8 @@ slice was published. The reader now unpacks them once the memory is ready, and 2
 
 [Two shifts](shift-runs.md) had left tracebacks in the stores' logs, whose text was not kept. Three shifts with the disk at 200 and 400% now left none.
 The stores' server had lacked a status line for a caller that has left, and a856fe2 added it. Taking that line out again brought 13 tracebacks to a small shift, and its test stays.
+
+## The whole scan on one server, before the release
+
+74086924 and 0cba8444 took three turns. Their tails were 15.0, 8.4 and 9.2 s against 9.1, 8.3 and 8.7, so the last tuning gained nothing there. The first look got worse, from 2.1, 2.0 and 2.2 s to 2.5, 2.9 and 2.3.
+The 15 s were a new machine's first run, on a busy host. The single run that had given 16 s before may have been the same.

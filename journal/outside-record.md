@@ -105,3 +105,8 @@ The first looked like a gap in the repair of segments, and a trace of the audits
 - Slices in layers: the scans that were meant to have them had no early parts. Slices 16,384 pixels wide.
 - The bounds on rounding, and whether a found centre is right. The reference is the product's own `reconstruct`.
 - With three clusters on the same four cores, later scans still delayed an earlier one by 4 to 7 s. Alone, and one fix later, it was under 1 s. Which of the two made the difference is not known.
+
+## After the last fixes
+
+The whole record ran again on ddb0d21f, on six cores, with 23 faults of all its kinds. It kept all 48 promises. The slowest takeover took 1.6 s, and the rush added 0.13 s to the earlier scan's tail.
+One change to the package followed, which has `rebuild` archive a scan again.

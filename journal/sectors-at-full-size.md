@@ -68,3 +68,19 @@ Keeping the old slack of one second gave 43 tasks, which would have filled 98% o
 
 The manual's headline figures are for this layout, and one machine has twice given the wrong answer for it. **What are the release's tails on 64 workers, in turn with 0.8.0, and did the changes above mend the long ones?**
 That takes three turns for the plain and the ordinary scan, and one run for each other kind and fault, for Dask, and for [the quarter of 10 GB/s](ten-gigabytes.md).
+
+[The manual](../docs/performance.md#the-kestrel-scan-on-64-workers) has the answers. The ordinary scan and every fault meet their targets.
+
+| Tail, s | 7c4e5f63 | 0cba8444 | The change that was aimed at it |
+|---|---|---|---|
+| Phase retrieval | 15.3 | 6.6 | Fewer, taller tasks. 26 GB were fetched in place of 45, and there were 18 backups in place of 69 |
+| A store paused | 8.0 | 3.9 | The store that replaces it is filled over eight connections |
+| Four interlaced passes | 10.6 | 9.5 | Windows that follow what each worker has left. The median worker got later, from 6.9 to 8.3 s |
+| Ordinary | 3.2 | 2.5 to 2.9 | Several |
+
+Those are single runs on different machines, with many changes between them, so only the first two gains are clear.
+
+- The plain scan's worst run, 3.1 s, had one worker whose last slices took 1.4 s to be stored. The cause is unknown.
+- First look cannot reach 0.7 s while the last frame takes 0.6 s to be saved. In the mean a frame's body took 70 ms, its copies 120 and its record 150 to 190.
+  Under Dask, which returns nothing during the scan, those were 60, 90 and 100, and the last frame was saved after 0.25 s.
+- The re-run took 21.1 s. It fetched 17.9 GB, which alone takes the link 17.9 s.

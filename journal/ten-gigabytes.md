@@ -29,3 +29,10 @@ The first try was refused, rightly: 32 disks of 8 GB have no room for 30 s of it
 
 The stores' machines were full, and two thirds of that went on the network's tunnels. It also showed faults of ours. The leader walked a whole window for each frame that was reported.
 Each volume was cut over all 64 workers, and third copies were made while the stores were behind. Admission took both, since its probes do not see what tunnels cost.
+
+## With those faults mended
+
+The same quarter ran on 0cba8444, once as it is and once with the leader's rack killed half way. The observer's records of both runs were lost, so only the coordinators' logs remain, and it is not known whether the slices were right.
+[The manual](../docs/scale.md#towards-10-gbs) has their times. From its acceptance, the series was complete after 27 s in place of 36, and without a fault there was no backup in place of 132. With the lost rack there were 173.
+
+The frames still took longer than their 20 s. So four times the machines were not tried: the next step is more cores for each store.

@@ -314,13 +314,13 @@ These ran one at a time, on three to five cores of a busy machine, between 7759a
 Seeds 0 to 27 ran on 0cba8444, four at once on twelve full cores. The others ran on ddb0d21f and the few commits after it, eight to ten at once on a full machine.
 They were `campaign` 0 to 87, `lost_rack,two_disks,join,leave` 100 to 104, `mixed_versions` 110, and `series` 120 to 125.
 
-**88 kept every promise at the first try, and 12 did not.** None showed lost data or a wrong byte, but those that ran out of time left some data unread.
+**87 kept every promise at the first try, and 13 did not.** None showed lost data or a wrong byte, but those that ran out of time left some data unread.
 
 | Seeds | Cause | Now |
 |---|---|---|
 | 3 | A ledger member that had been voted out could not read its own files. With one other disk emptied, the ledger stopped for good | Fixed, and the seed passed |
-| 15, 20, 21, 42, 48, 49, 50 | The checker waited for parts of a scan with one flat and no centre. Such scans had just been moved to the exact pass, which has none | They get two flats. 15, 21, 42, 49 and 50 then passed. So no wide scan with one flat and no centre meets faults |
-| 48, once it got further | [A write met its scan's erasure](bug-write-meets-erase.md), and the store blamed its disk for a minute | Fixed |
+| 15, 20, 21, 42, 48, 49, 50 | The checker waited for parts of a scan with one flat and no centre. Such scans had just been moved to the exact pass, which has none | They get two flats, and all have since passed. So no wide scan with one flat and no centre meets faults |
+| 48, once it got further | [A write met its scan's erasure](bug-write-meets-erase.md), and the store blamed its disk for a minute | Fixed, and the seed passed |
 | 1, 101, 104 | Stores were emptied, and a few frames of a deleted scan were then kept in doubt, which breaks `no_orphans` | **Open.** A looser rule for erasing could take the last copy of a real scan |
 | 2, 33 | After a loss of power most of the checker's calls timed out, so it did not finish in 60 s. Its own timers fired 0.6 to 0.8 s late | **Open.** An overloaded checker is likely, and not proven |
 

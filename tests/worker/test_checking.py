@@ -33,7 +33,7 @@ def checker():
 async def test_last_answers_do_not_depend_on_tasks_or_on_the_order_of_frames(checker, task_rows):
     scan, answers = KnownScan("id", SETTINGS), []
     for start in range(0, 8, task_rows):
-        job = Job(Task("id", start, min(8, start + task_rows)), scan, 64, [])
+        job = Job(Task("id", start, min(8, start + task_rows)), scan, 64)
         for chunk in np.array_split(np.random.default_rng(start).permutation(len(FRAMES)), 7):
             checker.staged(job, {p: cut_band(BLOBS[p], job.task.rows) for p in chunk.tolist()}, now_s=0)
         answers += [await checker.last_answer(job, row) for row in job.task.rows]
@@ -44,7 +44,7 @@ async def test_a_task_that_begins_after_the_search_answers_as_one_that_began_bef
     made = MADE.but(size=0.2, off_axis=0.95, center_px=6, given_px=None)
     frames = np.concatenate([made.read_band(kind, range(made.settings.count(kind)), range(8)) for kind in FRAME_KINDS])
     blobs = [pack_frame("a", frame.tobytes(), row_shape(SETTINGS)) for frame in frames]
-    job = Job(Task("id", 0, 8), scan := KnownScan("id", made.settings), 64, [])
+    job = Job(Task("id", 0, 8), scan := KnownScan("id", made.settings), 64)
     scan.settings = replace(scan.settings, center=made.center + 3)
     checker.staged(job, {position: cut_band(blob, range(8)) for position, blob in enumerate(blobs)}, now_s=0)
     answers = [await checker.last_answer(job, row) for row in range(8)]
@@ -57,7 +57,7 @@ async def test_closing_flats_hold_up_no_early_answer_and_the_last_is_that_of_a_f
     frames = np.concatenate([made.read_band(kind, range(settings.count(kind)), range(2)) for kind in FRAME_KINDS])
     bands = {p: cut_band(pack_frame("a", f.tobytes(), row_shape(settings)), range(2)) for p, f in enumerate(frames)}
     closing = {p: bands.pop(p) for p in range(settings.position("projections", 0))[-2:]}
-    job = Job(Task("id", 0, 2), KnownScan("id", settings), 64, [])
+    job = Job(Task("id", 0, 2), KnownScan("id", settings), 64)
     checker.staged(job, bands, now_s=0)
     assert [check.projections for _, check in await checker.early_answers([job], now_s=0)] == [89, 89]
     checker.staged(job, closing, now_s=1)
@@ -75,7 +75,7 @@ def test_an_answer_from_before_frames_of_zeros_were_skipped_gives_way(seen):
 
 
 async def test_early_answers_come_when_a_row_has_grown_enough_or_frames_stop(checker):
-    job = Job(Task("id", 1, 2), KnownScan("id", SETTINGS), 64, [])
+    job = Job(Task("id", 1, 2), KnownScan("id", SETTINGS), 64)
 
     async def examined_after(positions, now_s):
         if positions:

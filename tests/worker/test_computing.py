@@ -22,7 +22,7 @@ BAND = cut_band(pack_frame("a", np.ones((8, 32), np.uint16).tobytes(), (32, 2)),
 
 async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkeypatch):
     monkeypatch.setattr("slicefarm.worker.computing._burn_until", lambda _: time.sleep(0.3))  # A crowded machine.
-    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), 64, [])
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), 64)
     with contextlib.ExitStack() as stack:
         computer = Computer(1, gups=0.01, usage=Usage(), stack=stack)
         await computer.calibrate()
@@ -35,7 +35,7 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
 async def test_adding_does_not_wait_for_the_reserve(monkeypatch):
     added, waits = threading.Event(), []
     monkeypatch.setattr("slicefarm.engine.sums_memory.SumsMemory.reserve", lambda *_: waits.append(added.wait(30)))
-    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), 64, [])
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), 64)
     with contextlib.ExitStack() as stack:
         computer = Computer(1, gups=None, usage=Usage(), stack=stack)
         reserving = asyncio.create_task(computer.reserve(1))
@@ -48,7 +48,7 @@ async def test_adding_does_not_wait_for_the_reserve(monkeypatch):
 
 async def speeds_after_steps(monkeypatch, steps_s, frames=1):
     """The calibrated speed, and the speed after steps that took this long on the worker's clock."""
-    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, angles=9999, flats=0, flat_value=9)), 64, [])
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, angles=9999, flats=0, flat_value=9)), 64)
     with contextlib.ExitStack() as stack:
         computer, clock = Computer(1, gups=None, usage=Usage(), stack=stack), types.SimpleNamespace()
         await computer.calibrate()
@@ -68,3 +68,8 @@ async def test_one_pause_does_not_make_a_worker_report_almost_no_speed(monkeypat
 async def test_large_steps_raise_the_speed_however_quick_they_are(monkeypatch):
     before, after = await speeds_after_steps(monkeypatch, [1e-5] * 8, frames=1000)
     assert after > before
+
+
+async def test_a_step_that_is_too_short_for_the_clock_leaves_the_speed_alone(monkeypatch):
+    before, after = await speeds_after_steps(monkeypatch, [0], frames=1000)
+    assert after == before

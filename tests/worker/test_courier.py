@@ -19,7 +19,7 @@ PAIR, SECTORS = ("a", "b"), [bytes([number]) * 1000 for number in range(10)]
 class Rig:
     def __init__(self, rows=1):
         self.sectors, self.answers = SECTORS[:7], asyncio.Queue()
-        self.job = Job(Task("id", 0, rows), KnownScan("id", settings(rows, 1024, 200)), 64, [])
+        self.job = Job(Task("id", 0, rows), KnownScan("id", settings(rows, 1024, 200)), 64)
         self.job.scan.windows = Windows(early=1e5)
         pairs = SimpleNamespace(put=self._put, choose=lambda *_, keeping: PAIR, is_down=lambda _: False)
         pairs.have_a_choice = True

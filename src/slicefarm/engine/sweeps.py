@@ -70,7 +70,7 @@ class Sums:
 
         def begin(some: range, one: ScanSettings, rows: int, first: int, centers: Sequence[float] = ()) -> None:
             kind = SectorSum if not exact and in_sectors(one) else RunningSum
-            part = kind(settings if centers else one, rows, threads, first, centers)
+            part = kind(one, rows, threads, first, centers)
             self._places |= {number - slices.start: (part, row) for row, number in enumerate(some)}
 
         for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:
@@ -79,7 +79,7 @@ class Sums:
             elif not sweep.setting:
                 centers = sweep.centers[some.start : some.stop]
                 nearest = min(centers, key=lambda center: abs(2 * center + 1 - settings.columns))
-                begin(some, settings.changed({"center": nearest}), 1, own.start, centers)
+                begin(some, settings.changed({"center": nearest}).as_wide_as(settings), 1, own.start, centers)
             else:  # Each value needs a sum of its own, with the margins that suit it.
                 for number in some:
                     one = settings.changed({sweep.setting: sweep.values[number]})

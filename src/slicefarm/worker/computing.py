@@ -118,7 +118,7 @@ class Computer:
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
-        if (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
+        if elapsed_s and (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
             expected_s = self.speed.adding_s(job.as_summed, *work)
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))

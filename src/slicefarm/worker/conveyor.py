@@ -4,7 +4,6 @@ Frames may be fetched in any order, but are computed in one fixed order, which i
 everywhere. Each stage serves the most urgent job that it can, so a job that waits for frames holds no core.
 """
 
-import heapq
 import itertools
 import math
 from collections.abc import Mapping
@@ -17,7 +16,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import can_go_on, is_corrected_late, late_flats, with_found_center
+from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
@@ -153,7 +152,7 @@ class Conveyor(Generic[Pixels]):
                 continue
             needed_soon = job.computable and chunks_lined_up <= ahead and job.unfetched[0] < job.position + window
             if (needed_soon or room) and job.has_a_chunk(now_s):
-                positions = [heapq.heappop(job.unfetched) for _ in range(min(job.fetch_angles, len(job.unfetched)))]
+                positions = job.take_unfetched()
                 job.fetching_since_s = job.fetching_since_s if job.fetching else now_s
                 job.fetching.update(positions)
                 job.fetched_at_s = now_s
@@ -166,8 +165,8 @@ class Conveyor(Generic[Pixels]):
         job.staged.update(frames)
         job.fetching.difference_update(fetch.positions)
         job.crossed.difference_update(fetch.positions)
-        for position in set(fetch.positions) - frames.keys():
-            heapq.heappush(job.unfetched, position)
+        if lacking := set(fetch.positions) - frames.keys():
+            job.want(lacking)
             job.rests_until_s = now_s + RETRY_S
         job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
         room_bytes = self._room_bytes()
@@ -390,11 +389,9 @@ class Conveyor(Generic[Pixels]):
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
             scan = KnownScan(news.scan_id, news.settings, news.origin, news.placing)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
-        if scan.take_frames(news.frames):  # The other frames' weights have changed, so its sums begin again.
-            self.jobs = {task: job for task, job in self.jobs.items() if job.scan is not scan}
-        for job in self.jobs.values():
-            for position in new_positions if job.scan is scan else ():
-                heapq.heappush(job.unfetched, position)
+        scan.take_frames(news.frames)
+        for job in (job for job in self.jobs.values() if job.scan is scan):
+            job.want(new_positions)
         if scan.settings.center is None and news.center is not None:
             scan.settings = with_found_center(scan.settings, news.center)
         scan.centers_by_value = news.centers_by_value or scan.centers_by_value
@@ -411,18 +408,13 @@ class Conveyor(Generic[Pixels]):
         return scan
 
     def _job_for(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
-        """Sectors of which nothing can come give way at once to a new job, which takes over their frames."""
+        """Sums of which nothing can come give way at once to a new job, which takes over their frames."""
         old = self.jobs.get(task)
-        if old and (
-            old.settings is scan.settings or not old.in_sectors or scan.sweep or can_go_on(old.settings, scan.settings)
-        ):
+        if old and old.scan is scan and old.can_finish:
             return old
-        job = self._new_job(task, scan, parts)
-        if old and (frames := old.kept | old.staged):
-            job.staged, job.unfetched = frames, sorted(scan.frames.keys() - frames.keys())
-        return job
+        return self._new_job(task, scan, parts, old.kept | old.staged if old and old.scan is scan else {})
 
-    def _new_job(self, task: Task, scan: KnownScan, parts: list[Part]) -> Job[Pixels]:
+    def _new_job(self, task: Task, scan: KnownScan, parts: list[Part], staged: dict[int, Pixels]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
         by_size = max(min(_USUAL_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
@@ -430,4 +422,4 @@ class Conveyor(Generic[Pixels]):
         least = max(LEAST_CHUNK_ANGLES, _LEAST_BANDS_A_STORE * self._stores)
         least = min(least, self._stores * max(2, _ENOUGH_BYTES_A_STORE // band_bytes))
         inherited = [part for part in parts if part.row in task.rows]
-        return Job(task, scan, chunk_angles, sorted(scan.frames), least, inherited)
+        return Job(task, scan, chunk_angles, least, inherited, staged=staged)

@@ -1,9 +1,10 @@
 """How far a worker is with one task. Pure."""
 
+import array
 import functools
 import heapq
 import itertools
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -15,7 +16,7 @@ from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import FRAME_PACKING
-from slicefarm.model.sectors import as_summed, in_sectors
+from slicefarm.model.sectors import as_summed, can_go_on, in_sectors
 from slicefarm.worker.known_scan import KnownScan
 
 Pixels = TypeVar("Pixels")
@@ -38,8 +39,6 @@ class Job(Generic[Pixels]):
     task: Task
     scan: KnownScan
     chunk_angles: int
-    unfetched: list[int]
-    """A heap of the positions that are saved and not yet asked for."""
     least_angles: int = LEAST_CHUNK_ANGLES
     inherited: Sequence[Part] = ()
     """The last parts that other workers had saved of its rows."""
@@ -86,6 +85,30 @@ class Job(Generic[Pixels]):
         self.in_sectors = in_sectors(self.scan.settings) and not self.exact_rows
         self.as_summed = self.settings if self.exact_rows else as_summed(self.settings)
         self.order = self.scan.frame_order(not (self.exact_rows or self.scan.sweep))
+        self._places = array.array("i", sorted(range(len(self.order)), key=lambda place: self.order[place][1]))
+        """By position, each frame's place in that order."""
+        self.unfetched: list[int] = []
+        """A heap of the places of the frames that are saved and not yet asked for."""
+        self.want(self.scan.frames.keys() - self.staged.keys() - self.fetching)
+
+    def want(self, positions: Iterable[int]) -> None:
+        for position in positions:
+            heapq.heappush(self.unfetched, self._places[position])
+
+    def take_unfetched(self) -> list[int]:
+        """The positions of the chunk that its sums need soonest."""
+        count = min(self.fetch_angles, len(self.unfetched))
+        return [self.order[heapq.heappop(self.unfetched)][1] for _ in range(count)]
+
+    @property
+    def can_finish(self) -> bool:
+        """Whether sums that were begun with its settings give the slices of the scan as that is known now."""
+        begun, known = self.settings, self.scan.settings
+        if begun is known:
+            return True
+        if (begun.skip_flats, begun.skip_projections) != (known.skip_flats, known.skip_projections):
+            return False
+        return not self.in_sectors or bool(self.scan.sweep) or can_go_on(begun, known)
 
     @property
     def possible_bundles(self) -> list[range]:

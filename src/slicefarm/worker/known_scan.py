@@ -89,30 +89,27 @@ class KnownScan:
         """Once every frame is known."""
         return inputs_digest(self.frames[position] for position in range(self.settings.frames))
 
-    def take_frames(self, frames: list[tuple[int, Record]]) -> bool:
-        """Whether more frames of zeros are skipped now. That waits for the end of a run of them, to happen seldom."""
+    def take_frames(self, frames: list[tuple[int, Record]]) -> None:
+        """Frames of zeros are skipped only at the end of a run of them, since the sums must then begin again."""
         self.frames.update(frames)
-        if self.acquired.measured_angles:
-            self._take_angles()
+        has_new_angles = self.acquired.measured_angles and self._take_angles()
         zeros = blank_digest((self.origin or self.settings).rows, self.settings.row_bytes)
         if blanks := {position for position, record in frames if record.digest == zeros} - self._blanks:
             self._blanks, self.has_new_blanks = self._blanks | blanks, True
-        is_whole = len(self.frames) == self.settings.frames
-        if not self.has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
-            return False
-        before = self.settings
-        self.settings = skipping_blanks(with_found_center(self.acquired, before.center), self._blanks)
-        self.has_new_blanks = False
-        return self.settings != before
+        is_run_over = len(self.frames) == self.settings.frames or (frames and frames[-1][0] not in self._blanks)
+        if has_new_angles or (self.has_new_blanks and is_run_over):
+            self.settings = skipping_blanks(with_found_center(self.acquired, self.settings.center), self._blanks)
+            self.has_new_blanks = False
 
-    def _take_angles(self) -> None:
+    def _take_angles(self) -> bool:
+        """Whether all have come."""
         positions = range(self.declared.position("projections", 0), self.declared.frames)
         while record := self.frames.get(positions.start + len(self.angles_so_far)):
             first_deg = self.frames[positions.start].angle_deg or 0.0
             self.angles_so_far.append(less_many_turns(record.angle_deg or 0.0, first_deg))
-        if len(self.angles_so_far) == len(positions):
+        if have_come := len(self.angles_so_far) == len(positions):
             self.acquired = as_measured(self.declared, map(self.frames.__getitem__, positions))
-            self.settings = skipping_blanks(with_found_center(self.acquired, self.settings.center), self._blanks)
+        return have_come
 
     def owner_id(self, position: int) -> str:
         """Of the scan whose frame this is."""

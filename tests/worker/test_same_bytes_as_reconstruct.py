@@ -3,13 +3,14 @@
 import itertools
 import os
 import random
+from types import SimpleNamespace
 
 import pytest
 
 from slicefarm.model.recipe import Sweep
 from tests.worker.workshop import PHASE, Acquisition, Workshop, declared, wrong_rows
 
-SEEDS = range(int(os.environ.get("WORKER_SEEDS", "60")))
+SEEDS = sorted({*range(int(os.environ.get("WORKER_SEEDS", "60"))), 209})
 
 
 async def test_blanks_are_skipped_though_a_late_projection_brings_the_last_angle():
@@ -83,12 +84,14 @@ def random_arrivals(rng, made):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-async def test_random_scans(seed):
+async def test_random_scans(seed, tmp_path):
     rng = random.Random(seed)
     made = random_acquisition(rng)
     arrivals = random_arrivals(rng, made)
     found_at = rng.randint(1, 2 * len(arrivals))
     worker = {"chunk_angles": rng.choice([None, 5, 32]), "staging_mb": rng.choice([0.05, 600])}
+    if seed % 2 and not made.sweep:
+        worker |= {"scratch": SimpleNamespace(folder=str(tmp_path)), "memory_mb": 6}
     with Workshop(made, rng.choice([1, 3, 16]), **worker) as shop:
         for number, positions in enumerate(arrivals):
             await shop.take(positions, with_center=number >= found_at and not made.settings.measured_angles)

@@ -102,6 +102,7 @@ class Workshop(contextlib.ExitStack):
             tasks = [task for task in self._tasks if set(task.rows) - self.slices.keys()]
             told = replace(news, published=list(self.slices), spills=self._spills)
             assert not self.conveyor.orders_received(WorkerOrders("term", tasks, [told], []))
+            self.conveyor.begin_other_passes()
             news = replace(news, frames=[])
             if not (self._fetch() + await self._add() + self._close()):
                 return

@@ -48,10 +48,13 @@ class Plan:
         self.sides = np.where(cos_sin(degrees)[1] < 0, -1, 1)
         """-1 for the rays that are mirrored."""
         self.rays = rays = rays_of(degrees, weights, unpaired if one_sided else 1 + unpaired, self.step_cells)
-        self.headings = np.stack([rays["across"], rays["down"]]) / (self.step_cells * _FIXED_ONE)
-        """Each ray's unit vector on the grid."""
+        self.headings = self.headings_of(rays)
         self.native = self.native_with(rays)
         self._weight_so_far: list[float] = list(accumulate(weights.tolist()))
+
+    def headings_of(self, rays: np.ndarray) -> np.ndarray:
+        """Each one's unit vector on the grid."""
+        return np.asarray(np.stack([rays["across"], rays["down"]]) / (self.step_cells * _FIXED_ONE))
 
     def native_with(self, rays: np.ndarray) -> "_native.Plan":
         side = self.slice_columns

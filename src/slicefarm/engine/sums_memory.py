@@ -3,12 +3,15 @@
 A fresh page costs a fault, and in a virtual machine often the host's fault too. Clearing a used one is much cheaper.
 """
 
+import abc
 import contextlib
 import math
 import mmap
 import threading
 import weakref
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Protocol
 
 import numpy as np
 
@@ -17,11 +20,44 @@ _MADV_FREE, _MADV_HUGEPAGE = 8, 14
 """Linux's numbers. A Python that was built against old headers, as conda-forge's is, lacks names for them."""
 
 
+class FiledArray(Protocol):
+    """Floats on a disk, indexed along their first axis. Reading gives a copy, or an `OSError` if they have changed."""
+
+    size: int
+
+    def __getitem__(self, blocks: slice | np.ndarray) -> np.ndarray: ...
+
+    def __setitem__(self, blocks: slice | np.ndarray, floats: np.ndarray) -> None: ...
+
+    def clear(self, blocks: list[int]) -> None: ...
+
+
+class FiledSector(abc.ABC):
+    """A finished sector on a disk."""
+
+    @abc.abstractmethod
+    def __len__(self) -> int: ...
+
+    @abc.abstractmethod
+    def read(self) -> bytes:
+        """Raises an `OSError` if it has changed."""
+
+
+KeptSector = bytes | FiledSector
+
+
+def loaded(sectors: Iterable[KeptSector]) -> list[bytes]:
+    return [sector.read() if isinstance(sector, FiledSector) else sector for sector in sectors]
+
+
 class SumsMemory:
     """Sums go into the reserve if they fit, and else into mappings of their own. Room is free once its array is gone.
 
     Besides the reserve, it never holds more than the sums needed at one time.
     """
+
+    spills = False
+    """Whether it has sums in files, and so no room for each one's whole grid."""
 
     def __init__(self) -> None:
         self._users: dict[mmap.mmap, weakref.ref[np.ndarray]] = {}
@@ -55,12 +91,13 @@ class SumsMemory:
         """Like `zeros`, but not cleared."""
         return self._taken(floats)[0]
 
-    def keep(self, sector: bytes) -> bytes:
+    def filed(self, shape: tuple[int, ...]) -> FiledArray | None:
+        """Zeros, if it `spills`."""
+        return None
+
+    def keep(self, sector: bytes) -> KeptSector:
         """Until its slice is closed."""
         return sector
-
-    def let_go(self) -> None:
-        """The sums will not be used for a while."""
 
     def empty(self, floats: int) -> np.ndarray:
         """For a short while. Such arrays differ much in size, and a thread gets what is in its core's cache again."""

@@ -11,6 +11,7 @@ from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
+from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, Sweep
@@ -89,7 +90,11 @@ class Sums:
         self._references: list[tuple[FrameKind, np.ndarray]] | None = None
         """Kept until the first projection shows which rows plainly need the exact pass."""
         can_begin = settings.center is not None and (has_linear_flats(settings) or not late_flats(settings))
-        if not (sweep or exact or settings.measured_angles) and in_sectors(settings) and can_begin:
+        if (
+            not (sweep or exact or settings.measured_angles or threads.memory.spills)
+            and in_sectors(settings)
+            and can_begin
+        ):
             self._references = []
             self._exact_sum = functools.partial(RunningSum, settings, len(slices), threads, slices.start)
 
@@ -137,7 +142,7 @@ class Sums:
             if isinstance(part, SectorSum) and part.center is None:
                 part.center = center
 
-    def sectors(self, index: int) -> list[bytes]:
+    def sectors(self, index: int) -> list[KeptSector]:
         """Those that are finished so far."""
         part, row = self._places[index]
         return part.sectors(row) if isinstance(part, SectorSum) else []

@@ -19,6 +19,7 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
+from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.recipe import Flaws, detector_of
@@ -109,9 +110,7 @@ class Computer:
         if chunk.is_first or chunk.job not in self._pieces:
             self._pieces[chunk.job] = self._new_pieces(chunk.job)
         pieces = sorted(self._pieces[chunk.job], key=lambda piece: chunk.job.scan.awaited.isdisjoint(piece.rows))
-        steps = [
-            piece.turns.submit(partial(self._add, chunk, piece, *self._unpacked(chunk, piece))) for piece in pieces
-        ]
+        steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
         job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) / (self._cores if pieces[0].is_bundle else 1)
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.as_summed.updates(*work)
@@ -123,7 +122,7 @@ class Computer:
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
-    def sectors(self, job: Job[Pixels], row: int) -> list[bytes]:
+    def sectors(self, job: Job[Pixels], row: int) -> list[KeptSector]:
         """Those that are finished so far."""
         if not (job.in_sectors and job.position):
             return []
@@ -186,19 +185,18 @@ class Computer:
         ]
         return own or [_Piece(job.task.rows, self._team_turns)]
 
-    def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> tuple[Iterator[NDArray[np.generic]], int]:
-        """With their number. One core unpacks what stays in its cache, as it goes. For a team it is done ahead."""
+    def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
+        """One core unpacks what stays in its cache, as it goes. For a team it is done ahead."""
         job, band = chunk.job, chunk.job.scan.band(_task_of(chunk.job, piece))
         rows = range(band.start - job.band.start, band.stop - job.band.start)
         unpack = partial(
             unpack_bands, rows=rows, settings=job.scan.settings, room=piece.fork.room if piece.fork else None
         )
         if self._cores > 1 and not piece.is_bundle:
-            return self._pool.map(unpack, [chunk.frames]), 1
+            return self._pool.map(unpack, [chunk.frames])
         frame_bytes = len(rows) * job.scan.settings.row_bytes
         step = max(1, min(LEAST_CHUNK_ANGLES, ROOM_BYTES // frame_bytes), _CACHED_BYTES // frame_bytes)
-        starts = range(0, len(chunk.frames), step)
-        return (unpack(chunk.frames[start : start + step]) for start in starts), len(starts)
+        return (unpack(chunk.frames[start : start + step]) for start in range(0, len(chunk.frames), step))
 
     def _new_sum(self, job: Job[Pixels], piece: _Piece) -> LocalSums | ForkedSums:
         scan, memory = job.scan, self._threads.memory
@@ -215,17 +213,15 @@ class Computer:
             memory.lend()
         return sums
 
-    def _add(
-        self, chunk: ComputeChunk[Pixels], piece: _Piece, steps: Iterator[NDArray[np.generic]], count: int
-    ) -> float:
+    def _add(self, chunk: ComputeChunk[Pixels], piece: _Piece, steps: Iterator[NDArray[np.generic]]) -> float:
         """Returns how long it took."""
         job = chunk.job
         with self.witness.busy_with(job.scan.work):
             piece.sums = piece.sums or self._new_sum(job, piece)
             began = time.monotonic()
             measured_deg = job.scan.angles_so_far[:] if job.settings.measured_angles else None
-            for number, frames in enumerate(steps, 1):
-                piece.sums.add(chunk.kind, frames, measured_deg, number == count)
+            for frames in steps:
+                piece.sums.add(chunk.kind, frames, measured_deg)
         if self._cap < math.inf and chunk.kind == "projections":
             updates = job.as_summed.updates(len(job.exact_rows or piece.rows), len(chunk.frames))
             others = self._burners.map(_burn_until, [began + updates / self._cap] * (self._cores - 1))

@@ -18,6 +18,7 @@ from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrd
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
 from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
+from slicefarm.worker.grids import give_grids
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.seats import seat_bundles
@@ -178,8 +179,6 @@ class Conveyor(Generic[Pixels]):
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """Chunks must be added in the order in which they are handed out."""
         for job in self.jobs.values():
-            if not job.position + job.computing and job.settings is not job.scan.settings:
-                job.choose_method()
             coming = job.order[(start := job.position + job.computing) : start + job.chunk_angles]
             if job.bundles and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
                 continue
@@ -225,10 +224,11 @@ class Conveyor(Generic[Pixels]):
 
     def begin_other_passes(self) -> None:
         """A job's sums are needed until the rows that they do give have been told."""
-        for job in (job for job in self.jobs.values() if job.unclosed_rows):
-            others = job.started_rows - job.unclosed_rows
+        for job in (job for job in self.jobs.values() if job.unclosed_rows or (job.later_rows and job.summed)):
+            others = job.started_rows - job.unclosed_rows - job.later_rows
             if not job.rows_to_return() and others <= job.told_rows:
                 job.begin_again()
+        give_grids(self.jobs.values(), (self._settings.memory_mb or math.inf) * 1e6)
 
     def waits_for_data(self) -> bool:
         """There is nothing to compute, and some job's next frame is on its way here."""
@@ -411,6 +411,8 @@ class Conveyor(Generic[Pixels]):
         """Sums of which nothing can come give way at once to a new job, which takes over their frames."""
         old = self.jobs.get(task)
         if old and old.scan is scan and old.can_finish:
+            if not old.position + old.computing and old.settings is not scan.settings:
+                old.choose_method()
             return old
         return self._new_job(task, scan, parts, old.kept | old.staged if old and old.scan is scan else {})
 

@@ -16,6 +16,7 @@ import msgspec
 from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.parts import KIND
 from slicefarm.blobs.slices import Packed, pack_sectors
+from slicefarm.engine.sums_memory import KeptSector, loaded
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.workers import WINDOW_S, Part
 from slicefarm.model.sectors import SECTORS_FACTOR
@@ -77,7 +78,7 @@ class Parcel:
 
     job: Job[Pixels]
     pair: Pair
-    sectors: dict[int, Sequence[bytes]]
+    sectors: dict[int, Sequence[KeptSector]]
 
     @property
     def size_bytes(self) -> int:
@@ -85,7 +86,7 @@ class Parcel:
 
 
 class Courier:
-    def __init__(self, pairs: Pairs, sectors_of: Callable[[Job[Pixels], int], list[bytes]]) -> None:
+    def __init__(self, pairs: Pairs, sectors_of: Callable[[Job[Pixels], int], list[KeptSector]]) -> None:
         self._pairs, self._sectors_of = pairs, sectors_of
         self._jobs: WeakKeyDictionary[Job[Pixels], _Sending] = WeakKeyDictionary()
         self.due_s: WeakKeyDictionary[KnownScan, float] = WeakKeyDictionary()
@@ -226,7 +227,7 @@ class Courier:
     def _is_sound(self, pair: Pair) -> bool:
         return len(pair) == 2 and not any(map(self._pairs.is_down, pair))
 
-    def _is_of_use(self, job: Job[Pixels], number: int, row: _Row, sectors: Sequence[bytes]) -> bool:
+    def _is_of_use(self, job: Job[Pixels], number: int, row: _Row, sectors: Sequence[KeptSector]) -> bool:
         """Whether a store that is not given up has these very sectors, as far as they are saved."""
         if row.is_inherited and _pack(job, number, sectors[: row.count], "").digest == row.base:
             row.is_inherited = False
@@ -240,5 +241,5 @@ class Courier:
         return row
 
 
-def _pack(job: Job[Pixels], row: int, sectors: Sequence[bytes], base: str) -> Packed:
-    return pack_sectors(job.scan.slice_slot(row, KIND), sectors, job.as_summed.slice_columns, base)
+def _pack(job: Job[Pixels], row: int, sectors: Sequence[KeptSector], base: str) -> Packed:
+    return pack_sectors(job.scan.slice_slot(row, KIND), loaded(sectors), job.as_summed.slice_columns, base)

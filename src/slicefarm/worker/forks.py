@@ -29,12 +29,12 @@ from numpy.typing import NDArray
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.blobs.slices import Packed
 from slicefarm.engine import Threads
-from slicefarm.engine.sums_memory import SumsMemory
+from slicefarm.engine.sums_memory import KeptSector, SumsMemory, loaded
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind
 from slicefarm.net.event_loop import malloc_trim
 from slicefarm.worker.pieces import Finished, LocalSums, Order
-from slicefarm.worker.spilling import FiledMemory, SectorFile, may_map_files
+from slicefarm.worker.spilling import FiledMemory, Place, SectorFile, may_map_files
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,7 @@ _IDLE_S, _LONG_IDLE_S = 1.0, 10.0
 """After these, a fork lends its sums' memory to the system, and gives back its heap."""
 _LEAST_BYTES_A_CORE = 1e9
 
-_Places = list[slice | bytes]
+_Places = list[Place | bytes]
 
 
 class _Lent(threading.local):
@@ -102,20 +102,18 @@ class ForkedSums:
 
     def __init__(self, order: Order, fork: Fork, spills_to: str | None, early: bool = True) -> None:
         self.room, self.has_strayed = fork.room, False
-        self._fork, self._file, self._spills = fork, SectorFile.new(spills_to), bool(spills_to)
+        self._fork, self._file = fork, SectorFile.new(spills_to)
         self._sectors: list[_Places] = [[] for _ in order.slices]
         self._flaws: dict[int, Flaws] = {}
         self._lock, (self._connection, far) = threading.Lock(), Pipe()
         with far, contextlib.suppress(ConnectionError):
             socket.send_fds(fork.channel, [b"."], [far.fileno(), self._file.descriptor])
-        self._call("begin", order, spills_to, early or self._spills)
+        self._call("begin", order, spills_to, early or bool(spills_to))
 
-    def add(self, kind: FrameKind, frames: np.ndarray, measured_deg: Sequence[float] | None, is_last: bool) -> None:
-        self._sectors = self._call("add", kind, frames.shape, frames.dtype.str, measured_deg, is_last) or self._sectors
-        if self._spills and is_last:
-            self._file.let_go()
+    def add(self, kind: FrameKind, frames: np.ndarray, measured_deg: Sequence[float] | None) -> None:
+        self._sectors = self._call("add", kind, frames.shape, frames.dtype.str, measured_deg) or self._sectors
 
-    def sectors(self, index: int) -> list[bytes]:
+    def sectors(self, index: int) -> list[KeptSector]:
         return list(map(self._file.read, self._sectors[index]))
 
     def close(self, index: int, center: float) -> Finished | None:
@@ -124,7 +122,7 @@ class ForkedSums:
             return None
         outlet, read = self._fork.outlet, self._file.read
         chunks = [cast("bytes", outlet[at.start : at.stop]) if isinstance(at, range) else read(at) for at in places]
-        return Finished(chunks, digest, partial(self._call, "whole", index, center))
+        return Finished(loaded(chunks), digest, partial(self._call, "whole", index, center))
 
     def preview(self, index: int, center: float | None) -> tuple[NDArray[np.float32], int]:
         image, projections = self._call("preview", index, center)
@@ -155,7 +153,7 @@ class _Served:
         self._told: list[_Places] = []
 
     def begin(self, order: Order, spills_to: str | None, is_filed: bool) -> None:
-        threads, self._is_filed = Threads(1), is_filed
+        threads, self._is_filed, self._is_mapped = Threads(1), is_filed, is_filed and not spills_to
         threads.memory = FiledMemory(self._file, spills_to, self._memory) if is_filed else self._memory
         self._sums, self._count = LocalSums(order, threads), len(order.slices)
         self.preview = self._sums.preview
@@ -178,7 +176,7 @@ class _Served:
 
     def _hand_over(self, chunks: list[bytes]) -> _Places | list[range]:
         ends = [0, *itertools.accumulate(map(len, chunks))]
-        if self._is_filed or ends[-1] > ROOM_BYTES:
+        if self._is_mapped or ends[-1] > ROOM_BYTES:
             return list(map(self._file.place_of, chunks))
         for chunk, start in zip(chunks, ends, strict=False):
             self._fork.outlet[start : start + len(chunk)] = chunk

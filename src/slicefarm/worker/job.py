@@ -4,7 +4,7 @@ import array
 import functools
 import heapq
 import itertools
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -69,6 +69,9 @@ class Job(Generic[Pixels]):
     """Rows that its sums have turned out not to give."""
     exact_rows: frozenset[int] = frozenset()
     """If there are any, it is summing only these, in the exact pass."""
+    later_rows: frozenset[int] = frozenset()
+    """Rows that need a further exact pass, since its memory cannot hold them in this one. They count as started."""
+    has_memory: bool = False
     has_strayed: bool = False
     has_begun_again: bool = False
     bundles: Sequence[range] = ()
@@ -130,13 +133,32 @@ class Job(Generic[Pixels]):
 
         Sums that could not follow measured angles are first made again as those of a scan that declares them.
         """
-        self.started_rows -= self.unclosed_rows
-        is_exact, self.has_begun_again = not (self.exact_rows or self.has_strayed), True
-        self.has_strayed = False
-        self.exact_rows, self.unclosed_rows = frozenset(self.unclosed_rows if is_exact else ()), set()
+        self.started_rows -= self.unclosed_rows | self.later_rows
+        is_exact = not (self.unclosed_rows and (self.exact_rows or self.has_strayed))
+        self.exact_rows = frozenset((self.unclosed_rows or self.later_rows) if is_exact else ())
+        self.unclosed_rows, self.later_rows = set(), frozenset()
+        self.has_begun_again, self.has_strayed, self.has_memory = True, False, False
         self.position, self.staged, self.kept = 0, self.kept, {}
-        self.unfetched = sorted(self.scan.frames.keys() - self.staged.keys())
         self.choose_method()
+
+    @property
+    def awaits_memory(self) -> bool:
+        """It needs whole grids, which stay in memory, but was given its rows for sums on a disk."""
+        return self.scan.spills and not (self.in_sectors or self.has_memory or self.position or self.computing)
+
+    @property
+    def summed_rows(self) -> Collection[int]:
+        return self.exact_rows or self.task.rows
+
+    def take_memory(self, rows: int) -> None:
+        """For so many whole grids."""
+        self.has_memory = True
+        if rows < len(self.summed_rows):
+            done = self.started_rows | self.scan.published
+            wanted = sorted(self.summed_rows, key=lambda row: (row in done, row not in self.scan.awaited, row))
+            self.exact_rows, self.later_rows = frozenset(wanted[:rows]), frozenset(wanted[rows:]) - done
+            self.started_rows |= self.later_rows
+            self.choose_method()
 
     @property
     def first_slice(self) -> int:
@@ -150,8 +172,7 @@ class Job(Generic[Pixels]):
     @property
     def computable(self) -> bool:
         """Without its centre and its angles it can only be staged, unless it is summed in sectors."""
-        is_known = self.scan.settings.center is not None and not self.scan.settings.measured_angles
-        return is_known or (self.in_sectors and not self.scan.sweep)
+        return (self.scan.is_settled and not self.awaits_memory) or (self.in_sectors and not self.scan.sweep)
 
     @property
     def projections(self) -> int:

@@ -65,6 +65,11 @@ class KnownScan:
         return (self.settings.frames - len(self.frames)) / self.settings.fps
 
     @property
+    def is_settled(self) -> bool:
+        """Its centre and its angles are known."""
+        return self.settings.center is not None and not self.settings.measured_angles
+
+    @property
     def is_brief(self) -> bool:
         """A volume whose frames take under a second. Early parts would cost the stores more time than they save."""
         return bool(self.placing) and self.settings.angles < self.settings.fps

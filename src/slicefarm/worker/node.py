@@ -57,7 +57,7 @@ from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
-from slicefarm.worker.spilling import Scratch
+from slicefarm.worker.spilling import Scratch, scratch_folder
 from slicefarm.worker.stages import Stage, keep_stepping
 from slicefarm.worker.testimony import LastWords
 
@@ -127,7 +127,8 @@ class _Worker:
         self._reserve_bytes = int(
             self._memory.reserve_bytes(settings, self._cores) * (1 - _FORKS_RESERVE * bool(forks))
         )
-        settings = replace(settings, cores=self._cores, staging_mb=self._memory.staging_bytes / 1e6)
+        sizes_mb = {"memory_mb": self._memory.sums_bytes / 1e6, "staging_mb": self._memory.staging_bytes / 1e6}
+        settings = replace(settings, cores=self._cores, **sizes_mb)
         self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
         self._usage, self._news, self._orders = Usage(), Bell(), Bell()
         self._leader, self._stores = leader, stores
@@ -279,7 +280,11 @@ class _Worker:
         self._conveyor.begin_other_passes()
 
     def _next_parcel(self) -> Parcel | None:
-        return self._courier.next_parcel(self._conveyor.jobs.values(), time.monotonic(), self._conveyor.spare_bytes)
+        try:
+            return self._courier.next_parcel(self._conveyor.jobs.values(), time.monotonic(), self._conveyor.spare_bytes)
+        except OSError as error:  # It reads sectors, to compare them with inherited parts.
+            self._scratch_failed(error)
+            return None
 
     async def _deliver(self, parcel: Parcel) -> None:
         with self._ringing_after(self._courier.due_s[parcel.job.scan] - time.monotonic()):
@@ -390,13 +395,16 @@ class _Worker:
         except Exception as error:
             if not self._conveyor.holds(step.job):
                 return
-            if isinstance(error, OSError) and step.job.scan.spills and (folder := self._scratch.folder):
-                log.warning("Cannot keep sums in %s: %s.", folder, error, extra={"event": "scratch_failed"})
-                self._scratch.fail()
-                traceback.clear_frames(error.__traceback__)
-                self._give_back_spilled_tasks()
+            if isinstance(error, OSError) and step.job.scan.spills and self._scratch.folder:
+                self._scratch_failed(error)
             else:
                 self._drop(step.job.task, error)
+
+    def _scratch_failed(self, error: OSError) -> None:
+        log.warning("Cannot keep sums in %s: %s.", scratch_folder(), error, extra={"event": "scratch_failed"})
+        self._scratch.fail()
+        traceback.clear_frames(error.__traceback__)
+        self._give_back_spilled_tasks()
 
     def _give_back_spilled_tasks(self) -> None:
         """The leader then gives it only what its memory holds."""

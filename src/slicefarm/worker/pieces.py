@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from slicefarm.blobs.slices import Packed, pack_slice, slice_digest
 from slicefarm.engine import Threads
 from slicefarm.engine.rounding import Rounded
+from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.recipe import Flaws, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -46,29 +47,23 @@ class LocalSums:
 
     def __init__(self, order: Order, threads: Threads) -> None:
         self._sums = Sums(order.settings, order.slices, threads, order.sweep, order.centers_by_value, order.exact)
-        self._memory = threads.memory
 
     @property
     def has_strayed(self) -> bool:
         return self._sums.has_strayed
 
-    def add(self, kind: FrameKind, frames: np.ndarray, measured_deg: Sequence[float] | None, is_last: bool) -> None:
-        """`is_last` says that no more frames follow at once."""
+    def add(self, kind: FrameKind, frames: np.ndarray, measured_deg: Sequence[float] | None) -> None:
         if measured_deg is not None:
             self._sums.take_angles(measured_deg)
         self._sums.add(kind, frames)
-        if is_last:
-            self._memory.let_go()
 
-    def sectors(self, index: int) -> list[bytes]:
+    def sectors(self, index: int) -> list[KeptSector]:
         return self._sums.sectors(index)
 
     def close(self, index: int, center: float) -> Finished | None:
         """None if the row needs another pass."""
         self._sums.take_center(center)
-        closed = self._sums.close(index)
-        self._memory.let_go()
-        if not closed:
+        if not (closed := self._sums.close(index)):
             return None
         image, step = closed.final
         digest = slice_digest(image) if closed.chunks else ""

@@ -2,9 +2,14 @@
 
 Rays in order touch only a thin edge of the grid, and a finished sector is not needed again until the end. So little
 has to be in memory at a time. The files have no names, and go with their arrays or with the process.
+
+Nothing on a disk is mapped. It is read into the process's own memory, and compared there with a checksum that never
+left it. So whatever the disk does shows as an `OSError`.
 """
 
 import contextlib
+import errno
+import itertools
 import math
 import mmap
 import os
@@ -14,13 +19,16 @@ import tempfile
 import threading
 import time
 import weakref
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from typing import cast
+from typing import NamedTuple, cast
 
 import numpy as np
 import psutil
+from xxhash import xxh3_64_intdigest
 
-from slicefarm.engine.sums_memory import SumsMemory
+from slicefarm.engine.sums_memory import FiledSector, KeptSector, SumsMemory
 from slicefarm.net.memfd import memfd_create
 
 _DISK_SHARE, _SHUNNED_S = 0.5, 600.0
@@ -69,79 +77,146 @@ class Scratch:
         self._failed_at_s = time.monotonic()
 
 
+class Place(NamedTuple):
+    """Of a sector in its file."""
+
+    start: int
+    stop: int
+    checksum: int | None
+    """None if the file is in memory."""
+
+
 class SectorFile:
     """Finished sectors end to end, which another process may read too."""
 
     def __init__(self, descriptor: int) -> None:
-        self.descriptor, self._mappings = descriptor, list[mmap.mmap]()
+        self.descriptor = descriptor
         weakref.finalize(self, os.close, descriptor)
         self._view, self._end, self._lock = memoryview(b""), 0, threading.Lock()
-        self._kept: dict[int, tuple[bytes, slice]] = {}
+        self._mapped: dict[int, tuple[KeptSector, Place]] = {}
 
     @classmethod
     def new(cls, folder: str | None) -> "SectorFile":
         """With no folder, it is in memory."""
-        if not folder:
-            return cls(memfd_create("sectors"))
-        with tempfile.TemporaryFile(dir=folder) as file:
-            return cls(os.dup(file.fileno()))
+        return cls(_nameless_file(folder) if folder else memfd_create("sectors"))
 
-    def keep(self, sector: bytes) -> bytes:
+    def keep(self, sector: bytes, is_on_disk: bool) -> KeptSector:
         with self._lock:
-            place, rest = slice(self._end, self._end + len(sector)), memoryview(sector)
-            if place.stop > len(self._view):
+            place = Place(self._end, self._end + len(sector), xxh3_64_intdigest(sector) if is_on_disk else None)
+            if not is_on_disk and place.stop > len(self._view):
                 os.ftruncate(self.descriptor, max(_LEAST_FILE_BYTES, 4 * place.stop))
-            while rest:
-                rest = rest[os.pwrite(self.descriptor, rest, place.stop - len(rest)) :]
+            _write(self.descriptor, memoryview(sector), place.start)
             self._end, kept = place.stop, self.read(place)
-            self._kept[id(kept)] = kept, place
+            if not is_on_disk:
+                self._mapped[id(kept)] = kept, place
         return kept
 
-    def place_of(self, chunk: bytes) -> slice | bytes:
+    def place_of(self, chunk: KeptSector) -> Place | bytes:
         """Or the chunk itself, if it is not from here."""
-        return self._kept.get(id(chunk), (chunk, chunk))[1]
+        if isinstance(chunk, FiledSector):
+            return cast("_SectorOnDisk", chunk).place
+        return self._mapped.get(id(chunk), (chunk, chunk))[1]
 
-    def read(self, place: slice | bytes) -> bytes:
-        if not isinstance(place, slice):
+    def read(self, place: Place | bytes) -> KeptSector:
+        if not isinstance(place, Place):
             return place
+        if place.checksum is not None:
+            return _SectorOnDisk(self, place)
         if place.stop > len(view := self._view):
-            self._mappings.append(mapping := mmap.mmap(self.descriptor, 0, prot=mmap.PROT_READ))
-            self._view = view = memoryview(mapping)
-        return cast("bytes", view[place])
+            self._view = view = memoryview(mmap.mmap(self.descriptor, 0, prot=mmap.PROT_READ))
+        return cast("bytes", view[place.start : place.stop])
 
-    def let_go(self) -> None:
-        for mapping in self._mappings:
-            mapping.madvise(mmap.MADV_DONTNEED)
+
+@dataclass
+class _SectorOnDisk(FiledSector):
+    file: SectorFile
+    place: Place
+
+    def __len__(self) -> int:
+        return self.place.stop - self.place.start
+
+    def read(self) -> bytes:
+        _check(sector := os.pread(self.file.descriptor, len(self), self.place.start), self.place.checksum)
+        return sector
+
+
+class _ArrayOnDisk:
+    """A `FiledArray`. Blocks of zeros are neither written nor read."""
+
+    def __init__(self, shape: tuple[int, ...], folder: str, memory: SumsMemory) -> None:
+        self.size, self._block_shape, self._block_floats = math.prod(shape), shape[1:], math.prod(shape[1:])
+        self._descriptor, self._memory = _nameless_file(folder), memory
+        weakref.finalize(self, os.close, self._descriptor)
+        self._of_zeros = np.uint64(xxh3_64_intdigest(bytes(4 * self._block_floats)))
+        self._checksums = np.full(shape[0], self._of_zeros)
+
+    def __getitem__(self, blocks: slice | np.ndarray) -> np.ndarray:
+        checksums = self._checksums[blocks]
+        floats = self._memory.empty(len(checksums) * self._block_floats).reshape(-1, *self._block_shape)
+        floats[~(are_filed := checksums != self._of_zeros)] = 0
+        for run, offset in self._runs(blocks, are_filed):
+            _read(self._descriptor, floats[run].data.cast("B"), offset)
+            for block, checksum in zip(floats[run], checksums[run].tolist(), strict=True):
+                _check(block.data, checksum)
+        return floats
+
+    def __setitem__(self, blocks: slice | np.ndarray, floats: np.ndarray) -> None:
+        checksums = np.fromiter(map(xxh3_64_intdigest, floats), np.uint64)
+        are_new = (checksums != self._checksums[blocks]) & (checksums != self._of_zeros)
+        self._checksums[blocks] = checksums  # First, so that what a failed write leaves behind is refused.
+        for run, offset in self._runs(blocks, are_new):
+            _write(self._descriptor, floats[run].data.cast("B"), offset)
+
+    def clear(self, blocks: list[int]) -> None:
+        self._checksums[blocks] = self._of_zeros
+
+    def _runs(self, blocks: slice | np.ndarray, marked: np.ndarray) -> Iterator[tuple[slice, int]]:
+        """The marked ones of these blocks that are neighbours, with their offset in the file."""
+        places, numbers = np.flatnonzero(marked), np.arange(len(self._checksums))[blocks][marked]
+        starts = np.flatnonzero((np.diff([places, numbers], prepend=-2) != 1).any(axis=0))
+        for first, stop in itertools.pairwise([*starts, len(places)]):
+            yield slice(places[first], places[stop - 1] + 1), 4 * self._block_floats * int(numbers[first])
 
 
 class FiledMemory(SumsMemory):
-    """For one piece of a job, whose sectors go to a file. With a `folder`, its sums are in files too."""
+    """For one piece of a job, whose sectors go to a file. With a `folder`, its open cells are in files too."""
 
     def __init__(self, sectors: SectorFile, folder: str | None, ordinary: SumsMemory) -> None:
         super().__init__()
-        self._sectors, self._folder, self._ordinary = sectors, folder, ordinary
-        self._files = list[weakref.ref[mmap.mmap]]()
+        self._sectors, self._folder, self._ordinary, self.spills = sectors, folder, ordinary, bool(folder)
 
     def zeros(self, floats: int) -> np.ndarray:
-        if not self._folder:
-            return self._ordinary.zeros(floats)
-        with tempfile.TemporaryFile(dir=self._folder) as file:
-            os.posix_fallocate(file.fileno(), 0, 4 * floats or 1)  # A full disk would otherwise kill at a later write.
-            self._files.append(weakref.ref(mapping := mmap.mmap(file.fileno(), 0)))
-        return np.frombuffer(mapping, np.float32, floats)
+        return self._ordinary.zeros(floats)
 
     def lasting(self, floats: int) -> np.ndarray:
-        return self.zeros(floats) if self._folder else self._ordinary.lasting(floats)
+        return self._ordinary.lasting(floats)
 
     def empty(self, floats: int) -> np.ndarray:
         return self._ordinary.empty(floats)
 
-    def keep(self, sector: bytes) -> bytes:
-        return self._sectors.keep(sector)
+    def filed(self, shape: tuple[int, ...]) -> _ArrayOnDisk | None:
+        return _ArrayOnDisk(shape, self._folder, self._ordinary) if self._folder else None
 
-    def let_go(self) -> None:
-        """Leaves the files' pages to the operating system, which writes them out when it needs the room."""
-        for mapping in filter(None, (file() for file in self._files)):
-            mapping.madvise(mmap.MADV_DONTNEED)
-        if self._folder:
-            self._sectors.let_go()
+    def keep(self, sector: bytes) -> KeptSector:
+        return self._sectors.keep(sector, self.spills)
+
+
+def _nameless_file(folder: str) -> int:
+    with tempfile.TemporaryFile(dir=folder) as file:
+        return os.dup(file.fileno())
+
+
+def _write(descriptor: int, rest: memoryview, offset: int) -> None:
+    while rest:
+        count = os.pwrite(descriptor, rest, offset)
+        rest, offset = rest[count:], offset + count
+
+
+def _read(descriptor: int, rest: memoryview, offset: int) -> None:
+    while rest and (count := os.preadv(descriptor, [rest], offset)):
+        rest, offset = rest[count:], offset + count
+
+
+def _check(data: bytes | memoryview, checksum: int | None) -> None:
+    if xxh3_64_intdigest(data) != checksum:
+        raise OSError(errno.EIO, "Sums came back other than they were written")

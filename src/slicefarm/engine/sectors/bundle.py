@@ -5,6 +5,7 @@ it cannot be applied to cells. There each ray's samples are kept instead, and sp
 The other cells then lack the sample's bulk, and can be spread with a narrower kernel.
 """
 
+import contextlib
 import functools
 import itertools
 import threading
@@ -23,6 +24,7 @@ from slicefarm.engine.sectors.course import Course
 from slicefarm.engine.sectors.flattening import Flattening, flattening_for, narrow_flattening
 from slicefarm.engine.sectors.schedule import Schedule, schedule_within
 from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
+from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import BUNDLE as BUNDLE
@@ -86,14 +88,14 @@ class Bundle:
         self.is_narrow = shifts and is_dense and not settings.paganin  # That leaves too little noise for its errors.
         self._of_rays = self.narrow if self.is_narrow else self.flattening
         schedules = course.schedules(self._of_rays.reach, shifts)
-        self._sheets = [self._sheet(schedule, self._of_rays, side) for side, schedule in schedules.items()]
+        self._sheets = [self._sheet_of_rays(schedule, side) for side, schedule in schedules.items()]
         patches = sum(sheet.schedule.patches for sheet in self._sheets)
         self.budget = Budget(course, self._rows, patches, settings.tolerance)
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
-        self._kept = threads.memory.lasting(int(np.prod(shape))).reshape(shape)
+        self._kept = threads.memory.filed(shape) or threads.memory.lasting(int(np.prod(shape))).reshape(shape)
         self._is_reopened = False
         self._steps = np.zeros(self._rows)
-        self.sectors: list[list[bytes]] = [[] for _ in range(self._rows)]
+        self.sectors: list[list[KeptSector]] = [[] for _ in range(self._rows)]
         self.closing = threading.Lock()
 
     @property
@@ -111,19 +113,20 @@ class Bundle:
         threads, samples = self._threads, self._plan.samples * self._rows
         most = PASS_SAMPLES if threads.count == 1 else _TEAM_PASS_SAMPLES * min(threads.count, 8)
         scratch = threads.memory.empty(max(1, most // samples) * (2 * samples + bool(parts.size) * samples * 9 // 8))
-        rays = self._plan.native if self._is_reopened else self._course.native
-        sheets = (
-            tuple(sheet.fields(rays) for sheet in self._sheets),
-            _outside_core(self._plan) if self._shifts else NONE,
-        )
-        kept = self._kept[lines.first_angle :][: len(lines.frames)], self._is_reopened
-        bundle = *sheets, *kept, parts, totals, self.sums.start, totals.shape[1]
-        return lines.add_to(scratch, threads, rays, self.tables, True, bundle)
+        course = self._plan if self._is_reopened else self._course
+        kept = self._kept[angles := slice(lines.first_angle, lines.first_angle + len(lines.frames))]
+        outside = _outside_core(self._plan) if self._shifts else NONE
+        with contextlib.ExitStack() as stack:
+            sheets = (stack.enter_context(sheet.taking(course.rays[angles], course.native)) for sheet in self._sheets)
+            bundle = tuple(sheets), outside, kept, self._is_reopened, parts, totals, self.sums.start, totals.shape[1]
+            readings = lines.add_to(scratch, threads, course.native, self.tables, True, bundle)
+        self._kept[angles] = kept  # From a file, it is a copy.
+        return readings
 
     def cut(self, levels: np.ndarray) -> None:
         """Codes what the projections up to `next_cut` have finished. `levels` are those of noise.py."""
         if not self._is_reopened:
-            self.budget.forecast(self._kept[: self.next_cut, : self._kept.shape[1] * 3 // 4])
+            self.budget.forecast((kept := self._kept[: self.next_cut])[:, : kept.shape[1] * 3 // 4])
             self._steps = self.budget.steps(levels[0], levels[1])
         for sheet in self._sheets:
             cut = self._cut(sheet)
@@ -136,17 +139,17 @@ class Bundle:
         for side in (-1, 1) if self._shifts else (0,):
             if len(own := rays[plan.sides[rays] != -side]):
                 schedule = Schedule(plan, own, plan.samples, self._of_rays.reach, [len(plan.sides)])
-                self._sheets.append(self._sheet(schedule, self._of_rays, side))
+                self._sheets.append(self._sheet_of_rays(schedule, side))
 
     def close_core(self, shift: float, mixes: Iterable[Mix] = ()) -> None:
         """Codes the low frequencies of the rays and of any late lines, moved to their true centre."""
         if self._shifts or mixes:
             core, factors = self._sheet(self.core_schedule, self.flattening), self._inside_core(shift)
             for mix in mixes:
-                kept = self._kept[mix.first_angle :][: len(mix.amounts)] if self._shifts else NONE
+                kept = self._kept[mix.first_angle : mix.first_angle + len(mix.amounts)] if self._shifts else NONE
                 core.spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept, factors)
             if not mixes:
-                core.spread(Mix(), self._kept, factors)
+                core.spread(Mix(), self._kept[:], factors)
             self._cut(core)
         self._kept = NONE
 
@@ -190,8 +193,11 @@ class Bundle:
     def core_schedule(self) -> Schedule:
         return schedule_within(self._plan, self.flattening.reach, core_samples(self._plan.samples))
 
-    def _sheet(self, schedule: Schedule, flattening: Flattening, side: int = 0) -> Sheet:
-        return Sheet(schedule, self._rows, flattening, self._threads, side)
+    def _sheet(self, schedule: Schedule, flattening: Flattening) -> Sheet:
+        return Sheet(schedule, self._rows, flattening, self._threads)
+
+    def _sheet_of_rays(self, schedule: Schedule, side: int) -> Sheet:
+        return Sheet(schedule, self._rows, self._of_rays, self._threads, side, lasts=True)
 
     def _cut(self, sheet: Sheet) -> Cut:
         self._keep(cut := sheet.cut(self._steps))

@@ -45,7 +45,7 @@ class Course:
         self.has_strayed = planned and not self._half_turns
         self.missing = np.zeros(self._count)
         """The share of each projection's weight that must be added at the end."""
-        self._rays, self._travels_deg = plan.rays.copy(), np.full(self._count, math.inf)
+        self.rays, self._travels_deg = plan.rays.copy(), np.full(self._count, math.inf)
         self._is_held = np.zeros(self._count, bool)
         if self._half_turns and not planned:
             self.take(plan.degrees)
@@ -69,8 +69,8 @@ class Course:
             self.plan = plan_for(self.plan.columns, self.plan.slice_columns, tuple(degrees.tolist()), False)
             self.weights[-1] = self.plan.weights[-1]
         self.weights[new] *= travels[own] <= self._outline_deg[-1]
-        self._rays[new] = rays_of(degrees[new], self.weights[new], 1, self.plan.step_cells)
-        self.native, self.ready = self.plan.native_with(self._rays), new.stop
+        self.rays[new] = rays_of(degrees[new], self.weights[new], 1, self.plan.step_cells)
+        self.native, self.ready = self.plan.native_with(self.rays), new.stop
         reach_deg = 180 * abs(self._half_turns) * (MOST_OVERRUN + _NEAR_STEPS / self._count)
         self._is_held[new] = np.abs((travels[own] + 90) % 180 - 90) <= reach_deg
         if is_whole:

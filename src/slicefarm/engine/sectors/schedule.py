@@ -54,7 +54,7 @@ class Schedule:
         self.lengths = np.empty(0, np.int32)
         """How many samples of each ray are needed, unless all are."""
         samples += math.ceil(gap / plan.step_cells)
-        patches, tiles = _patches(plan, rays, samples, reach), _tiles(plan, rays, samples)
+        patches, tiles = _patches(plan, rays, samples, reach), _tiles(plan, rays, samples, plan.headings)
         for visits in (patches, tiles) if gap else ():
             visits.first[(visits.last >= 0) & (visits.first > 0)] -= 1
         if only is not None:
@@ -116,6 +116,11 @@ def schedule_beyond(plan: Plan, reach: int, radius: float) -> Schedule:
     return schedule
 
 
+def tiles_reached(plan: Plan, rays: np.ndarray) -> np.ndarray:
+    """Marks them as in `Stage.slots`. The rays are like `Plan.rays`, but may have other angles."""
+    return _tiles(plan, np.arange(len(rays)), plan.samples, plan.headings_of(rays)).last >= 0
+
+
 def count_patches(runs: bytes) -> int:
     return int(np.frombuffer(runs, "<i2")[2::3].sum())
 
@@ -151,17 +156,18 @@ class _Visits(NamedTuple):
 def _patches(plan: Plan, rays: np.ndarray, samples: int, reach: int, wanted: np.ndarray = _NO_SQUARES) -> _Visits:
     count = (plan.cells // 2 - FIRST_ACROSS) // PATCH + 1
     margins, shape = (-reach - _KERNEL_REACH, reach + _KERNEL_REACH - 1), (count - FIRST_ACROSS // PATCH, 2 * count)
-    return _visits(plan, rays, samples, PATCH, margins, shape, (FIRST_ACROSS, -count * PATCH), wanted)
+    return _visits(plan, plan.headings, rays, samples, PATCH, margins, shape, (FIRST_ACROSS, -count * PATCH), wanted)
 
 
-def _tiles(plan: Plan, rays: np.ndarray, samples: int) -> _Visits:
+def _tiles(plan: Plan, rays: np.ndarray, samples: int, headings: np.ndarray) -> _Visits:
     radius = plan.cells // 2 + 1
     shape = math.ceil((radius + WINDOW) / TILE), math.ceil((2 * radius + WINDOW) / TILE)
-    return _visits(plan, rays, samples, TILE, _TILE_BEHIND, shape, (-WINDOW, -radius - WINDOW))
+    return _visits(plan, headings, rays, samples, TILE, _TILE_BEHIND, shape, (-WINDOW, -radius - WINDOW))
 
 
 def _visits(
     plan: Plan,
+    headings: np.ndarray,
     rays: np.ndarray,
     samples: int,
     side: int,
@@ -172,7 +178,7 @@ def _visits(
 ) -> _Visits:
     """A ray reaches a square if it has a sample between its two edges, once `margins` are added to those."""
     first, last = np.full(shape, len(plan.sides), np.int32), np.full(shape, -1, np.int32)
-    lengths, headings = np.empty(len(rays), np.float32), np.ascontiguousarray(plan.headings[:, rays])
+    lengths, headings = np.empty(len(rays), np.float32), np.ascontiguousarray(headings[:, rays])
     squares = side, margins, shape, origin, first, last, wanted
     _native.visit_squares(rays.astype(np.int32), headings, samples * plan.step_cells, *squares, lengths)
     return _Visits(first, last, *origin, lengths)

@@ -23,7 +23,7 @@ from slicefarm.engine.sectors.course import Course, course_for
 from slicefarm.engine.sectors.noise import Noise
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines, Summing, View
-from slicefarm.engine.sums_memory import aligned
+from slicefarm.engine.sums_memory import KeptSector, aligned, loaded
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD
 from slicefarm.model.errors import invalid
@@ -97,7 +97,7 @@ class SectorSum(Summing):
         if not self.has_strayed:
             super().add(kind, frames)
 
-    def sectors(self, row: int) -> list[bytes]:
+    def sectors(self, row: int) -> list[KeptSector]:
         """So far. Any thread may call this."""
         if not self._bundles or self._hopeless[row]:
             return []
@@ -116,7 +116,7 @@ class SectorSum(Summing):
         """Any thread may call this. None if the row needs the exact pass, which only its pixels may show."""
         if self.needs_exact_pass(row):
             return None
-        bundle, closing, sectors = self._bundle_of(row), self._closings[row], self.sectors(row)
+        bundle, closing, sectors = self._bundle_of(row), self._closings[row], loaded(self.sectors(row))
         image, decode = self._decoding(sectors, closing)
         energies = bundle.budget.spent, bundle.budget.coded
         spent, coded_rms = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
@@ -131,7 +131,7 @@ class SectorSum(Summing):
             return np.zeros((self._settings.slice_columns,) * 2, np.float32), self.projections
         with (bundle := self._bundle_of(row)).closing, self._changing:
             closing, own = self._closings.get(row) or self._closing(bundle, row, None), row - bundle.sums.start
-            sectors, projections = bundle.sectors[own].copy(), self.projections - len(self._waiting)
+            sectors, projections = loaded(bundle.sectors[own]), self.projections - len(self._waiting)
             closing = (
                 closing if center is None or row in self._closings else replace(closing, shift=self._shift_to(center))
             )

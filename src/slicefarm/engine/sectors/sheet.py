@@ -1,5 +1,7 @@
 """The open cells of some rays, for a bundle of rows."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +11,8 @@ from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.lines import NONE
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, Streams, sectors_of
 from slicefarm.engine.sectors.flattening import Flattening
-from slicefarm.engine.sectors.schedule import Schedule, count_patches
+from slicefarm.engine.sectors.schedule import Schedule, count_patches, tiles_reached
+from slicefarm.engine.sums_memory import FiledArray
 from slicefarm.engine.threads import Threads
 
 
@@ -43,22 +46,45 @@ class Mix(NamedTuple):
 
 
 class Sheet:
-    """With a `side`, it takes only the rays of that side, since a late centre turns their phases opposite ways."""
+    """With a `side`, it takes only the rays of that side, since a late centre turns their phases opposite ways.
 
-    def __init__(self, schedule: Schedule, rows: int, flattening: Flattening, threads: Threads, side: int = 0) -> None:
+    One that `lasts` from chunk to chunk may be in a file. Tiles are then in memory only while they are in use.
+    """
+
+    def __init__(
+        self,
+        schedule: Schedule,
+        rows: int,
+        flattening: Flattening,
+        threads: Threads,
+        side: int = 0,
+        lasts: bool = False,
+    ) -> None:
         self.schedule, self._rows, self._threads, self._side = schedule, rows, threads, side
         self._taps, self._kernel = flattening.taps, flattening.kernel
         self.stages = list(schedule.stages)
         """Those that are left."""
         floats = 2 * (TILE + WINDOW) ** 2 * rows
-        self._pool = threads.memory.zeros(schedule.pool_tiles * floats).reshape(-1, floats)
+        self._filed = threads.memory.filed((schedule.pool_tiles, floats)) if lasts else None
+        self._pool = NONE if self._filed else threads.memory.zeros(schedule.pool_tiles * floats).reshape(-1, floats)
+
+    @contextlib.contextmanager
+    def taking(self, rays: np.ndarray, plan: "_native.Plan") -> Iterator["_native.Sheet"]:
+        """For adding these of the plan's rays."""
+        if not self._filed:
+            yield self._fields(plan)
+            return
+        tiles, slots, pool = self._read(self._filed, tiles_reached(self.schedule.plan, rays))
+        yield self._fields(plan, slots, pool)
+        self._filed[tiles] = pool
 
     def spread(self, mix: Mix, spectra: np.ndarray, factors: np.ndarray, rays: "_native.Plan | None" = None) -> None:
         """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty."""
+        assert not self._filed
         angles, samples = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
         first_angle, lines, amounts, group = mix
         given = self.schedule.lengths, spectra, factors, lines, amounts, group
-        _native.spread_sheet(self.fields(rays), first_angle, angles, samples, *given)
+        _native.spread_sheet(self._fields(rays), first_angle, angles, samples, *given)
 
     def cut(self, steps: np.ndarray, less: tuple[np.ndarray, bytes] = (NONE, b"")) -> Cut:
         """Codes what this stage's rays have finished, and goes on to the next. A row with a step of 0 is left out.
@@ -71,10 +97,12 @@ class Sheet:
         streams = [Streams(float(steps[row]), widths[row], room[row], *results[row][:2]) for row in rows]
         sectors = dict(zip(rows, sectors_of(streams, stage.runs, self._side, self._threads.count), strict=True))
         del self.stages[0]
-        if self.stages:
-            self._pool.view(np.uint8)[self.stages[0].reused] = 0
+        if not self.stages:
+            self._pool, self._filed = NONE, None
+        elif self._filed:
+            self._filed.clear(self.stages[0].reused)
         else:
-            self._pool = NONE
+            self._pool.view(np.uint8)[self.stages[0].reused] = 0
         changes, squares = np.array(results).T[2:]
         return Cut(sectors, stage.patches, changes * steps * steps, squares)
 
@@ -83,18 +111,16 @@ class Sheet:
         floats, _, results = self._flattened(runs := self.stages[0].open_runs, range(row, row + 1), NONE, (NONE, b""))
         return Cells(floats, runs, self._side, results[0][3])
 
-    def fields(self, rays: "_native.Plan | None" = None) -> "_native.Sheet":
+    def _read(self, filed: FiledArray, wanted: np.ndarray | bool = True) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Where the wanted open tiles are in the file, and the slots and the pool of a sheet of only those."""
+        slots = self.stages[0].slots
+        tiles = np.sort(slots[marked := (slots >= 0) & wanted])
+        return tiles, np.where(marked, tiles.searchsorted(slots), -1).astype(np.int32), filed[tiles]
+
+    def _fields(self, rays: "_native.Plan | None", *tiles: np.ndarray) -> "_native.Sheet":
         threads, plan = self._threads, rays or self.schedule.plan.native
-        return (
-            threads.team,
-            threads.instruction_set,
-            plan,
-            self._kernel,
-            self._rows,
-            self._side,
-            self.stages[0].slots,
-            self._pool,
-        )
+        slots, pool = tiles or (self.stages[0].slots, self._pool)
+        return threads.team, threads.instruction_set, plan, self._kernel, self._rows, self._side, slots, pool
 
     def _flattened(
         self, runs: bytes, rows: range, steps: np.ndarray, less: tuple[np.ndarray, bytes]
@@ -104,4 +130,5 @@ class Sheet:
             len(rows), widths.shape[1] * PATCH_FLOATS
         )
         given = self._taps, runs, rows.start, len(rows), cells, widths, steps
-        return cells, widths, _native.flatten_sheet(self.fields(), *given, *less)
+        tiles = self._read(self._filed)[1:] if self._filed else ()
+        return cells, widths, _native.flatten_sheet(self._fields(None, *tiles), *given, *less)

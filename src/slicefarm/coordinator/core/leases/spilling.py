@@ -9,8 +9,8 @@ from slicefarm.engine.running_sum import sum_bytes
 from slicefarm.model.sectors import BUNDLE, passes
 
 _MOST_PASSES = 1.1
-_CUT_SHARE = 0.1
-"""Of a grid, for the sector that is being coded."""
+_CUT_SHARE = 0.25
+"""Of a grid, for the sector that is being coded and the open cells that it is cut from."""
 _SLACK = 1.5
 """For uneven shares, and for the rows of a worker that is lost."""
 

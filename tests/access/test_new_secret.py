@@ -38,13 +38,19 @@ def links_to(farm, scan):
 def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_afterwards(
     tier, start_cluster, tmp_path
 ):
-    def holding(name, *command):
+    def holding(name, issuer=None):
         (file := tmp_path / name / "cluster.json").parent.mkdir()
         described = json.loads(slicefarm("describe", "--config", config_file).stdout)
-        if command:
-            described["token"] = slicefarm(*command, "--cluster", first.file).stdout.strip()
+        if issuer:
+            described["token"] = slicefarm("token", "tests", "--cluster", issuer.file).stdout.strip()
         file.write_text(json.dumps(described | {"nodes": []}))
         return stack.enter_context(contextlib.closing(Farm(file)))
+
+    def fetched_with_the_old_token():
+        """The group's new token is asked for again, and one more is issued."""
+        last = operator.get("/v1/tokens/tests").json()["tokens"][1]
+        asked = {"headers": first.http.headers, "json": {"label": last["label"]}}
+        return [operator.ask("PUT", f"/v1/tokens/tests/{id}", **asked).json()["token"] for id in (last["id"], "own")]
 
     def answers(client, links):
         urls = [f"{url}{scan_path(long.name)}" for url in operator.endpoints]
@@ -57,7 +63,7 @@ def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_a
     with contextlib.ExitStack() as stack:
         file = start_cluster(tls=True, workers=2, **tier)
         first, config_file = stack.enter_context(contextlib.closing(Farm(file))), file.with_name("config.toml")
-        old, before = load_config(config_file).secret, holding("before", "token", "tests")
+        old, before = load_config(config_file).secret, holding("before", first)
         shutil.copy(config_file, old_file := tmp_path / "old.toml")
         before.run(early := random_scan())
         before.open(long := random_scan(rows=5))
@@ -66,10 +72,12 @@ def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_a
         with beamline(before) as sent:
             before.send(long, long.slots[:8])
             restart_all_with(first, secret=old, next_secret=NEW)
-            operator, after = holding("operator"), holding("after", "token", "tests")
+            after = holding("after", operator := holding("operator"))
         operator.file, operator.nodes, operator._restarted = file, first.nodes, first._restarted
         with beamline(after) as sent_later:
+            fetched = fetched_with_the_old_token()
             restart_all_with(operator, secret=NEW, previous_secret=old)
+            fetched += fetched_with_the_old_token()
             new_links = links_to(after, early) + links_to(operator, early)
             for holder in (before, first):
                 url, headers = f"{scan_path(early.name)}/slices/0", holder.http.headers
@@ -86,6 +94,8 @@ def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_a
             after.check(scan)
         assert answers(after, new_links) == answers(operator, []) == {200}
         assert answers(before, old_links) == answers(first, []) == {401}
+        for token in fetched:
+            assert operator.ask("GET", "/v1/whoami", headers={"Authorization": f"Bearer {token}"}).status_code == 401
         assert "CERTIFICATE_VERIFY_FAILED" in slicefarm("ready", "--config", old_file, "--patience-s", 1).stderr
 
 

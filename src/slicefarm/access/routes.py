@@ -13,7 +13,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import scan_name
-from slicefarm.net.server import BODY, GROUP, json_response, parse, read_json
+from slicefarm.net.server import BODY, GROUP, bearer_token, json_response, matches, parse, read_json, unauthorized
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +22,7 @@ _GROUP_PATH = "/v1/tokens/{group:[^/]+}"
 
 def token_routes(credentials: list[Credentials], register: Register, ledger: Ledger) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
+        secret = _callers_secret(request, credentials)
         fresh = _requested_holder(request)._replace(salt=secrets.token_hex(8))
         asked = await read_json(request, TokenRequest) if request.get(BODY) else TokenRequest()
         record, holder = await register.issue(fresh, asked.label, asked.scope, asked.expires_s)
@@ -33,7 +34,7 @@ def token_routes(credentials: list[Credentials], register: Register, ledger: Led
         await publish(ledger, credentials, holder)
         if new := holder == fresh:
             _log_change("issued", holder)
-        issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(credentials[-1], holder))
+        issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(secret, holder))
         return json_response(issued, 201 if new else 200)
 
     async def delete_token(request: web.Request) -> web.Response:
@@ -56,6 +57,14 @@ def token_routes(credentials: list[Credentials], register: Register, ledger: Led
         web.get("/v1/tokens", get_tokens),
         web.get("/v1/whoami", get_whoami),
     ]
+
+
+def _callers_secret(request: web.Request, credentials: list[Credentials]) -> Credentials:
+    """What the operator's token obtains must end with it, also while the secret is being changed."""
+    for secret in credentials:
+        if matches(bearer_token(request), secret.operator_token):
+            return secret
+    raise unauthorized()
 
 
 def _requested_group(request: web.Request) -> str:

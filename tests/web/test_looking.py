@@ -51,5 +51,11 @@ def test_a_series_is_followed_until_the_user_turns_to_a_volume(farm, visitor):
     expect(visitor.part("slices")).to_have_text("4 of 8 volumes")
     expect(page).to_have_url(re.compile("volume=0"))
     expect_volume(0)
+    page.get_by_role("button", name="Make a link").click()
+    expect(field := page.get_by_label("OME-Zarr link")).to_be_visible()
+    assert answer(f"{field.input_value()}/0/.zarray").json()["shape"] == [
+        *series_tests.volume(series, 0).reference.shape
+    ]
+    expect(page.get_by_text("Whoever has it can read volume 0 until")).to_be_visible()
     page.get_by_label("Latest").check()
     expect_volume(3)

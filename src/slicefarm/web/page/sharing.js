@@ -8,11 +8,12 @@ export function offerLink(ui, watch) {
   ui.linkForm.addEventListener("submit", async (event) => {
     event.preventDefault();
     try {
+      const what = watch.volume === null ? "this volume" : `volume ${watch.volume}`; // The page may move on.
       const { zarr, expires_at } = await watch.link(Number(ui.linkLasts.value));
       Object.assign(ui.linkUrl, { value: zarr, hidden: false });
       ui.linkUrl.focus();
       setMessage(ui.linkError, "");
-      setMessage(ui.linkNote, `Copy it into Neuroglancer or napari. Whoever has it can read this volume until ${moment(expires_at)}.`);
+      setMessage(ui.linkNote, `Copy it into Neuroglancer or napari. Whoever has it can read ${what} until ${moment(expires_at)}.`);
     } catch (problem) {
       setMessage(ui.linkError, problem.message);
     }

@@ -160,7 +160,7 @@ export class Watch extends EventTarget {
   }
 
   link(expires_s) {
-    return this.#api.change("POST", `${scanPath(this.scan)}/links`, this.#signal, { expires_s });
+    return this.#api.change("POST", `${this.#path(this.volume)}/links`, this.#signal, { expires_s });
   }
 
   async cancel() {

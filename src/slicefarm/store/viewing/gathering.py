@@ -43,6 +43,7 @@ _SMALL_VOXELS = 2 * CHUNK_SIDE**3
 _LARGE_AT_ONCE = 8
 _FINISHED_PER_S = 3e8
 """About so many voxels are packed, or made grey."""
+_Ask = Callable[[str, Piece], Coroutine[Any, Any, Bytes]]
 
 
 @dataclass
@@ -83,13 +84,45 @@ class _Volume:
         return self._choices[key]
 
 
+class _Sums:
+    """A box that is being filled. It is part of no cycle of references, so its voxels are freed once they are sent."""
+
+    def __init__(self, volume: _Volume, box: Box, ask: _Ask) -> None:
+        self._volume, self._box, self._ask = volume, box, ask
+        self.out = room_for(box, box.shape[0])
+
+    async def add(self, store: str, slices: list[Held], failed: dict[str, str]) -> None:
+        box = self._box
+        try:
+            answer = await self._ask(store, Piece(box, slices, self._volume.told.side))
+        except Problem as problem:
+            if problem.status != 503:
+                raise
+            # One damaged copy does not count against the store's others, whose twins may be damaged too.
+            rows = {each.row for each in slices}
+            bad = rows.intersection(problem.extra.get("rows", rows)) or rows
+            self._volume.doubts_holders = True
+            await all_of([self.deal(bad, failed | {store: problem.detail}), self.deal(rows - bad, failed)])
+            return
+        piece = np.frombuffer(answer, self.out.dtype).reshape(-1, *box.shape[1:])
+        if len(slices) == len(box.rows):
+            self.out = piece
+        elif box.bins[0] == 1:
+            self.out[list(planes_of(box, slices))] = piece
+        else:
+            self.out[list(planes_of(box, slices))] += piece
+
+    async def deal(self, rows: Iterable[int], failed: dict[str, str]) -> None:
+        await all_of(self.add(*share, failed) for share in self._volume.shares(sorted(rows), failed).items())
+
+
 class Gatherer:
     def __init__(
         self,
         name: str,
         cutter: Cutter,
         locate: Callable[[Locate], Awaitable[Located]],
-        ask: Callable[[str, Piece], Coroutine[Any, Any, Bytes]],
+        ask: _Ask,
     ) -> None:
         """`name` and `cutter` are this store's."""
         self._name, self._cutter, self._locate, self._ask = name, cutter, locate, ask
@@ -123,41 +156,14 @@ class Gatherer:
                 raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {volume.told.state}.")
 
     async def _sums(self, volume: _Volume, box: Box) -> NDArray[Any]:
-        out = room_for(box, box.shape[0])
-
-        async def add(store: str, slices: list[Held], failed: dict[str, str]) -> None:
-            nonlocal out
-            try:
-                piece = np.frombuffer(await self._ask(store, Piece(box, slices, volume.told.side)), out.dtype).reshape(
-                    -1, *box.shape[1:]
-                )
-            except Problem as problem:
-                if problem.status != 503:
-                    raise
-                # One damaged copy does not count against the store's others, whose twins may be damaged too.
-                rows = {each.row for each in slices}
-                bad = rows.intersection(problem.extra.get("rows", rows)) or rows
-                volume.doubts_holders = True
-                await all_of([deal(bad, failed | {store: problem.detail}), deal(rows - bad, failed)])
-                return
-            if len(slices) == len(box.rows):
-                out = piece
-            elif box.bins[0] == 1:
-                out[list(planes_of(box, slices))] = piece
-            else:
-                out[list(planes_of(box, slices))] += piece
-
-        async def deal(rows: Iterable[int], failed: dict[str, str]) -> None:
-            await all_of(add(*share, failed) for share in volume.shares(sorted(rows), failed).items())
-
-        slices = volume.slices
+        sums, slices = _Sums(volume, box, self._ask), volume.slices
         own = [] if Sketch.serves(box) else list(filter(self._cutter.has_plane, map(slices.__getitem__, box.rows)))
         try:
             if len(own) == len(box.rows):
-                await add(self._name, own, {})
+                await sums.add(self._name, own, {})
             else:
                 others = set(box.rows).difference(each.row for each in own)
-                await all_of([deal(others, {}), *([add(self._name, own, {})] if own else [])])
+                await all_of([sums.deal(others, {}), *([sums.add(self._name, own, {})] if own else [])])
         except Problem:  # Repair or archiving may have moved the copies.
             volume.doubts_holders = True
             await self._hear_since(volume, time.monotonic())
@@ -165,7 +171,7 @@ class Gatherer:
             if all(volume.slices[row] == slices.get(row) for row in box.rows):
                 raise
             return await self._sums(volume, box)
-        return out
+        return sums.out
 
     async def _decode_ahead(self, volume: _Volume, is_zarr: bool, is_coarse: bool) -> None:
         """Whoever has looked at some of a volume will probably look at more.

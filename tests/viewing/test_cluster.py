@@ -13,11 +13,15 @@ import numpy as np
 import psutil
 import pytest
 import zarr
+from msgspec.structs import replace
 from numcodecs import blosc
 from ome_zarr_models import open_ome_zarr
 
 from slicefarm.client.access import load_access
 from slicefarm.export import export_slices_async
+from slicefarm.model.config import load_config
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.looking import Look, Shared
 from tests.access.test_groups import member
 from tests.system import test_series as series_tests
 from tests.system.farm import problem_code, scan_path
@@ -85,6 +89,19 @@ def test_what_cannot_be_is_refused_by_name(farm, volume):
         assert problem_code(farm.ask("GET", f"{path}/zarr/{key}"), 404) == "not_found", key
     for asked in [{"expires_s": 0}, {"expires_s": 1e9}, {"bits": 8}, {"expires": 5}]:
         assert problem_code(farm.ask("POST", f"{path}/links", json=asked), 422) == "invalid", asked
+
+
+def test_a_chunk_of_a_scan_that_the_ledger_has_forgotten_is_never_called_empty(farm, volume):
+    key = Credentials(load_config(farm.file.with_name("config.toml")).secret).links
+    at_a_store = farm.ask("GET", f"{scan_path(volume.name)}/zarr/0/0/0/0", allow_redirects=False).headers["Location"]
+    store, _, rest = at_a_store.partition("/looks/")
+    for name in ("tests/forgotten", volume.name):  # The second stands for a name that another scan has taken since.
+        shared = Shared(name, "0" * 16, None, None)
+        look = replace(Look.from_text(rest.split("/")[0], 0), scan=name, scan_id=shared.scan_id)
+        urls = f"{farm.endpoints[0]}{shared.path('volumes', key)}/volume.zarr/0/0/0/0", store + look.path("looks", key)
+        assert [answer(url).status_code for url in urls] == [409, 409]
+    assert farm.ask("GET", f"{scan_path('tests/forgotten')}/zarr/0/0/0/0").status_code == 409
+    assert farm.ask("GET", f"{scan_path('tests/forgotten')}/zarr/.zattrs").status_code == 404
 
 
 def test_a_running_scan_has_its_shape_but_no_voxels_and_a_large_region_is_refused_at_once(farm):

@@ -4,8 +4,10 @@ Each level has the means of 2 x 2 x 2 voxels of the one before, and leaves out a
 it is one plane, and is not halved at all in a sweep.
 """
 
+import contextlib
 import math
 import re
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -22,6 +24,17 @@ _CHUNK_KEY = re.compile(r"(0|[1-9][0-9]{0,8})(/(0|[1-9][0-9]{0,8})){3,4}")
 
 def is_chunk(key: str) -> bool:
     return bool(_CHUNK_KEY.fullmatch(key))
+
+
+@contextlib.contextmanager
+def never_empty(is_for_a_chunk: bool = True) -> Iterator[None]:
+    """Zarr takes a 404 for a chunk that is all fill value. So whatever is unknown here gets a 409 in its place."""
+    try:
+        yield
+    except Problem as problem:
+        if is_for_a_chunk and problem.status == 404:
+            raise Problem(409, "not_final", problem.detail) from problem
+        raise
 
 
 class Pyramid(msgspec.Struct, frozen=True, kw_only=True):

@@ -35,7 +35,7 @@ from slicefarm.model.looking import (
     region_in,
     width_unknown,
 )
-from slicefarm.model.pyramid import Pyramid, is_chunk
+from slicefarm.model.pyramid import Pyramid, is_chunk, never_empty
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot, volume_name
 from slicefarm.model.segments import outer_id
@@ -72,8 +72,9 @@ class _Guide(msgspec.Struct, frozen=True):
 
 
 async def give_guide(term: Term, request: web.Request) -> web.Response:
-    shared = _shared_in(request)
-    scan, farm = await (_named(term, shared.scan) if shared else scan_of(term, request)), term.farm
+    shared, farm = _shared_in(request), term.farm
+    with never_empty(_asks_for_a_chunk(request)):
+        scan = await (_named(term, shared.scan) if shared else scan_of(term, request))
     series = scan if isinstance(scan, Series) else None
     settings, pyramid = series.centered.volume(0) if series else scan.settings, None
     if settings.knows_slice_columns:
@@ -147,7 +148,7 @@ class Looking:
         key = key and key.removeprefix("/")
         name, now = shared.scan if shared else requested_scan(request), time.monotonic()
         asked_at, guide = self._guides.get(name, (0, None))
-        if not (guide and key and is_chunk(key) and guide.pyramid and now - asked_at < _GUIDE_S):
+        if not (guide and _asks_for_a_chunk(request) and guide.pyramid and now - asked_at < _GUIDE_S):
             answer = await self._ask_leader(request)
             if answer.status != 200:
                 self._guides.pop(name, None)
@@ -158,7 +159,8 @@ class Looking:
             guide = msgspec.msgpack.decode(answer.body, type=_Guide)
             self._guides[guide.scan] = now, guide
         if shared and shared.scan_id != guide.scan_id:
-            raise unknown_scan(name)
+            with never_empty(_asks_for_a_chunk(request)):
+                raise unknown_scan(name)
         if request.method == "POST":
             return await self._link(request, guide)
         if key is not None:
@@ -201,6 +203,10 @@ async def _named(term: Term, name: str) -> Scan:
 def _held(scan: Scan, row: int) -> Held:
     record, (folder, place) = scan.records[slot("slices", row)], scan.stored_as(slot("slices", row))
     return Held(row, folder, blob_name(place, record.digest), record.holders)
+
+
+def _asks_for_a_chunk(request: web.Request) -> bool:
+    return is_chunk(request.match_info.get("key", "").removeprefix("/"))
 
 
 def _shared_in(request: web.Request) -> Shared | None:

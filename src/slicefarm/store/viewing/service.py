@@ -17,6 +17,7 @@ from slicefarm.blobs.strips import npy_header
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import TALLY, Held, Look, Tally, dtype_of
 from slicefarm.model.membership import Membership
+from slicefarm.model.pyramid import never_empty
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Pieces, Streamed
 from slicefarm.net.pool import Pool
@@ -65,7 +66,8 @@ class ViewService:
 
     async def _send_chunk(self, request: web.Request, response: Streamed, look: Look) -> None:
         await self._take_turn(Priority.NEW_READ)
-        body = await self._trays.chunk(look, self._members.digest)
+        with never_empty():
+            body = await self._trays.chunk(look, self._members.digest)
         await require_still_in_force(request)
         response.content_length = len(body)
         await response.prepare(request, [body] * (request.method != "HEAD"))

@@ -45,11 +45,24 @@ def test_the_frames_tell_radians_from_degrees(h5, name):
 
 
 @pytest.mark.parametrize("theta", [(np.radians(HALF_TURN), "degrees"), (HALF_TURN, "rad")])
-def test_the_frames_overrule_an_absurd_unit_but_never_the_user(h5, theta):
-    scan = read(h5, HALF_TURN, theta)
-    np.testing.assert_allclose(scan.settings.angles_deg, HALF_TURN)
-    assert SHOWN in scan.notes
+def test_a_stated_unit_that_the_frames_contradict_is_refused_until_the_user_gives_one(h5, theta):
+    with pytest.raises(Problem, match=f"says {theta[1]}, but the frames fit only .* --angle-units"):
+        read(h5, HALF_TURN, theta)
     np.testing.assert_allclose(read(h5, HALF_TURN, theta, angle_units="degrees").settings.angles_deg, theta[0])
+
+
+@pytest.mark.parametrize("count", [451, 1801])
+@pytest.mark.parametrize(("last", "unit"), [(180, ""), (204.886, "degrees")])
+def test_a_thin_wire_that_moves_by_its_width_does_not_make_degrees_radians(h5, count, last, unit):
+    degrees = np.linspace(0, last, count)
+    theta, across = np.radians(degrees)[:, None, None], np.arange(2048) - 1024
+    discs = (0, 0, 720, 1e-4), (410, 205, 3, 0.5)
+    depth = sum(
+        2 * mu * np.sqrt((r**2 - (across - x * np.cos(theta) - y * np.sin(theta)) ** 2).clip(0))
+        for x, y, r, mu in discs
+    )
+    frames = np.random.default_rng(3).poisson(9000 * np.exp(-depth).repeat(4, 1)).astype("u2")
+    assert read(h5, degrees, (degrees, unit), frames).settings.angles_deg == tuple(degrees)
 
 
 def test_frames_that_look_alike_from_every_side_settle_nothing(h5):

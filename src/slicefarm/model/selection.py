@@ -14,7 +14,7 @@ Run = tuple[int, int]
 _MOST_RUNS_SHOWN = 20
 _TURNING_BACK_DEG = 5
 """Less is an encoder's jitter."""
-_RUN = re.compile(r"\s*([0-9]{1,5})\s*(?:(?:-|to)\s*([0-9]{1,5})\s*)?")
+_RUN = re.compile(r"\s*([0-9]{1,6})\s*(?:(?:-|to)\s*([0-9]{1,6})\s*)?")
 
 
 def runs_of(numbers: Iterable[int]) -> tuple[Run, ...]:

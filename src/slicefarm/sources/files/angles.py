@@ -20,6 +20,7 @@ from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
 from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
 from slicefarm.sources.files.fills import unlikely_fills
+from slicefarm.sources.files.further_axes import WHOLE, Part
 from slicefarm.sources.files.names import may_restart_at
 from slicefarm.sources.files.places import lost_at_the_start, places_in_range, places_of
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
@@ -43,10 +44,11 @@ class Angles:
         is_projection: NDArray[np.bool_],
         choices: Choices,
         references: Callable[[], int] = lambda: 0,
+        part: Part = WHOLE,
     ) -> None:
         self._contents, self._given, self._choices, self._written = contents, given, choices, written
         self._is_projection, self._stored = is_projection, int(is_projection.sum())
-        self._references = references
+        self._references, self._part = references, part
         read_ids = contents.ids_for_a_range if choices.angle_range else contents.frame_ids
         ids = None if choices.sinograms else read_ids()  # The names of sinograms count rows.
         self._all_ids, self._ids = ids, ids and ids.keeping(is_projection)
@@ -58,7 +60,7 @@ class Angles:
         if (angles := self._given or self._contents.angles()) is not None:
             return those_that_fit([functools.partial(self._of_column, one) for one in (angles, *angles.rivals)])
         if rotation := self._contents.rotation():
-            return [self._from_rotation(rotation)]
+            return self._from_rotation(rotation)
         raise invalid(f"{self._contents.name} has no angles. {_ADVICE}")
 
     def as_taken(self, reading: Reading) -> Indexes:
@@ -96,11 +98,31 @@ class Angles:
                 return places
         return None
 
-    def _from_rotation(self, rotation: Rotation) -> Reading:
-        places, start, step = self._certain_places(self._ids, rotation.count), rotation.start_deg, rotation.step_deg
-        plan = start + step * np.arange(max(places[-1] + 1, rotation.count or 0))
+    def _from_rotation(self, rotation: Rotation) -> list[Reading]:
+        """It may describe the whole stack or one time step. Past its own count, the stage went on or began again."""
+        start, step, count, part = rotation.start_deg, rotation.step_deg, rotation.count, self._part
         note = f"Angles run from {start:g} in steps of {step:g} degrees, as the stage was set."
-        return self._to_the_end(plan, places, self._ids).noting(note)
+        places = self._certain_places(self._ids, count)
+        steps = np.arange(float(max(places[-1] + 1, count or 0)))
+
+        def read(steps: Degrees) -> Reading:
+            return self._to_the_end(start + step * steps, places, self._ids).noting(note)
+
+        if part.numbers and not count and not _are_whole_turns(step * (np.array(part.numbers[:2]) - (0, 1))):
+            raise part.in_doubt("The file's rotation has no number of angles")
+        if len(steps := part.angles_in(steps, "The file's rotation")) <= places[-1]:
+            raise part.in_doubt(f"The file's rotation has {count} angles")
+        if not count or len(steps) <= count + 1 or _are_whole_turns(np.array([step * count])):
+            return [read(steps)]
+        going_on = read(steps).taken("going on past the rotation's number of angles")
+        again = read(steps % count).taken(f"beginning again after every {count}")
+        if part.step_length == count:
+            return [again.noting(f"Each time step has the same {count} angles.")]
+        doubt = (
+            f"The file's rotation has {count} angles for {len(steps)} projections, so the stage may have turned on or "
+            "begun again. If it turned on, give the first and last angle with --angle-range. If not, give --angles."
+        )
+        return [going_on.taken("", doubt * (len(steps) >= 2 * count)), again]
 
     def _of_column(self, column: AngleList) -> list[Reading]:
         angles, may_be_a_log = self._for_projections(column)
@@ -115,7 +137,7 @@ class Angles:
             found, certain = [self._from_plan(plan, places).noting(BY_NAME if is_news else "")], certain or units
         elif self._ignores_gaps(angles, self._ids) and not self._given and (rotation := self._contents.rotation()):
             note = f"{angles.name} ignores the frames that were lost, so it is not used."
-            return [self._from_rotation(rotation).noting(note)]
+            return [one.noting(note) for one in self._from_rotation(rotation)]
         else:
             plain, *others = self._around_jump(functools.partial(self._in_turn, angles, may_be_a_log))
             found = in_orders(plain, angles, self._fields, confirmed=bool(self._given)) + others
@@ -266,3 +288,7 @@ class Angles:
             )
             raise invalid(f"{doubt} Give one angle for each projection in the file with --angles.")
         return places
+
+
+def _are_whole_turns(degrees: Degrees) -> bool:
+    return bool(np.allclose((degrees + 180) % 360, 180, rtol=0, atol=1e-3))

@@ -11,14 +11,12 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from slicefarm.engine.check import check_scan, report_of, supported_angles
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import FLIPPED_BACK, SIDES
 from slicefarm.model.metadata import ScanMetadata, joined
 from slicefarm.model.processing import COUNTING, given, merged, require_within
 from slicefarm.model.recipe import without_center_doubts
-from slicefarm.model.report import MOVING
 from slicefarm.model.scan import (
     MAX_ANGLES,
     MAX_NOTE_LENGTH,
@@ -31,11 +29,12 @@ from slicefarm.model.scan import (
 )
 from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
-from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frame, Frames, Stack, listed
+from slicefarm.sources.files.evidence import supported
 from slicefarm.sources.files.file_scan import FileScan, Level
+from slicefarm.sources.files.further_axes import WHOLE, Part
 from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
 from slicefarm.sources.files.pixels import are_unsigned, pixel_type
@@ -48,8 +47,6 @@ SOURCE_FILE = "source_file"
 FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 """As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
-_JUDGED = 600
-"""This many projections are enough to choose among readings of the angles."""
 
 
 def assemble(
@@ -59,8 +56,9 @@ def assemble(
     angles: AngleList | None,
     borrowed: Mapping[FrameKind, Frames],
     darks_of_flats: list[Frame],
+    part: Part = WHOLE,
 ) -> FileScan:
-    """`stored` are the projections. `angles` and the `borrowed` flats or darks replace the file's own."""
+    """`stored` are the projections, and that `part` of their stack. `angles` and `borrowed` replace the file's own."""
     recorded = contents.recorded()
     own = recorded or Recorded()
     if (spare := _spare(contents, stored, choices)) and _is_picked(len(stored) - spare - 1, len(stored), choices):
@@ -78,7 +76,7 @@ def assemble(
     def references() -> int:
         return sum(len(_own_or_given(kind, contents, choices, borrowed)) for kind in _REFERENCES)
 
-    pairing = Angles(contents, angles, np.array(written), is_projection, choices, references)
+    pairing = Angles(contents, angles, np.array(written), is_projection, choices, references, part)
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     if not choices.as_stored:
@@ -117,7 +115,7 @@ def assemble(
         saturation_value=own.saturation_value,
         pixel_size_um=pixel_size_um,
     )
-    reading = choose(readings, lambda candidates: _supported(candidates, settings, frames, bool(readings[0].doubt)))
+    reading = choose(readings, lambda candidates: supported(candidates, settings, frames, bool(readings[0].doubt)))
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
     notes = [*own_notes, *contents.notes, *reading.notes]
     if lost.size:
@@ -129,14 +127,14 @@ def assemble(
     if len(written) < len(present) and len({frame.stack.frame_shape for frame in stored if frame}) == 1:
         # Frames of zeros keep their numbers, as in a stream, unless the file has no angles for them.
         with contextlib.suppress(Problem):
-            others = Angles(contents, angles, np.array(present), is_projection, choices, references).readings()
+            others = Angles(contents, angles, np.array(present), is_projection, choices, references, part).readings()
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
     series: dict[str, Any] = {}
     if choices.window:
-        series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), choices, notes)
+        series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), reading.planned, choices, notes)
     elif len(as_taken) > LONG_FILE and (choices.pick_projections or choices.turn is not None):
-        as_taken = as_taken[one_volume(reading.degrees[as_taken], recipe, notes)]
+        as_taken = as_taken[one_volume(reading.degrees[as_taken], frames, recipe, notes)]
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
@@ -263,26 +261,6 @@ def _flips(contents: Contents, choices: Choices) -> Flips:
             "counted after that."
         )
     return flips
-
-
-def _supported(
-    candidates: list[Degrees], settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]], is_in_doubt: bool
-) -> list[int]:
-    """Wrong angles can make any motion look like a time series, so the plain reading yields only to a faultless one."""
-    some = slice(None, None, len(candidates[0]) // _JUDGED + 1)
-    lists = [tuple(degrees[some].tolist()) for degrees in candidates]
-    settings = replace(settings, angles_deg=tuple(np.linspace(0, 90, len(candidates[0]))[some].tolist()), center=None)
-    scan = FileScan(settings, {**frames, "projections": frames["projections"][some]})
-    best = supported_angles(settings, scan.read_band, lists, scan.packed, ties_matter=is_in_doubt)
-    if len(best) == 1 and best != [0]:
-        # Degrees that are read as radians scatter so widely that a wide sample may fail to contradict them.
-        is_scattered = np.ptp(lists[best[0]]) > 50 * np.ptp(lists[0]) > 50 * TURN_RAD
-        if is_scattered and supported_angles(settings, scan.read_band, lists[:1], scan.packed):
-            return []
-        checks = check_scan(replace(settings, angles_deg=lists[best[0]]), scan.read_band, packed=scan.packed)
-        if any(finding.code in MOVING for finding in report_of(checks, settings).findings):
-            return []
-    return best
 
 
 def _without_blanks(stored: Frames) -> list[int]:

@@ -3,20 +3,50 @@
 import math
 import re
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.sources.files.angle_steps import Degrees, while_moving
 
 _SELECTION = re.compile(r"\s*(\w+)\s*=\s*([0-9]{1,9})\s*")
+
+
+class Part(NamedTuple):
+    """Which frames of a stack make the scan. Channels do not count, since they share their angles."""
+
+    numbers: range = range(0)
+    total: int = 0
+    """Of the whole stack. Both are empty if the scan has all of it."""
+    step_length: int = 0
+    """How many frames each time step has, if they were joined for a series."""
+
+    def angles_in(self, values: Degrees, name: str) -> Degrees:
+        """Its own, of a plan that is either for any one part or for the whole stack."""
+        own, moving = self.numbers, len(while_moving(values))
+        if not own or (len(values) != self.total and moving <= len(own)):
+            return values
+        if len(values) == self.total or (own.step == 1 and moving == len(values) > own.start):
+            return values[own.start : own.stop : own.step]
+        raise self.in_doubt(f"{name} has {len(values)} angles")
+
+    def in_doubt(self, fact: str) -> Problem:
+        return invalid(
+            f"{fact}, and --select takes {len(self.numbers)} of {self.total} frames. So their angles are not known. "
+            "Give a list of just those with --angles, or the first and last in degrees with --angle-range."
+        )
+
+
+WHOLE = Part()
 
 
 class Selection:
     """What --select says. It holds for every stack of a scan that has those axes."""
 
     def __init__(self, text: str | None = None, window: int | None = None) -> None:
-        self._window, self.step_length = window, 0
-        """How many frames each time step has, if a stack's time steps were joined for a series."""
+        self._window, self._step_length = window, 0
+        self._parts: dict[int, Part] = {}
         matches = [_SELECTION.fullmatch(part) for part in text.split(",")] if text else []
         if not all(matches):
             raise invalid(f"--select is {text!r}. Give an axis and a number from 0, as in channel=1.")
@@ -32,7 +62,7 @@ class Selection:
             return False
         outer, inner = sizes.values()
         if is_so := outer > 1 and (inner == self._window or inner > self._window != outer):
-            self.step_length = self.step_length or inner
+            self._step_length = self._step_length or inner
         return is_so
 
     def of(self, name: object, sizes: Mapping[str, int], may_join: bool = False) -> dict[str, int]:
@@ -45,7 +75,19 @@ class Selection:
         left = {axis: size for axis, size in sizes.items() if size > 1 and axis not in chosen}
         if len(left) > 1 and not (may_join and self.are_time_steps(left)):
             raise several_runs(name, left, " If the first is time, --window makes a series." * (len(left) == 2))
-        return {axis: chosen.get(axis, 0) for axis in sizes if axis not in left}
+        fixed = {axis: chosen.get(axis, 0) for axis in sizes if axis not in left}
+        if chosen.keys() - {"channel"} and len(left) == 1:
+            turning = {axis: size for axis, size in sizes.items() if axis in left or axis != "channel"}
+            (run,), shape = left, list(turning.values())
+            strides = {axis: math.prod(shape[k + 1 :]) for k, axis in enumerate(turning)}
+            first = sum(fixed.get(axis, 0) * stride for axis, stride in strides.items())
+            own = range(first, first + left[run] * strides[run], strides[run])
+            self._parts.setdefault(left[run], Part(own, math.prod(shape)))
+        return fixed
+
+    def part(self, frames: int) -> Part:
+        """Of the first stack that gave so many frames."""
+        return self._parts.get(frames, Part(step_length=self._step_length))
 
     def images(self, name: object, sizes: Mapping[str, int]) -> list[int]:
         """Their numbers, if the last axis changes fastest."""

@@ -1,7 +1,7 @@
 """The ways in which a file's angles can be read, by column, unit and order, and the choice among them.
 
-The first reading is the plain one. The frames overrule it if they support just one other. If they cannot tell, the
-plain one is taken, unless there is a doubt about it, which is then the refusal.
+The first reading is the plain one. The frames overrule it if they support just one other, unless that goes against what
+the file states. If they cannot tell, the plain one is taken. A doubt about it is then the refusal.
 """
 
 from collections.abc import Callable, Sequence
@@ -28,6 +28,8 @@ class Reading:
     way: str = ""
     """What sets it apart from the others, such as `in radians`."""
     doubt: str = ""
+    objection: str = ""
+    """The refusal if the frames favour it, since the file states otherwise."""
 
     def taken(self, way: str, doubt: str = "") -> "Reading":
         return replace(self, way=", ".join(filter(None, (self.way, way))), doubt=self.doubt or doubt)
@@ -57,6 +59,8 @@ def choose(readings: Sequence[Reading], supported: Callable[[list[Degrees]], lis
     plain = distinct[0]
     best = supported([reading.degrees for reading in distinct]) if len(distinct) > 1 else []
     if len(best) == 1 and (best[0] or plain.doubt):
+        if distinct[best[0]].objection:
+            raise invalid(distinct[best[0]].objection)
         return distinct[best[0]].noting(f"The frames show how the angles are to be read: {distinct[best[0]].way}.")
     if plain.doubt:
         raise invalid(plain.doubt)
@@ -64,7 +68,7 @@ def choose(readings: Sequence[Reading], supported: Callable[[list[Degrees]], lis
 
 
 def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[Reading]:
-    """`reading` has the numbers as they are listed. A unit that is stated is doubted only if it is absurd."""
+    """`reading` has the numbers as they are listed. A stated unit is doubted if it is odd, but never replaced."""
     units, span = certain or angles.units.lower(), float(np.ptp(reading.degrees))
     if units and units not in (*_DEGREES, *_RADIANS):
         raise invalid(f"{angles.name} is in {units!r}, which is neither degrees nor radians. Give --angle-units.")
@@ -73,6 +77,10 @@ def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[R
     is_odd = span > 90 if units in _RADIANS else may_be_radians(reading.degrees)
     if certain or (units and not is_odd):
         return both[:1]
+    if units:
+        other = "degrees" if units in _RADIANS else "radians"
+        objection = f"{angles.name} says {units}, but the frames fit only {other}. Say which with --angle-units."
+        both[1] = replace(both[1], objection=objection)
     if units in _DEGREES and span > TURN_RAD:
         return both
     if not units and len(reading.degrees) > 2 and (step := np.median(np.abs(np.diff(reading.degrees)))) > 360:

@@ -19,6 +19,7 @@ from slicefarm.sources.files.angle_steps import Degrees, Indexes
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import Frame
 from slicefarm.sources.files.file_scan import FileScan, Level
+from slicefarm.sources.files.views import at_other_times
 
 LONG_FILE = 30_000
 """Of a file with more projections, only those that were picked make the scan."""
@@ -26,10 +27,14 @@ _OFF_STEPS = 0.25
 """An encoder's readings may be this far from even steps."""
 _SPARSEST = 8
 """A series may have this many places for each frame of its file."""
+_LOST_AT_THE_END = 0.1
+"""A file that ends short of its plan by more than this share of a window was stopped, and did not just lose frames."""
 
 
-def as_series(degrees: Degrees, planned: Indexes, choices: Choices, notes: list[str]) -> tuple[dict[str, Any], Indexes]:
-    """The settings that make it one, and each frame's place. `planned` are their numbers, with lost frames counted."""
+def as_series(
+    degrees: Degrees, numbers: Indexes, planned: int, choices: Choices, notes: list[str]
+) -> tuple[dict[str, Any], Indexes]:
+    """The settings that make it one, and each frame's place. The frames have these `numbers` among those `planned`."""
     assert choices.window
     every = Windowing(
         choices.window,
@@ -37,30 +42,40 @@ def as_series(degrees: Degrees, planned: Indexes, choices: Choices, notes: list[
         choices.volumes or MAX_PROJECTIONS,
         choices.first_projection or 0,
     )
-    if not (windows := every.within(int(planned[-1]) + 1)).count or len(degrees) < 2:
-        raise invalid(f"The file has {planned[-1] + 1} projections, which do not fill one --window of {every.window}.")
+    reached = int(numbers[-1]) + 1
+    end = planned if planned - reached <= max(1, _LOST_AT_THE_END * every.window) else reached
+    if not (windows := every.within(end)).count or len(degrees) < 2:
+        raise invalid(f"The file has {reached} projections, which do not fill one --window of {every.window}.")
+    if windows.count < (wanted := every.within(planned).count):
+        notes.append(f"The series stops early, so it has {windows.count} of the {wanted} volumes that were planned.")
     start_deg, step_deg, places = _on_even_steps(degrees, notes)
-    of_planned = np.rint(np.interp(np.arange(planned[-1] + 1), planned, places + planned[0])).astype(int)
-    of_planned[: planned[0]] = np.arange(planned[0])
+    places += numbers[0]
+    passed = places - numbers  # How many places the camera has let pass before each frame.
     firsts = windows.first + windows.stride * np.arange(windows.count)
-    starts, lasts = of_planned[firsts], of_planned[firsts + windows.window - 1]
-    if (lasts - starts != windows.window - 1).any() or len(set(np.diff(starts))) > 1:
-        jump = int(np.argmax(np.diff(of_planned) != 1)) + 1
+    low, high = np.searchsorted(numbers, (firsts, firsts + windows.window))
+    if not (held := np.flatnonzero(low < high)).size:
+        raise invalid("Every projection of the chosen windows was lost.")
+    starts = firsts[held] + passed[low[held]]
+    strides = set(np.diff(starts) / np.diff(held)) or {windows.stride}
+    if (passed[low[held]] != passed[high[held] - 1]).any() or strides != {stride := int(min(strides))}:
+        jump = int(numbers[np.argmax(np.diff(passed) != 0) + 1])
         raise invalid(
             f"The angles jump at projection {jump}. Choose a --window that holds no jump, and a --stride over which "
             f"the stage always turns equally far, such as {jump}. Or take one volume with --pick-projections."
         )
+    first = int(starts[0] - held[0] * stride)
+    places += (lead := max(0, -first))  # The first windows were lost whole, and so were the places between them.
     fields = {
         "angles_deg": (),
-        "angle_start_deg": start_deg - int(planned[0]) * step_deg,
+        "angle_start_deg": start_deg - int(places[0]) * step_deg,
         "angle_step_deg": step_deg,
-        "max_projections": int(of_planned[-1]) + 1,
+        "max_projections": max(end + int(passed[-1]), first + (windows.count - 1) * stride + windows.window) + lead,
         "window": windows.window,
-        "stride": int(starts[1] - starts[0]) if windows.count > 1 else windows.stride,
-        "first_projection": int(starts[0]),
-        "volumes": windows.count if choices.volumes or of_planned[-1] > planned[-1] else UNSET,
+        "stride": stride,
+        "first_projection": first + lead,
+        "volumes": windows.count if choices.volumes or passed[-1] > 0 else UNSET,
     }
-    return fields, places + planned[0]
+    return fields, places
 
 
 def _on_even_steps(degrees: Degrees, notes: list[str]) -> tuple[float, float, Indexes]:
@@ -93,8 +108,10 @@ def in_places(
     return scan
 
 
-def one_volume(degrees: Degrees, recipe: dict[str, Any], notes: list[str]) -> list[int]:
-    """A long file is cut to the projections that the `recipe` picks. That choice is spent."""
+def one_volume(
+    degrees: Degrees, frames: dict[FrameKind, list[Frame]], recipe: dict[str, Any], notes: list[str]
+) -> list[int]:
+    """A long file is cut to the projections that the `recipe` picks. That and the flats are changed to suit the cut."""
     picked, skipped = recipe.pop("pick_projections", ()), set(recipe.pop("skip_projections", ()))
     if (turn := recipe.pop("turn", None)) is not None:
         require_within("turn", turn, 0, len(every := turns(degrees.tolist())) - 1)
@@ -102,5 +119,14 @@ def one_volume(degrees: Degrees, recipe: dict[str, Any], notes: list[str]) -> li
     kept = sorted(set(picked) - skipped)
     require_within("The number of picked projections", len(kept), 1, MAX_ANGLES)
     require_within("The last picked projection", kept[-1], 0, len(degrees) - 1)
+    if 0 < (closing := recipe.get("closing_flats") or 0) < len(flats := frames["flats"]):
+        # A projection's flat goes by its time, which is its place among those that the scan has.
+        span = range(kept[0], kept[-1] + 1)
+        require_within("With closing flats, the span of the picked projections", len(span), 1, MAX_ANGLES)
+        if len(kept) < len(span):
+            recipe["pick_projections"] = tuple(number - span.start for number in kept)
+        kept, times = list(span), (span.start / len(degrees), span.stop / len(degrees))
+        frames["flats"] = at_other_times(flats, closing, recipe.get("skip_flats", ()), frames["darks"], times)
+        notes.append("The opening and closing flats are interpolated to the times at which the scan begins and ends.")
     notes.append(f"Of the file's {len(degrees)} projections, the scan has only these, from 0: {runs(kept)}.")
     return kept

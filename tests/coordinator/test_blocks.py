@@ -1,5 +1,6 @@
 """How a leader reads the blocks of frames' records, and makes them from an earlier format's keys."""
 
+import asyncio
 import contextlib
 import itertools
 
@@ -15,6 +16,7 @@ from slicefarm.store.saving.commits import Commit, Committer
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings, under
 from tests.coordinator.terms import next_term
+from tests.coordinator.test_series_admission import series
 
 
 def projections(indexes, digest="old"):
@@ -39,6 +41,33 @@ async def test_a_look_finds_every_unreported_frame_and_reads_no_block_that_is_wh
         await term.look_for_frames(scan := await term.scan("g/a"))
     assert list(scan.unsaved) == list(projections(range(2001, 2999)))
     assert len([key for key in term.ledger.served if key.startswith(RecordSet(scan.id).prefix)]) == 4
+
+
+@pytest.mark.parametrize("cancelled", ["before the look", "during it"])
+async def test_a_series_is_wound_up_only_with_the_flats_that_came_until_its_cancellation_landed(cancelled):
+    stage = Stage(workers=4)
+    stage.accept("g/a", series(1, rows=2, columns=16))
+    stage.settle()
+    async with next_term(stage) as term:
+        scan, read_prefix, commit = await term.scan("g/a"), term.ledger.read_prefix, term.fence.commit
+
+        async def read_and_cancel(*arguments):
+            found = await read_prefix(*arguments)
+            term.farm.lifecycle.scan_cancelled(scan)
+            return found
+
+        async def commit_behind_a_flat(*arguments):
+            if scan.header.ended and ScanKeys(scan.id).open in stage.ledger:
+                for _ in range(20):  # Any read that does not wait for this write overtakes it.
+                    await asyncio.sleep(0)
+                record_frames(stage.ledger, scan.id, {"flats/0": Record("f", HOLDERS)})
+            return await commit(*arguments)
+
+        term.ledger.read_prefix, term.fence.commit = read_and_cancel, commit_behind_a_flat
+        if cancelled == "before the look":
+            term.farm.lifecycle.scan_cancelled(scan)
+        await term.look_for_frames(scan)
+    assert scan.is_wound_up and "flats/0" in scan.records
 
 
 async def test_copies_that_repair_has_moved_are_known_after_a_takeover_although_their_block_has_grown():

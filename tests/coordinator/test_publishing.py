@@ -1,6 +1,8 @@
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.coordinator.api.internal import hear_results
+from slicefarm.model.changes import Changes, Nodes
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.work import Result
 from slicefarm.model.old_formats import (
@@ -43,6 +45,20 @@ def test_a_result_must_name_the_exact_frames_and_engine_and_two_machines(stage, 
     stage.save(scan := stage.accept("g/a", settings()))
     stage.result("w0", scan, 5, **flaw)
     assert not scan.publications
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_a_result_on_one_machine_or_on_a_store_that_has_left_is_asked_for_again(stage, has_left):
+    stage.save(scan := stage.accept("g/a", settings()))
+    farm, old = stage.farm, stage.config.stores[1]
+    farm.catalog.changes = Changes().replacing([old], Nodes(stores=[] if has_left else [replace(old, machine="m0")]))
+    farm.fleet.members_changed(farm.catalog.changes)
+    result = Result("w0", scan.id, 5, scan.inputs, scan.header.engine, Record("d1", ("s0", "s1")))
+    assert not farm.publishing.must_put_off(scan, result)
+    farm.publishing.result_stored(scan, result)
+    assert not scan.publications
+    stage.result("w0", scan, 5, holders=("s0", "s2"))
+    assert scan.published(5)
 
 
 def test_nothing_is_published_while_a_frame_is_missing(stage):

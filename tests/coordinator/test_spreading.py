@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from slicefarm.model.records import Record
 from tests.coordinator.stage import config
 from tests.coordinator.world import in_no_time, world_of
 
@@ -34,6 +35,52 @@ async def test_copies_that_were_saved_in_one_of_two_racks_are_left_alone_until_t
     await asyncio.sleep(0.3)
     await world.until(lambda: not world.farm.upkeep.repairs_pending)
     assert world.racks() == world.copies() == {2}
+
+
+@pytest.mark.parametrize("slot", ["projections/0", "slices/0"])
+@in_no_time
+async def test_a_new_record_in_one_rack_is_a_repair_although_no_store_was_missed(slot):
+    world = await world_of(stores=4, racks=2)
+    scan = world.open()
+    world.farm.frames.seen(scan, {it: Record("d1", world.write(scan, it)) for it in scan.unsaved if it != slot})
+    await world.come_to_rest()
+    world.stop("s1", "s3")
+    holders = world.write(scan, slot)
+    world.disks.stopped.clear()
+    if slot in scan.unsaved:
+        world.farm.frames.seen(scan, {slot: Record("d1", holders)})
+    else:
+        world.result("w0", scan, 0, holders=holders)
+    assert world.racks() == {1, 2} and world.farm.upkeep.repairs_pending
+    await world.until(lambda: not world.farm.upkeep.repairs_pending)
+    assert world.racks() == world.copies() == {2} and scan.header.phase == "active"
+
+
+@in_no_time
+async def test_third_copies_outlast_the_drain_of_one_of_two_racks_and_spread_when_it_is_undone():
+    world, rack = await world_of(stores=7, racks=2), ["s1", "s3", "s5"]
+    await world.run_scans(1)
+    await world.come_to_rest()
+    for store in rack:
+        await world.drain(store)
+    await world.until(lambda: all(map(world.is_drained, rack)))
+    await world.run_scans(1)
+    await world.come_to_rest()
+    assert (world.copies(), world.racks()) == ({3}, {1})
+    await world.drain("s1", False)
+    await asyncio.sleep(0.3)
+    await world.until(lambda: not world.farm.upkeep.repairs_pending)
+    assert world.racks() == {2}
+
+
+@in_no_time
+async def test_third_copies_are_made_in_one_rack_while_the_other_is_full():
+    world = await world_of(stores=6, racks=2)
+    free_bytes, scan = world.disks.free_bytes, world.open()
+    world.disks.free_bytes = lambda store: free_bytes(store) * (store in ("s0", "s2", "s4"))
+    await world.send(scan)
+    await world.come_to_rest()
+    assert world.copies() == {3} and world.farm.findings.in_one_rack
 
 
 @in_no_time

@@ -58,6 +58,18 @@ async def test_a_reboot_copies_nothing_and_a_longer_silence_is_made_up_for_until
 
 
 @in_no_time
+async def test_a_copy_that_is_gone_is_replaced_while_another_holder_reboots():
+    world = await world_of(stores=6)
+    (name,) = await world.run_scans(1)
+    await world.come_to_rest()
+    rebooting, emptied, _ = sorted(world.holders(name, "flats.0.d1"))
+    world.stop(rebooting)
+    world.start(emptied, empty=True)
+    await world.come_to_rest()
+    assert min(world.copies()) == 2
+
+
+@in_no_time
 async def test_a_slice_that_upkeep_has_copied_is_not_decoded_again_but_any_other_new_copy_is():
     world = await world_of(stores=6)
     (name,) = await world.run_scans(1)

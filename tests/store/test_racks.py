@@ -5,6 +5,7 @@ from itertools import product
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.model.errors import Problem, unavailable
@@ -28,8 +29,23 @@ async def test_copies_go_to_two_racks_whenever_two_take_them(racks):
         writer = CopyWriter(cluster.stores[0], None, Stores(None, cluster, "tier"), drains, SimpleNamespace(busy=None))
         if members.racks(willing) > 1:
             assert members.racks(await writer.on_two(write, 1)) == 2
-        elif racks == 2 and len(willing) > 1:
+        elif len(willing) > 1:
             assert members.machines(await writer.on_two(write, 1)) == 2
         else:
             with pytest.raises(Problem):
                 await writer.on_two(write, 1)
+
+
+async def test_a_rack_that_goes_silent_during_a_write_leaves_its_copies_on_two_machines():
+    cluster, drains = config(stores=5, racks=2), Drains(None)
+    cluster = replace(cluster, stores=[replace(it, machine="m0") if it.name == "s2" else it for it in cluster.stores])
+    drains.hear(Marks(), math.inf)
+    writer = CopyWriter(cluster.stores[0], None, stores := Stores(None, cluster, "tier"), drains, SimpleNamespace())
+    writer._hedger.best_first = sorted
+
+    async def write(store):
+        stores.down = {"s1", "s3"}
+        if store in stores.down:
+            raise unavailable("It is silent.")
+
+    assert set(await writer.on_two(write, 1)) == {"s0", "s4"}

@@ -260,13 +260,17 @@ class Term:
             if under_way := self._looking.get(scan):  # A lock would let its waiters through one by one.
                 await under_way.wait()
                 continue
-            began, self._looking[scan] = time.monotonic(), asyncio.Event()
+            began, self._looking[scan], had_ended = time.monotonic(), asyncio.Event(), scan.header.ended
             try:
+                if had_ended and isinstance(scan, Series):
+                    await self.settle()  # This look is its last, so no store may add a flat behind it.
                 keys, prefix, start = stored.where_to_look(scan.unsaved.masks, scan.unsaved.first_projection)
                 gaps, newest = await asyncio.gather(
                     read_keys(self.ledger, keys), self.ledger.read_prefix(prefix, start)
                 )
                 if isinstance(scan, Series):
+                    if scan.header.ended != had_ended:
+                        continue
                     await self.series.look_for_projections(scan)
             finally:
                 self._looking.pop(scan).set()

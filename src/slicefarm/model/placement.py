@@ -3,7 +3,7 @@
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from slicefarm.model.membership import Membership
@@ -48,6 +48,16 @@ def place(
             break
         chosen.append(min(left, key=rank).store)
     return chosen
+
+
+def is_spread(members: Membership, holders: Collection[str], racks: int, copies: int = 2) -> bool:
+    """Whether they are members on so many machines, and in two of the tier's `racks` if it has several in use.
+
+    Copies beside the workers need no second rack, since they are on their way to the tier.
+    """
+    if members.machines(holders) < copies:
+        return False
+    return members.racks(holders) >= min(2, racks) or any(members[it].zone != "tier" for it in holders if it in members)
 
 
 def pairs_of(members: Membership, scan_id: str) -> list[tuple[str, str]]:

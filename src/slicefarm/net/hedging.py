@@ -97,17 +97,21 @@ class Hedger:
         size_bytes: int,
         need: int = 1,
         patience_s: float = math.inf,
+        domain_of: Callable[[str], str] | None = None,
     ) -> dict[str, T]:
         """Returns the first `need` answers by peer, each from another machine, going through `peers` in order.
 
         A 503 moves on to the next peer at once, and any other `Problem` is raised. Silence adds an attempt beside the
         running ones. Raises a 503 once too few peers are left; but while a silent one is still being waited for, those
         that refused are asked again now and then. After `patience_s` they are not, since silent ones may take turns.
+
+        `domain_of` says what counts as a machine this time. Either is asked only now, since its answers may change.
         """
+        machine_of = dict(zip(peers, map(domain_of or self._machine_of, peers), strict=True)).__getitem__
         untried, answers, answered = list(peers), dict[str, T](), set[str]()
         running: dict[asyncio.Task[T], _Attempt] = {}
         refused, refused_at, patient_until = list[str](), 0.0, time.monotonic() + patience_s
-        failure, machine_of, bell = None, self._machine_of, Bell()
+        failure, bell = None, Bell()
         delay_s, answered_attempt_began = self.delay_s(size_bytes), 0.0
         try:
             while (missing := need - len(answers)) > 0:
@@ -117,7 +121,7 @@ class Hedger:
                     raise failure or unavailable("Too few nodes are left to ask.")
                 if not untried and refused_at + delay_s < time.monotonic() < patient_until:
                     untried, refused = [peer for peer in refused if machine_of(peer) not in answered], []
-                while untried and (peer := self._next(untried, awaited, missing, delay_s, size_bytes)) is not None:
+                while (peer := self._next(untried, awaited, missing, delay_s, size_bytes, machine_of)) is not None:
                     untried.remove(peer)
                     awaited.append(begun := _Attempt(peer, machine_of(peer), now_s := time.monotonic(), now_s))
                     (context := copy_context()).run(ON_UPLOAD.set, begun.note_upload)
@@ -155,19 +159,25 @@ class Hedger:
                 await asyncio.gather(*running, return_exceptions=True)
 
     def _next(
-        self, untried: Sequence[str], running: Sequence[_Attempt], missing: int, delay_s: float, size_bytes: int
+        self,
+        untried: Sequence[str],
+        running: Sequence[_Attempt],
+        missing: int,
+        delay_s: float,
+        size_bytes: int,
+        machine_of: Callable[[str], str],
     ) -> str | None:
         """Whom to ask now. Silence may be the machine's, so a silent peer's neighbours come after other machines."""
-        if not running:
-            return untried[0]
+        if not (untried and running):
+            return next(iter(untried), None)
         waits_s = [(each, self._waited_s(each, size_bytes)) for each in running]
         fresh = {each.machine for each, waited_s in waits_s if waited_s < delay_s}
         if len(fresh) >= missing and not any(self._is_down(each.peer) for each in running):
             return None
         asked = [each.machine for each in running]
-        choices = [peer for peer in untried if self._machine_of(peer) not in fresh]
-        peer = min(choices, key=lambda peer: asked.count(self._machine_of(peer)), default=None)
-        return peer if peer is not None and self._may_add(waits_s, peer, missing, delay_s) else None
+        choices = [peer for peer in untried if machine_of(peer) not in fresh]
+        peer = min(choices, key=lambda peer: asked.count(machine_of(peer)), default=None)
+        return peer if peer is not None and self._may_add(waits_s, peer, machine_of(peer), missing, delay_s) else None
 
     def _waited_s(self, attempt: _Attempt, size_bytes: int) -> float:
         took_s = (now_s := time.monotonic()) - attempt.began_s
@@ -178,7 +188,9 @@ class Hedger:
             return took_s
         return now_s - attempt.moved_s
 
-    def _may_add(self, waits_s: Sequence[tuple[_Attempt, float]], next_peer: str, missing: int, delay_s: float) -> bool:
+    def _may_add(
+        self, waits_s: Sequence[tuple[_Attempt, float]], next_peer: str, machine: str, missing: int, delay_s: float
+    ) -> bool:
         """Takes from the budget, if the further attempt is a hedge."""
         if len(waits_s) >= missing + _SPARE_ATTEMPTS:
             return False
@@ -187,7 +199,7 @@ class Hedger:
             for each, waited_s in waits_s
             if self._is_down(next_peer) or not self._is_down(each.peer)
         }
-        if len(alive) < missing and self._machine_of(next_peer) not in alive:
+        if len(alive) < missing and machine not in alive:
             return True
         # Each spare attempt doubles the wait, so that a slow network is not made slower.
         delay_s *= 2 ** (len(waits_s) - missing) * (1 if self._hedges_left >= 1 else _DELAYS_BEYOND_THE_BUDGET)

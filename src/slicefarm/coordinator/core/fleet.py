@@ -21,7 +21,8 @@ from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Windows, WorkerReport
-from slicefarm.model.placement import rack_to_spare, room_for_pairs
+from slicefarm.model.placement import is_spread, rack_to_spare, room_for_pairs
+from slicefarm.model.records import Record
 from slicefarm.model.segments import outer_id
 
 LEASE_S = 2.5
@@ -325,6 +326,14 @@ class Fleet:
     def tier_in_use(self) -> list[Store]:
         stores = (store for name, store in self.stores.items() if name not in self.draining)
         return [store for store in stores if store.report and not store.lost and store.node.zone == "tier"]
+
+    def racks_in_use(self) -> int:
+        return self.members.racks(store.node.name for store in self.tier_in_use())
+
+    def are_spread(self, records: Iterable[Record]) -> bool:
+        """As far as the stores in use allow. When another comes into use, a survey looks at every scan."""
+        racks = self.racks_in_use()
+        return all(is_spread(self.members, holders, racks) for holders in {record.holders for record in records})
 
     def running_tier(self) -> list[str]:
         """Those that are up, whether or not they are draining."""

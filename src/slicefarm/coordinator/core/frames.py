@@ -47,7 +47,8 @@ class Frames:
             return
         scan.silent_since_s = self._fleet.now_s
         holders = set[str]().union(*{record.holders for record in new.values()})
-        if any(store not in self._fleet.stores or self._fleet.stores[store].lost for store in holders):
+        has_lost_one = any(store not in self._fleet.stores or self._fleet.stores[store].lost for store in holders)
+        if has_lost_one or not self._fleet.are_spread(new.values()):
             self._audits.add(scan.id, repair=True, not_before_s=self._fleet.now_s + _GATHER_REPAIRS_S)
         if not self._fleet.draining.isdisjoint(holders):  # Their copies may have moved before they were committed.
             self._audits.add(scan.id)
@@ -74,6 +75,8 @@ class Frames:
 
     def scan_loaded(self, scan: Scan) -> None:
         """It may have got more frames while it was read."""
+        if scan.header.phase == "active" and not self._fleet.are_spread(scan.records.values()):
+            self._audits.add(scan.id, repair=True)  # The frames that woke it were never `seen`.
         for saved in [saved for saved in self._before_loading if scan.id in (saved.scan_id, outer_id(saved.scan_id))]:
             self._before_loading.remove(saved)
             self.reported(saved)

@@ -39,9 +39,14 @@ class Publishing:
     _unknown_stores: set[str]
 
     def must_put_off(self, scan: Scan, *results: Result) -> bool:
-        """Whether they are on two stores that this leader does not know as two machines. That is no worker's fault."""
+        """Whether they are on a store that this leader does not know yet. That is no worker's fault.
+
+        No wait helps those on one machine, or on a store that has left. `result_stored` has them saved again.
+        """
         holders = results[0].record.holders
         if scan.header.ended or len(set(holders)) < 2 or self._is_safe(results[0].record):
+            return False
+        if not self._catalog.sealed.union(self._catalog.changes.left).isdisjoint(holders):
             return False
         if not (rows := [result.row for result in results if not scan.published(result.row)]):
             return False
@@ -49,8 +54,8 @@ class Publishing:
             text = f"In {scan.name!r}: {why_put_off(holders)}"
             self._notes.add("results_put_off", text, logging.ERROR, scan=scan.name)
         scan.put_off |= dict.fromkeys(rows, holders)
-        self._unknown_stores.update(store for store in holders if store not in self._fleet.stores)
-        return True
+        self._unknown_stores.update(unknown := [store for store in holders if store not in self._fleet.stores])
+        return bool(unknown)
 
     def result_stored(self, scan: Scan, *results: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames.
@@ -60,7 +65,7 @@ class Publishing:
         shared, holders = results[0], results[0].record.holders
         if self._logbook.is_set_aside(shared.boot):
             return
-        is_sound = (shared.inputs, shared.engine) == (scan.inputs, scan.header.engine) and self._is_safe(shared.record)
+        is_sound = (shared.inputs, shared.engine) == (scan.inputs, scan.header.engine) and len(set(holders)) >= 2
         wanted, new = scan.unpublished if is_sound and not scan.header.ended else set(), dict[int, Result]()
         for result in results:
             if result.row in wanted:
@@ -69,8 +74,8 @@ class Publishing:
             self._turn_down(scan, result)
             if self._logbook.is_set_aside(shared.boot):
                 return
-        # A sealed store may be gone already. The worker finds the rows still wanted, and returns them again.
-        if new and self._catalog.sealed.isdisjoint(holders):
+        # If they are not safe, the worker finds the rows still wanted, and returns them again.
+        if new and self._is_safe(shared.record):
             for check in [result.check for result in new.values() if result.check]:
                 self._catalog.record_check(scan, check)  # First, so that a complete scan never lacks its report.
             if len(scan.unpublished) == len(new):
@@ -80,8 +85,8 @@ class Publishing:
             self._changed.update(zip(itertools.repeat(scan.id), new))
             self._fleet.meters.records.count(slices=len(new))
             scan.failures.slice_published()
-            if not all(map(self._keeps_copies, holders)):
-                self._audits.add(scan.home_id, repair=True)  # The audit after its loss did not know of these.
+            if not (all(map(self._keeps_copies, holders)) and self._fleet.are_spread([shared.record])):
+                self._audits.add(scan.home_id, repair=True)  # No earlier audit knew of these.
             self._lifecycle.slices_published(scan)
             for repeated in [result for result in results if new.get(result.row, result) is not result]:
                 self._turn_down(scan, repeated)
@@ -131,7 +136,8 @@ class Publishing:
             self.set_aside(first.report.boot, cause)
 
     def _is_safe(self, record: Record) -> bool:
-        return self._fleet.members.machines(record.holders) >= 2
+        """A sealed store may be gone already."""
+        return self._fleet.members.machines(record.holders) >= 2 and self._catalog.sealed.isdisjoint(record.holders)
 
     def _keeps_copies(self, store: str) -> bool:
         return self._fleet.is_up(store) and store not in self._fleet.draining

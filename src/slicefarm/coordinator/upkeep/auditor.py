@@ -287,7 +287,8 @@ class Auditor:
             self._farm.upkeep.layout_found(scan, layout)
 
     def _layout(self, kept: dict[str, set[str]], ended: bool) -> str:
-        return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.members, ended)
+        summaries = {store: summary_of(blobs) for store, blobs in kept.items()}
+        return layout_of(summaries, self._stores.members, ended, self._farm.fleet.draining)
 
     def _targets(self, scan: Scan | None = None) -> Targets:
         """Without the scan, the sizes of its blobs are unknown."""

@@ -125,7 +125,7 @@ class Surveyor:
         if not header.layout or self._planner.has_work(name, header):
             return False
         summaries, all_told = await self.summarise(header, empty=empty)
-        return all_told and has_layout(header, summaries, self._stores.members)
+        return all_told and has_layout(header, summaries, self._stores.members, self._farm.fleet.draining)
 
     async def look_at_running_scans(self) -> None:
         """They change all the time, so no layout can stand for them. A store that fails is asked only once."""

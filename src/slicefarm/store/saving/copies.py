@@ -37,9 +37,7 @@ class CopyWriter:
         self.disk_bytes, self.disk_busy = 0, Stopwatch()
         self._early_bytes, self._early_written, self._next_early = 0, Bell(), asyncio.Lock()
         pool.on_busy = self.disk_busy.set_running
-        hedger = functools.partial(Hedger, is_down=stores.is_down, crowding=stores.crowding, is_eager=True)
-        self._within_a_rack = hedger(machine_of=stores.members.machine_of)
-        self._hedger = hedger(machine_of=self._domain_of) if node.rack else self._within_a_rack
+        self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, is_eager=True)
         self._domains_without = functools.lru_cache(1)(
             lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
         )
@@ -70,27 +68,30 @@ class CopyWriter:
         stores.sort(key=lambda s: (self._hedger.suspects(s), s != self._node.name, s != peer))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
+        ask = functools.partial(self._hedger.ask, stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
+        domain_of, machine_of = self._domains(), self._stores.members.machine_of
         try:
-            holders = await self._hedger.ask(stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
+            holders = await ask(domain_of=domain_of)
         except Problem as problem:
-            if problem.status != 503 or not self._node.rack or self._stores.members.racks(stores) != 2:
+            if problem.status != 503 or not self._node.rack or domain_of == machine_of:
                 raise
-            # No third rack can stand in for one that refuses. An audit moves a copy once it takes them again.
+            # No two racks take it. An audit moves a copy once they do.
             stores.sort(key=self._hedger.suspects)
-            holders = await self._within_a_rack.ask(stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
+            holders = await ask(domain_of=machine_of)
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return tuple(holders)
 
     def _partner(self, scan_id: str) -> str:
         """One that is twice as crowded as is usual gets one copy in eight."""
+        domain_of = self._domains()
         for store in self._partners(scan_id, self._stores.members.digest):
             is_passed = self._hedger.suspects(store) or random.random() > self._stores.crowding(store) ** -3
-            if not is_passed and self._domain_of(store) != self._domain_of(self._node.name):
+            if not is_passed and domain_of(store) != domain_of(self._node.name):
                 return store
         return ""
 
-    def _domain_of(self, store: str) -> str:
-        return self._domains_without(frozenset(self._stores.down), self._stores.members.digest)(store)
+    def _domains(self) -> Callable[[str], str]:
+        return self._domains_without(frozenset(self._stores.down), self._stores.members.digest)
 
     async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
         self.recent.keep(scan_id, await self.on_disk(lambda: self._write_or_keep(scan_id, batch), batch.size_bytes))

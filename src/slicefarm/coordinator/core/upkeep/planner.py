@@ -51,6 +51,7 @@ class Planner:
     _excused: set[str] = field(default_factory=set)
     _boots: dict[str, str] = field(default_factory=dict)
     _alert_until_s: float = 0
+    _racks: int = 2
     _failing_s: dict[str, tuple[float, float]] = field(default_factory=dict)
     """When a store first failed to answer, and last."""
 
@@ -64,6 +65,8 @@ class Planner:
         before, self._excused = self._excused, fleet.excused_stores()
         audits.survey_due |= not all(map(fleet.is_up, before - self._excused))
         audits.survey_due |= audits.awaits_a_store and not self._excused
+        racks_before, self._racks = self._racks, fleet.racks_in_use()
+        audits.survey_due |= racks_before == 1 < self._racks  # As when the other rack's drain is undone.
         self._balancing.time_passed()
         reports = [store.report for store in fleet.stores.values() if store.report and not store.lost]
         if not audits.surveying:  # Or trouble that comes and goes would let none get to its end.
@@ -91,7 +94,8 @@ class Planner:
 
     def scans_summarised(self, headers: Mapping[str, Header], summaries: Mapping[str, Mapping[str, str]]) -> set[str]:
         """Of stored scans that are not running. Returns the names of those that differ from their layouts."""
-        differing = {name for name, header in headers.items() if not has_layout(header, summaries, self._fleet.members)}
+        members, draining = self._fleet.members, self._fleet.draining
+        differing = {name for name, header in headers.items() if not has_layout(header, summaries, members, draining)}
         whole = list[str]()
         for name, header in headers.items():
             if name in differing or self.has_work(name, header):
@@ -109,7 +113,8 @@ class Planner:
 
     def running_scan_listed(self, scan: Scan, lacking: set[str], silent: Collection[str]) -> None:
         """`lacking` are the holders that did not list a sound copy of one of its records."""
-        if (lacking - self.just_stopped(silent) or scan.name in self._losses) and scan.id in self._catalog.running:
+        falls_short = lacking - self.just_stopped(silent) or not self._fleet.are_spread(scan.records.values())
+        if (falls_short or scan.name in self._losses) and scan.id in self._catalog.running:
             self._audits.add(scan.id, repair=scan.name not in self._losses)
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:

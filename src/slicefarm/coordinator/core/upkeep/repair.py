@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.room import EVEN, MUCH_FULLER, Purpose
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
-from slicefarm.model.placement import Offer, place
+from slicefarm.model.placement import Offer, is_spread, place
 from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, blob_slot
 
 
@@ -172,7 +172,7 @@ class _Plan:
         self._silent, self._tier = self.members.keys() - self.listings.keys(), set(self.members.in_zone("tier"))
         self._wanted = self.members.copies(self.ended)
         self._machines_in_use = self.members.machines(self.targets.spaces.keys() & self.listings)
-        self._racks_listed = self.members.racks(self._tier.intersection(self.listings))
+        self._racks = self.members.racks(self._tier.intersection(self.listings).difference(self.draining))
 
     def blobs_out_of_order(self, records: Iterable[tuple[str, Record]]) -> set[str]:
         """Nearly all are just where they belong. Operations on sets pass over those, at a fraction of the cost."""
@@ -186,7 +186,7 @@ class _Plan:
         for holders, blobs in by_holders.items():
             staying = [store for store in holders if store in self.listings and not self._must_leave(store)]
             if self.balancing or not (
-                len(holders) == self.members.machines(staying) == self._wanted and self.members.racks(staying) > 1
+                len(holders) == self._wanted and is_spread(self.members, staying, self._racks, self._wanted)
             ):
                 odd.update(blobs)
             for store in holders:
@@ -215,10 +215,8 @@ class _Plan:
                 repairs.short += len(blobs)
         elif awaited and len(kept) == len(staying) < self._wanted:
             repairs.waiting += len(blobs)
-        elif self._tier.issuperset(staying) and self.members.racks(staying) == 1 < self._racks_listed:
-            kept = kept if self._spread(blobs, staying) else staying
-        elif len(staying) < self._wanted:
-            kept = kept if self._add_a_third(blobs, staying) else staying
+        elif not is_spread(self.members, staying, self._racks, self._wanted):
+            kept = kept if self._spread(blobs, staying) or self._add_a_third(blobs, staying) else staying
         elif (
             self.balancing
             and len(found) == len(kept)
@@ -237,6 +235,8 @@ class _Plan:
         return tuple(dict.fromkeys([*kept, *awaited, *record.holders]))[: max(2, named)]
 
     def _add_a_third(self, blobs: list[str], staying: list[str]) -> bool:
+        if len(staying) >= self._wanted:
+            return False
         source = sorted(staying)[len(self.moves) // len(blobs) % 2]
         is_planned = self._move(self.targets.next_copies(blobs, source, staying, self.listings, Purpose.MOVE))
         self.repairs.only_twice |= not is_planned
@@ -267,7 +267,7 @@ class _Plan:
             self.repairs.lost.append(slot)
 
     def _restore(self, blobs: list[str], source: str, staying: list[str], silent_holders: set[str]) -> None:
-        if staying and not self.in_use and not silent_holders.isdisjoint(self.awaited):
+        if staying and not self.in_use and 1 + len(silent_holders.intersection(self.awaited)) >= self._wanted:
             self.repairs.waiting += len(blobs)
             return
         self.repairs.at_risk = True
@@ -283,6 +283,8 @@ class _Plan:
         def is_in_another_rack(store: str) -> bool:
             return self.members.racks([store, *kept]) == 2
 
+        if is_spread(self.members, kept, self._racks):
+            return False
         if self._move(self.targets.next_copies(blobs, kept[0], kept, self.listings, Purpose.MOVE, is_in_another_rack)):
             self.repairs.at_risk = True
             return True

@@ -4,6 +4,7 @@ It happens in the scan's turn to be audited, so that no audit of this leader's t
 
 A backup may be taken as soon as a status says that the scan has ended. So a *first* manifest is written before that,
 and before its first audit, which usually just names it. If the stores do not take it at once, the ledger keeps a copy.
+A series gets its own only once all its segments have theirs.
 """
 
 import asyncio
@@ -24,11 +25,12 @@ from slicefarm.blobs.protocol import ArchiveRequest
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import compacted_values, description
+from slicefarm.coordinator.series import GONE, SeriesShell
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Label
 from slicefarm.model.placement import Offer, failure_domains, place
 from slicefarm.model.record_set import encode_manifest
-from slicefarm.model.records import FORMAT, Header, Record, ScanKeys
+from slicefarm.model.records import ENDED_PREFIX, FORMAT, Header, Record, ScanKeys
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 
@@ -38,11 +40,15 @@ _FIRST_WITHIN_S = 1.0
 """A status waits for it."""
 _FEW_RECORDS = 3000
 """More are packed in a thread, one scan at a time, since many may end together."""
+_FIRSTS_AT_ONCE = 8
 _KEPT_IN_LEDGER = "The ledger keeps a copy of a scan's manifest, which could not be written in time"
 
 
 class _Term(Protocol):
     farm: Farm
+    series: SeriesShell
+
+    async def scan(self, name: str) -> Scan: ...
 
     async def settle(self) -> None: ...
 
@@ -88,6 +94,20 @@ class ManifestWriter:
         if (first := self._firsts.get(scan.id)) and isinstance(failure := await asyncio.shield(first), Problem):
             raise Problem(failure.status, failure.code, failure.detail, failure.extra)
 
+    async def require_firsts(self, headers: Mapping[str, Header]) -> None:
+        """The same for those of these, by name, that have ended. One that cannot be loaded holds up no other."""
+
+        async def require(name: str) -> None:
+            try:
+                await self.require_first(await self._term.scan(name))
+            except Problem as problem:
+                if problem.code not in GONE:
+                    raise
+
+        owing = [name for name, it in headers.items() if it.ended and it.phase != "deleted" and not it.summary]
+        for start in range(0, len(owing), _FIRSTS_AT_ONCE):
+            await asyncio.gather(*map(require, owing[start : start + _FIRSTS_AT_ONCE]))
+
     def take_first(self, scan_id: str, found: Record | None = None) -> Written | None:
         """Forgets it. Returns it if an audit has `found` it just as it was written."""
         first = self._firsts.pop(scan_id, None)
@@ -109,6 +129,8 @@ class ManifestWriter:
         try:
             await self._term.settle()  # After that no store can add a frame.
             await self._term.look_for_frames(scan)
+            if scan.header.is_series:
+                await self.require_firsts(await self._term.series.segments_under(ENDED_PREFIX, scan))
         except Exception as error:
             self._firsts.pop(scan.id, None)
             return error if isinstance(error, Problem) else unavailable(f"Its frames cannot be counted: {error!r:.300}")

@@ -21,8 +21,18 @@ from slicefarm.coordinator.core.upkeep.restoring import SCANS_AT_ONCE
 from slicefarm.coordinator.history import History
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import NAMES_PREFIX, ScanKeys
-from slicefarm.model.segments import Kind, inner_id, is_inner, kind_and_number, outer_id, outer_name, segment_name
+from slicefarm.model.old_formats import headers_in
+from slicefarm.model.records import NAMES_PREFIX, Header, ScanKeys
+from slicefarm.model.segments import (
+    Kind,
+    inner_id,
+    is_inner,
+    kind_and_number,
+    outer_id,
+    outer_name,
+    segment_name,
+    segment_stem,
+)
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -62,6 +72,12 @@ class SeriesShell:
         segment = await self._term.scan(segment_name(series.name, inner_id(series.id, kind, number)))
         assert isinstance(segment, Segment)
         return segment
+
+    async def segments_under(self, index: str, series: Scan) -> dict[str, Header]:
+        """Those in one of the ledger's indexes of headers, by name."""
+        await self._term.settle()
+        headers = headers_in(await self._term.ledger.read_prefix(index + segment_stem(series.name)))
+        return {name: header for name, header in headers.items() if outer_id(header.id) == series.id}
 
     async def volume(self, series: Series, number: int) -> Volume:
         home = await self.segment(series, Kind.SLICES, number // series.course.volumes.size)

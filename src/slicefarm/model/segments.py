@@ -68,10 +68,14 @@ def kind_and_number(inner: str) -> tuple[Kind, int]:
     return Kind(int(inner[_SERIES_DIGITS], 16)), int(inner[_SERIES_DIGITS + 1 :], 16)
 
 
+def segment_stem(series: str) -> str:
+    """How its segments' names begin. No user's scan has a name that begins with a dot."""
+    return f"{series.replace('/', '/.', 1)}."
+
+
 def segment_name(series: str, segment_id: str) -> str:
-    """No user's scan has a name that begins with a dot."""
     kind, number = kind_and_number(segment_id)
-    return f"{series.replace('/', '/.', 1)}.{kind.name.lower()}-{number}"
+    return f"{segment_stem(series)}{kind.name.lower()}-{number}"
 
 
 def outer_name(name: str) -> str:

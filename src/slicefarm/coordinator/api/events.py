@@ -34,6 +34,8 @@ async def get_events(term: Term, request: web.Request) -> web.Response:
             break
     if not events and not is_new_reader:
         raise _missed(f"Some events after {after} are no longer kept.")
+    if ended := {each.scan for each in events if each.event in ("complete", "failed", "cancelled")}:
+        await term.manifests.require_firsts(await term.history.headers(list(ended)))  # The reader may take a backup.
     return json_response(Events(events))
 
 

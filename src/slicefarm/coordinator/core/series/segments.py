@@ -70,6 +70,10 @@ class Segments:
         if segment.header.ended and not tally.has_begun(number) and not segment.records:
             return  # It only holds leftovers.
         segment.shorten(tally.extent(number))
+        if segment.kind is Kind.FRAMES and len(segment.records) > tally.done_in(number):
+            for each in (series, *self._catalog.users_of(series)):
+                if isinstance(each, Series):
+                    each.look_again_from(segment.extent.start)
         if not segment.extent:
             tally.forget(number)
             self.end(series, segment)

@@ -118,6 +118,10 @@ class Series(Scan):
     def most_records(self) -> int:
         return len(self.records) + _RECENT_RECORDS
 
+    def look_again_from(self, projection: int) -> None:
+        """Volumes with this one or later ones may have become ready."""
+        self.look_from = min(self.look_from, self.declared.windowing.volumes_with(projection).start)
+
     def end_at(self, projections: int) -> None:
         course = self._course
         course.end, course.volumes.limit = projections, self.declared.windowing.within(projections).count

@@ -56,6 +56,9 @@ class Tally(msgspec.Struct, dict=True):
         ends = [min(self.limit, edge * self.size) for edge in self.edges]
         return sum(ends[1::2]) - sum(ends[::2]) + sum(each.done for each in self.partial.values())
 
+    def done_in(self, segment: int) -> int:
+        return len(self.extent(segment)) if self.is_whole(segment) else self.partial.get(segment, Partial()).done
+
     @property
     def stop(self) -> int:
         """The number after the highest that is done."""

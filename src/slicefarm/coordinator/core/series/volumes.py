@@ -44,7 +44,7 @@ class Volumes:
         for each in (series, *self._catalog.users_of(series)):
             if isinstance(each, Series):
                 windowing, growing = each.declared.windowing, [it for it in each.open.values() if it.unsaved]
-                each.look_from = min(each.look_from, windowing.volumes_with(lowest).start)
+                each.look_again_from(lowest)
                 each.unfed += count
                 are_whole = (saved.next_lacking(it.projections.start) >= it.projections.stop for it in growing)
                 if each.unfed * _FEEDS_A_WINDOW >= windowing.window or any(are_whole):

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from slicefarm.archive.identity import Identity
-from slicefarm.archive.scans import check_and_mend
+from slicefarm.archive.scans import check_and_mend, names_in_either_tree
 from slicefarm.blobs.bands import pack_frame, read_band
 from slicefarm.blobs.format import in_memory
 from slicefarm.ledger.places import Places
@@ -98,6 +98,15 @@ def test_a_damaged_bundle_is_mended_so_that_the_other_tree_can_be_lost_next(buck
     assert not check(bucket, blobs, kept).mended
     bucket.objects.delete("second-copies/0a/")
     assert bands(fresh := bucket.archive(), blobs, range(200)) and blobs.keys() <= {*fresh.names("0a/")}
+
+
+def test_a_scan_with_a_rotten_bundle_is_listed_by_its_other_tree_only_if_that_is_finished(bucket):
+    blobs = archived(bucket, rows=200)
+    rotten(bucket, first := min(bucket.keys()))
+    with pytest.raises(OSError, match=first):
+        names_in_either_tree(bucket.archive(), "0a/")
+    bucket.objects.put("second-copies/0a/scan.json", b"{}")
+    assert blobs.keys() <= names_in_either_tree(bucket.archive(), "0a/")
 
 
 FAULTS = {"down": "hang up", "cut short": "cut short", "busy": error(503, "SlowDown")}

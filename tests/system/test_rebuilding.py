@@ -1,6 +1,7 @@
 """The ledger is backed up, lost, restored and rebuilt."""
 
 import contextlib
+import json
 import re
 import shutil
 import signal
@@ -15,7 +16,9 @@ from tests.plans import steady_plan
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
-from tests.system.test_retention import archived
+from tests.system.test_archive_faults import unmounted
+from tests.system.test_retention import archive, archived
+from tests.system.test_series import random_series, send
 from tests.waiting import eventually
 
 
@@ -79,6 +82,54 @@ def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators
         assert "back: 0." in slicefarm("rebuild", "--cluster", farm.file).stdout
         eventually(lambda: not farm.cluster()["audits_pending"])
         assert told_of(farm, names) == before
+
+
+def test_what_cannot_be_read_is_named_and_costs_only_itself(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(shelved := random_scan("g/shelved"))
+        archived(farm, shelved)
+        for scan in (scans := [random_scan("g/half-hidden"), random_scan("g/hidden")]):
+            farm.run(scan)
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        ids = [farm.get(f"{scan_path(scan.name)}/recipe").json()["id"] for scan in scans]
+    lose_ledger(folder, None)
+    hidden = [folder / "store-0/blobs" / ids[0], *folder.glob(f"store-*/blobs/{ids[1]}")]
+    for number, path in enumerate(hidden):
+        path.rename(tmp_path / str(number))
+        path.symlink_to(path)  # Unlike a mode, that stops root too.
+    with running(folder, coordinators=1) as farm:
+        with unmounted(folder / "archive"):
+            said = slicefarm("rebuild", "--json", "--cluster", farm.file)
+        assert said.returncode == 1 and json.loads(said.stdout)["lacking"] == ["the archive", ids[1]], said
+        farm.check(scans[0])
+        for number in (1, 2):
+            hidden[number].unlink()
+            (tmp_path / str(number)).rename(hidden[number])
+        succeeds("rebuild", "--cluster", farm.file)
+        for scan in (*scans, shelved):
+            farm.check(scan)
+        assert [each["event"] for each in farm.get("/v1/events").json()["events"]] == ["complete"] * 3
+
+
+def test_a_slow_scan_and_an_archived_series_without_flats_return_as_they_ended(tmp_path):
+    slow, series = random_scan("g/slow", fps=0.02), random_series(30, flats=0, darks=0, flat_value=9000)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.open(slow)
+        farm.send(slow, slow.slots[:3])
+        farm.open(series)
+        send(farm, series, range(5))
+        assert farm.ask("POST", f"{scan_path(series.name)}/cancel").ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.send(slow, slow.slots[3:])
+        farm.wait(slow)
+        archive(farm, series)
+        eventually(lambda: farm.status(series)["archive"] == "done" and not farm.cluster()["audits_pending"])
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        succeeds("rebuild", "--cluster", farm.file)
+        assert farm.status(slow)["state"] == "complete" and farm.status(series)["archive"]
+        farm.check(slow)
+        eventually(lambda: farm.status(series)["archive"] == "done")
 
 
 def test_an_archive_from_before_a_new_secret_returns_once_its_identity_file_has_the_name_that_rebuild_gives(tmp_path):

@@ -145,6 +145,20 @@ def test_a_cancelled_series_keeps_its_volumes_in_the_archive(start_farm, tmp_pat
     eventually(lambda: not found_in(tmp_path / "archive", "**/projections.*"))
 
 
+def test_an_archived_series_is_mended_although_nobody_reads_it(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    begin(farm, series := random_series(12, max_projections=12))
+    send(farm, series, range(12))
+    farm.wait(series)
+    archived(farm, series)
+    eventually(lambda: not farm.cluster()["audits_pending"])
+    farm.kill("coordinator-0")  # The next one begins a pass at once.
+    for file in (files := [*folder.glob("second-copies/*/projections.3.*"), *folder.glob("*/slices.1.*")]):
+        file.unlink()
+    farm.restart("coordinator-0")
+    eventually(lambda: sum(file.exists() for file in files) == 2)
+
+
 def test_other_windows_follow_a_running_series(farm):
     begin(farm, series := random_series(60, rows=8, columns=32))
     send(farm, series, range(30))

@@ -124,7 +124,7 @@ class BundledArchive(Archive):
                 except (DamagedError, OSError) as error:
                     if isinstance(error, OSError) and name not in given_up:
                         pool.shutdown(cancel_futures=True)
-                        raise
+                        raise OSError(error.errno, f"{error.strerror}, in {prefix}{name}") from error
         return [*names, *(it.name for it in bundles)]
 
     def is_empty(self, prefix: str) -> bool:

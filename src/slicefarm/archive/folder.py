@@ -135,6 +135,9 @@ class FolderArchive(Archive):
             with contextlib.suppress(OSError):
                 (self._root / prefix / name).unlink()
 
+    def is_apart(self, prefix: str) -> bool:
+        return exists(folder := self._root / prefix) and folder.stat().st_dev != self._root.stat().st_dev
+
     def is_copy_of(self, location: str, key: str) -> bool | None:
         """Two mounts of one network file system need not agree on devices or inodes, but a new file shows in both."""
         if not exists((other := Path(location)) / key):

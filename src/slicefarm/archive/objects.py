@@ -70,5 +70,9 @@ class Archive(Protocol):
     def abort_puts(self, prefix: str) -> None:
         """Clears away what writers that died have left. One that is alive begins again."""
 
+    def is_apart(self, prefix: str) -> bool:
+        """Whether it is on another file system."""
+        return False
+
     def is_copy_of(self, location: str, key: str) -> bool | None:
         """False if that is this archive by another name. None if no archive with this key can be seen there."""

@@ -9,7 +9,7 @@ import errno
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from slicefarm.archive.objects import Archive, UnreadableError
 from slicefarm.blobs import format as blob_format
@@ -29,7 +29,16 @@ def prefixes_of(scan_id: str) -> list[str]:
 
 
 def names_in_either_tree(archive: Archive, prefix: str = "") -> set[str]:
-    return {name for tree in _TREES for name in archive.names(tree + prefix)}
+    """A scan's folder with its description, which is written last, stands in for one that cannot be listed."""
+    names, failure = set[str](), None
+    for tree in _TREES:
+        try:
+            names.update(archive.names(tree + prefix))
+        except OSError as error:
+            failure = error
+    if failure and ARCHIVE_DESCRIPTION not in names:
+        raise failure
+    return names
 
 
 def read_sound(archive: Archive, key: str, description: bytes | None = None) -> bytes | None:
@@ -63,9 +72,26 @@ def in_growing_groups(blobs: Iterable[str]) -> Iterator[list[str]]:
         size *= 2
 
 
-def check_and_mend(archive: Archive, scan_id: str, blobs: Iterable[str], description: bytes | None) -> ArchiveCheck:
+def check_and_mend(
+    archive: Archive,
+    scan_id: str,
+    blobs: Iterable[str],
+    description: bytes | None,
+    why_second_is_absent: Callable[[], str] = str,
+) -> ArchiveCheck:
     """What cannot be read, such as another account's file, may be sound. So it stays, and holds up nothing else."""
-    check, prefixes = _Check(archive), prefixes_of(scan_id)
+    absence = why_second_is_absent()
+    check = _check_under(archive, prefixes_of(scan_id)[: 1 if absence else None], blobs, description)
+    if not (absence := absence or why_second_is_absent()):
+        return check
+    copies = {blob: min(1, count) for blob, count in check.copies.items()}
+    return ArchiveCheck(copies, check.mended, absence, {blob: absence for blob in copies if not copies[blob]})
+
+
+def _check_under(
+    archive: Archive, prefixes: list[str], blobs: Iterable[str], description: bytes | None
+) -> ArchiveCheck:
+    check = _Check(archive)
     sound_under = dict[str, set[str]]()
     for group in in_growing_groups(blobs):
         sound_under |= {blob: check.mend(blob, prefixes) for blob in group}

@@ -9,6 +9,7 @@ from slicefarm.cli.connecting import Json, answer, connected
 from slicefarm.cli.nodes import ConfigFile
 from slicefarm.cli.reports import printable
 from slicefarm.model.config import load_config, node_named
+from slicefarm.model.errors import unavailable
 from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:
@@ -32,6 +33,8 @@ async def rebuild(client: "AsyncClient", as_json: Json = False) -> None:
     lines = [f"Scans that are back: {found.returned:,}. Deletions that are known again: {found.deleted:,}."]
     lines += [printable(f"{folder} is left as it is. {why}") for folder, why in found.left.items()]
     answer(as_json, found, "\n".join(lines))
+    if found.lacking:
+        raise unavailable(f"The rebuild lacks {', '.join(found.lacking)}. Put that right, and run it again.")
 
 
 def serve_without(

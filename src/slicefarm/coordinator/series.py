@@ -69,7 +69,12 @@ class SeriesShell:
         """None if it has not begun. Its series is then up to date with it."""
         if not series.tally_of(kind).has_begun(number):
             return None
-        segment = await self._term.scan(segment_name(series.name, inner_id(series.id, kind, number)))
+        folder = inner_id(series.id, kind, number)
+        if not (entry := await self._term.entry(segment_name(series.name, folder))):
+            raise Problem(
+                503, MANIFEST_MISSING, f"The ledger lacks the series' folder {folder}. Run 'slicefarm rebuild'."
+            )
+        segment = await self._term.scan(entry.name)
         assert isinstance(segment, Segment)
         return segment
 
@@ -218,6 +223,8 @@ class SeriesShell:
     async def _load(self, segment_id: str, series: Series) -> bool:
         is_needed = series.header.phase != "deleted"
         segment = await self.segment(series, *kind_and_number(segment_id)) if is_needed else None
+        if segment and series.is_ahead_of(segment):
+            return False
         self._farm.volumes.segment_loaded(series, segment_id, segment)
         return True
 

@@ -36,10 +36,8 @@ class StoredEvent(msgspec.Struct, frozen=True, array_like=True):
 
 
 def event_between(before: Header | None, after: Header) -> EventKind | None:
-    if not before:
-        return "accepted"
-    if before.phase != after.phase:
-        return "resumed" if after.phase == "active" else after.phase
+    if not before or before.phase != after.phase:  # A rebuild brings scans that have ended.
+        return after.phase if after.phase != "active" else "resumed" if before else "accepted"
     return "archived" if after.in_archive and not before.in_archive else None
 
 

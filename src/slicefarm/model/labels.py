@@ -44,3 +44,5 @@ class Rebuilt(msgspec.Struct):
     """Scans that the ledger now knows to be deleted."""
     left: dict[str, str] = {}
     """By id, why a folder stays unknown."""
+    lacking: list[str] = []
+    """Those in `left` that could not be read or are not whole, so that a scan which had ended may still be missing."""

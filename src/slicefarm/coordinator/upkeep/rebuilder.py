@@ -1,30 +1,38 @@
 """Teaches a new or restored ledger the scans that have ended or been deleted, from the stores and the archive.
 
-It only adds what the ledger lacks, so it can be cut short and run again.
+It only adds what the ledger lacks, so it can be cut short and run again. What cannot be read is named as lacking, and
+holds up nothing else.
 """
 
 import asyncio
 import contextlib
 import contextvars
-from collections.abc import Callable, Coroutine
-from typing import Any, NamedTuple, TypeVar
+import logging
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.core.upkeep.planner import unknown_among
 from slicefarm.coordinator.salvage import is_named, manifests_among
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.labels import Label, Rebuilt, Tombstone
-from slicefarm.model.records import Header, Record
+from slicefarm.model.labels import Rebuilt, Tombstone
+from slicefarm.model.records import Header
 from slicefarm.model.segments import is_inner, outer_id
 
 T = TypeVar("T")
-_ANSWER_WITHIN_S, _STALLS_WITHIN_S = 1.0, 90.0
+log = logging.getLogger(__name__)
+
+_ANSWER_WITHIN_S = 1.0
+_ARCHIVE, _ARCHIVE_PAUSES_S = "the archive", (0.5, 2.0)
 _running = WeakKeyDictionary[Term, tuple[Rebuilt, asyncio.Task[None]]]()
 
 
@@ -40,12 +48,6 @@ async def rebuild(term: Term) -> Rebuilt:
     return progress
 
 
-class _Found(NamedTuple):
-    label: Label
-    manifest: Record
-    how_far: tuple[int, bool]
-
-
 class _Rebuilder:
     def __init__(self, term: Term, progress: Rebuilt) -> None:
         self._term, self._farm, self._stores, self._progress = term, term.farm, term.stores, progress
@@ -54,50 +56,88 @@ class _Rebuilder:
 
     async def run(self) -> None:
         term = self._term
+        term.running_tier()  # The archive is reached through a store that has reported.
         graves = {
             it.scan_id: it for some in (await self._ask_all(self._stores.list_tombstones)).values() for it in some
         }
         for tombstone in graves.values():
-            await self._bury(tombstone)
+            async with self._containing(tombstone.scan_id):
+                await self._bury(tombstone)
         await term.settle()
-        if self._farm.config.archive_dir and not self._farm.catalog.archive_identity:
-            try:
-                await claim_archive(term)
-            except Problem as problem:
-                self._progress.left["the archive"] = problem.detail
-        if self._farm.config.archive_dir and self._farm.catalog.archive_identity:
-            self._archived = set(await self._stores.list_archive(term.running_tier()[0]))
-        folders = self._archived.union(*(await self._ask_all(self._stores.list_scans)).values())
-        headers = await term.history.named(folders)
-        ended = {header.id: header for header in headers.values() if header.ended}
-        unknown = unknown_among(
-            folders, {name: it for name, it in headers.items() if it.phase in ("complete", "deleted")}
-        )
-        unknown = {each for each in unknown if outer_id(each) not in graves}
-        found = {each: it for each in unknown if (it := await self._find(each, ended.get(each)))}
-        running = self._farm.catalog.open  # A backup may have caught them on their way.
-        await self._cancel([scan for scan in running.values() if scan.id in found and scan.origin])
-        await asyncio.gather(*map(self._until_at_rest, found.keys() & running))
-        for each in sorted(found.values(), key=lambda it: (it.label.header.accepted_at or 0, -len(it.label.header.id))):
-            if is_inner(scan_id := each.label.header.id) and not await self._will_have_ended(outer_id(scan_id), found):
-                self._progress.left[scan_id] = "It is part of a series that had not ended, or whose name is taken."
-                continue
-            if obstacle := await self._adopt(each):
-                self._progress.left[each.label.header.id] = obstacle
+        folders = set[str]().union(*(await self._ask_all(self._stores.list_scans)).values())
+        if self._farm.config.archive_dir:
+            async with self._containing(_ARCHIVE):
+                self._archived = await self._ask_archive(self._list_archive)
+        folders = {each for each in folders | self._archived if outer_id(each) not in graves}
+        await self._adopt_among(folders)
         await self._archive_again()
         self._farm.audits.survey_due = self._progress.done = True
 
+    @contextlib.asynccontextmanager
+    async def _containing(self, item: str) -> AsyncIterator[None]:
+        try:
+            yield
+        except Exception as error:
+            await self._term.settle()  # Trouble with the ledger or the lead is not that item's, and ends this run.
+            if not isinstance(error, Problem):
+                log.exception("Cannot rebuild %s.", item)
+            self._lack(item, error.detail if isinstance(error, Problem) else f"{error!r:.300}. Please report this.")
+
+    def _lack(self, item: str, why: str) -> None:
+        if item not in self._progress.lacking:
+            self._progress.left[item] = why
+            self._progress.lacking.append(item)
+
+    async def _adopt_among(self, folders: set[str]) -> None:
+        headers, found = await self._term.history.named(folders), dict[str, Found]()
+        ended = {header.id: header for header in headers.values() if header.ended}
+        settled = {name: it for name, it in headers.items() if it.phase in ("complete", "deleted")}
+        for scan_id in sorted(unknown_among(folders, settled)):
+            async with self._containing(scan_id):
+                if it := await self._find(scan_id, ended.get(scan_id)):
+                    found[scan_id] = it
+        segments = defaultdict[str, list[Found]](list)
+        for scan_id in filter(is_inner, found):
+            segments[outer_id(scan_id)].append(found[scan_id])
+        scans = {each: it for each, it in ended.items() if it.is_series}  # An earlier run may have been cut short.
+        scans |= {each: it.label.header for each, it in found.items() if not is_inner(each)}
+        adopter, running = Adopter(self._term, self._progress, found), self._farm.catalog.open.values()
+        await self._cancel([scan for scan in running if scan.id in found and scan.origin])
+        with adopter.halting(scan for scan in running if scan.id in found):  # A backup caught them on their way.
+            for header in sorted(scans.values(), key=lambda it: it.accepted_at or 0):
+                async with self._containing(header.id):
+                    if header.id in found:
+                        await adopter.adopt(found[header.id])
+                    if header.is_series and (series := await self._ended_series(header.id)):
+                        for segment in segments.pop(header.id, ()):
+                            async with self._containing(segment.label.header.id):
+                                await adopter.adopt(segment, series)
+                        await adopter.wind_up(series)
+        for segment in (each for some in segments.values() for each in some):
+            self._progress.left[segment.label.header.id] = "It is part of a series that had not ended, or is not back."
+
+    async def _ended_series(self, series_id: str) -> Series | None:
+        for name, header in (await self._term.history.named([series_id])).items():
+            if header.ended and header.phase != "deleted" and isinstance(series := await self._term.scan(name), Series):
+                await self._term.manifests.require_first(series)
+                return series
+        return None
+
     async def _archive_again(self) -> None:
-        """Workers may have completed a scan anew since the restore, although it had ended and been archived."""
+        """The ledger may know all of a scan except that it was archived, as when workers have completed it anew."""
         term = self._term
         await term.settle()
-        for name, header in (await term.history.named(self._archived)).items():
-            if header.phase == "complete" and not header.archive and not is_inner(header.id):
-                found = await self._find(header.id, header)
-                if found and not found.manifest.holders:
-                    with contextlib.suppress(Problem):  # It is deleted, or no longer on the stores: see `Restored`.
-                        self._farm.upkeep.archiving_requested(await term.scan(name))
+        for name, header in (await term.history.named(self._archived - self._progress.left.keys())).items():
+            if header.ended and header.phase != "deleted" and not header.archive and not is_inner(header.id):
+                async with self._containing(header.id):
+                    if (found := await self._find(header.id, header)) and not found.manifest.holders:
+                        await self._return_to_archive(name, found)
         await term.settle()
+
+    async def _return_to_archive(self, name: str, found: Found) -> None:
+        with contextlib.suppress(Problem):  # It is deleted, or no longer on the stores: see `Restored`.
+            if how_far(scan := await self._term.scan(name)) >= found.how_far:
+                self._farm.upkeep.archiving_requested(scan)
 
     async def _ask_all(self, ask: Callable[[str], Coroutine[Any, Any, T]]) -> dict[str, T]:
         """A store that is away may be the only one to know of a deletion."""
@@ -123,50 +163,56 @@ class _Rebuilder:
             self._farm.lifecycle.scan_cancelled(rerun)
             await self._term.manifests.require_first(rerun)
 
-    async def _until_at_rest(self, scan_id: str) -> None:
-        await self._term.until(scan_id, lambda: scan_id not in self._farm.catalog.open, _STALLS_WITHIN_S)
+    async def _list_archive(self, store: str) -> set[str]:
+        if not self._farm.catalog.archive_identity:
+            await claim_archive(self._term)
+        return set(await self._stores.list_archive(store))
 
-    async def _find(self, scan_id: str, ended: Header | None) -> _Found | None:
+    async def _ask_archive(self, ask: Callable[[str], Awaitable[T]]) -> T:
+        """Through one store after another, since the trouble may pass, or be with one mount."""
+        stores = self._term.running_tier()
+        for turn, pause_s in enumerate(_ARCHIVE_PAUSES_S):
+            with contextlib.suppress(Problem):
+                return await ask(stores[turn % len(stores)])
+            await asyncio.sleep(pause_s)
+        return await ask(stores[-1])
+
+    async def _archived_files(self, scan_id: str) -> set[str]:
+        """None count unless its archiving got to its end. An archive that has failed as a whole is not asked again."""
+        if scan_id not in self._archived or _ARCHIVE in self._progress.left:
+            return set()
+        try:
+            files = await self._ask_archive(lambda store: self._stores.find_in_archive(store, scan_id))
+        except Problem:
+            async with self._containing(_ARCHIVE):
+                await self._ask_archive(self._list_archive)
+            raise
+        return files if ARCHIVE_DESCRIPTION in files else set()
+
+    async def _find(self, scan_id: str, ended: Header | None) -> Found | None:
         """The fullest manifest. The archive's wins a tie, since the copies on the stores may be half erased."""
-        archived, found = set[str](), list[_Found]()
-        if scan_id in self._archived:
-            archived = await self._stores.find_in_archive(self._term.running_tier()[0], scan_id)
-        listings = await self._ask_all(lambda store: self._stores.list_blobs(store, scan_id))
-        for manifest in manifests_among(listings, archived if ARCHIVE_DESCRIPTION in archived else ()):
-            if not (ended and is_named(manifest, ended)) and (
-                it := await self._term.salvage.labelled(scan_id, manifest)
-            ):
-                found.append(_Found(it[0], manifest, how_far(it[1])))
-        if not (found or ended):
+        fleet, archived, found, doubt = self._farm.fleet, set[str](), list[Found](), ""
+        try:
+            archived = await self._archived_files(scan_id)
+        except Problem as problem:
+            doubt = problem.detail
+        listings, silent = await self._broadcast.list_scan(self._stores, scan_id)
+        for store in {*fleet.members.in_zone("tier")} - listings.keys() - fleet.draining:
+            is_away = store in silent or not fleet.is_up(store)
+            doubt = f"There is no answer from {store}." if is_away else f"{store} cannot read this folder."
+        for manifest in (it for it in manifests_among(listings, archived) if not (ended and is_named(it, ended))):
+            try:
+                if labelled := await self._term.salvage.labelled(scan_id, manifest):
+                    found.append(Found(labelled[0], manifest, how_far(labelled[1])))
+            except Problem as problem:
+                doubt = problem.detail
+        fullest = max(found, key=lambda each: each.how_far, default=None)
+        if fullest and fullest.label.cluster in self._archived - {self._stores.archive_identity}:
+            self._progress.left[scan_id] = "It belongs to another cluster that shares the archive."
+            return None
+        header = fullest.label.header if fullest else ended
+        if doubt and not (header and header.phase == "complete"):  # No manifest can be fuller than that.
+            self._lack(scan_id, doubt)
+        elif not header:
             self._progress.left[scan_id] = "It has no sound manifest that names it, as when a scan had not ended."
-        return max(found, key=lambda each: each.how_far, default=None)
-
-    async def _adopt(self, found: _Found) -> str | None:
-        """Returns why not."""
-        name, header = found.label.name, found.label.header
-        if found.label.cluster in self._archived - {self._stores.archive_identity}:
-            return "It belongs to another cluster that shares the archive."
-        if not (labelled := await self._term.salvage.labelled(header.id, found.manifest)):
-            return "Its manifest has just been replaced. Run this again."
-        scan = labelled[1]
-        if entry := await self._term.entry(name):
-            if entry.header.id != header.id or entry.header.phase == "deleted":
-                return f"Another scan has taken its name, {name!r}, or it has just been deleted."
-            if (known := await self._term.scan(name)).header.ended and how_far(known) >= found.how_far:
-                return None
-            if (
-                known.header.phase == "active"
-                or not known.agrees_with(scan)
-                or known.records.keys() - scan.records.keys()
-            ):
-                return f"{name!r} has gone on since the ledger was restored."
-        self._farm.upkeep.scan_found(scan, found.manifest)
-        await self._term.settle()
-        self._progress.returned += not is_inner(header.id)
-        return None
-
-    async def _will_have_ended(self, series_id: str, found: dict[str, _Found]) -> bool:
-        if series_id in found:
-            entry = await self._term.entry(found[series_id].label.name)
-            return not entry or entry.header.id == series_id
-        return any(header.ended for header in (await self._term.history.named([series_id])).values())
+        return fullest

@@ -5,6 +5,7 @@ Stores do the reading and mending. This side knows what should be there, and so 
 
 import asyncio
 import logging
+import random
 import time
 
 from slicefarm.blobs.manifests import MANIFEST_MISSING
@@ -47,7 +48,7 @@ class Scrubber:
             await self._report_archive_missing()
             await asyncio.Event().wait()
         await self._claim()
-        await run_together(self._keep_scrubbing(), self._keep_checking_troubled())
+        await run_together(self._keep_scrubbing(), self._keep_checking_troubled(), self._keep_mending())
 
     async def vouches_for(self, name: str, blobs: list[str]) -> bool:
         """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
@@ -77,9 +78,9 @@ class Scrubber:
         while True:
             began, self._paced_s = time.monotonic(), 0.0
             with self._complaints.noting("Cannot list the archived scans"):
-                for listed in ("once", "list"):
+                for listed in ("once", "list", "segments"):
                     async for name, header in self._term.history.shuffled(listed):
-                        if header.in_archive and not await self._try(name, paced=listed == "list"):
+                        if header.in_archive and not await self._try(name, paced=listed != "once"):
                             await asyncio.sleep(RETRY_S)
             # Time beyond that was spent waiting, for a hung archive or in a pause.
             await _rest(max(began, time.monotonic() - _SLOWEST_PASS_FACTOR * self._paced_s), _LEAST_REST_S)
@@ -93,6 +94,17 @@ class Scrubber:
             for name, blobs in list(self._troubled.items()):
                 await self._try(name, blobs)
             await _rest(began, RETRY_S, factor=1)
+
+    async def _keep_mending(self) -> None:
+        """Copies that could not be made. The cause is usually shared, so a round ends at the first that fails again."""
+        troubles = self._farm.upkeep.archive_troubles
+        while True:
+            with self._complaints.noting("Cannot list the archived scans"):
+                archived = [it for it in (await self._term.history.named(list(troubles))).items() if it[1].in_archive]
+                for name, header in random.sample(archived, len(archived)):
+                    if not await self._try(name, paced=True) or header.id in troubles:
+                        break
+            await asyncio.sleep(_LEAST_REST_S)
 
     async def _suspect_one_if_the_archive_is_gone(self) -> None:
         """A pass may be a day away. Checking that scan raises the alarm."""

@@ -16,6 +16,7 @@ from aiohttp import web
 from slicefarm.archive.identity import Identity
 from slicefarm.archive.objects import Archive
 from slicefarm.archive.scans import check_and_mend, in_growing_groups, names_in_either_tree, needs_writing, prefixes_of
+from slicefarm.archive.second_tree import SecondTree
 from slicefarm.blobs.protocol import (
     NOT_SOLE_OWNER,
     ArchiveCheck,
@@ -82,6 +83,7 @@ class ArchiveService:
                 advice = "If so, and the archive is new, run `slicefarm begin-archive` to create that file."
                 raise unavailable(f"{self._lacks(name)}. {archive.question} {advice}")
             identity.claim(self._ledgers.current())
+            SecondTree(identity).claim_if_new()
             yield identity
 
     def _lacks(self, name: str) -> str:
@@ -124,7 +126,8 @@ class ArchiveService:
 
     def _check(self, name: str, asked: ArchiveRequest) -> ArchiveCheck:
         with self._own(name) as identity:
-            return check_and_mend(identity.archive, asked.scan_id, for_a_while(asked.blobs), asked.description)
+            blobs, second = for_a_while(asked.blobs), SecondTree(identity)
+            return check_and_mend(identity.archive, asked.scan_id, blobs, asked.description, second.why_absent)
 
     def _list_scans(self, name: str, _: None) -> set[str]:
         with self._own(name) as identity:
@@ -140,6 +143,8 @@ class ArchiveService:
 
     def _erase(self, name: str, asked: ArchiveErasure) -> None:
         with self._own(name) as identity:
+            if absence := SecondTree(identity).why_absent():
+                raise unavailable(absence)
             archive, places = identity.archive, self._ledgers.current()
             is_there = not all(map(archive.is_empty, prefixes_of(asked.scan_id)))
             if is_there and (doubt := identity.why_not_to_erase(places, asked.is_of_earlier_release)):

@@ -1,7 +1,7 @@
 """Beginning and ending a series' segments, and keeping its course true to them.
 
 A segment's header is always written before the course that tells of it. So a course can only trail its segments, and
-catches up whenever one of them is in memory.
+catches up whenever one of them is in memory. Only a rebuild writes them the other way round.
 """
 
 from dataclasses import dataclass, field
@@ -31,7 +31,7 @@ class Segments:
     def in_memory(self, series: Series, kind: Kind, number: int) -> Segment | None:
         """Of one that has begun. If it is not, it is asked for."""
         segment = self._catalog.in_memory(segment_id := inner_id(series.id, kind, number))
-        if isinstance(segment, Segment):
+        if isinstance(segment, Segment) and not series.is_ahead_of(segment):
             return segment
         self.wanted[segment_id] = series
         return None
@@ -67,8 +67,10 @@ class Segments:
     def changed(self, series: Series, segment: Segment) -> None:
         """It has come into memory, or has got records or another phase."""
         tally, number = series.tally_of(segment.kind), segment.number
-        if segment.header.ended and not tally.has_begun(number) and not segment.records:
+        if not tally.has_begun(number) and (series.is_wound_up or (segment.header.ended and not segment.records)):
             return  # It only holds leftovers.
+        if series.is_ahead_of(segment):
+            return
         segment.shorten(tally.extent(number))
         if segment.kind is Kind.FRAMES and len(segment.records) > tally.done_in(number):
             for each in (series, *self._catalog.users_of(series)):

@@ -98,6 +98,16 @@ class Series(Scan):
         kind, number = kind_and_number(segment_id)
         return self.tally_of(kind).has_begun(number)
 
+    def is_ahead_of(self, segment: Segment) -> bool:
+        """A rebuild has brought the series back, and this segment is still as the ledger's backup had it."""
+        tally, number = self.tally_of(segment.kind), segment.number
+        if not (self.is_wound_up and tally.has_begun(number)):
+            return False
+        has_less = (
+            1 in segment.lacking if tally.is_whole(number) else len(segment.records) < tally.partial[number].records
+        )
+        return has_less or not segment.header.ended
+
     def missing_from(self, volume: Volume) -> dict[FrameKind, list[int]]:
         """Its projections have their numbers in the series."""
         gaps = (self.source or self).course.projections.gaps(volume.projections)

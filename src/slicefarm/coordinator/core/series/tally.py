@@ -1,5 +1,6 @@
 """Which of a series' projections are saved, or which of its volumes are final. Only the gaps take memory."""
 
+import itertools
 from bisect import bisect_right
 from collections.abc import Iterator
 
@@ -46,6 +47,10 @@ class Tally(msgspec.Struct, dict=True):
         while self.has_begun(segment):
             segment = segment + 1 if segment in self.partial else self.edges[bisect_right(self.edges, segment)]
         return segment
+
+    @property
+    def begun(self) -> list[int]:
+        return [*itertools.chain(*map(range, self.edges[::2], self.edges[1::2])), *self.partial]
 
     @property
     def unseen(self) -> list[int]:

@@ -90,9 +90,21 @@ class Upkeep:
             text = f"Scan {name!r} was deleted in a run of the ledger without {news}, so its data is kept there."
             self._notes.add("unconfirmed_deletions", text, logging.WARNING, scan=name)
 
+    def scan_halted(self, scan: Scan) -> None:
+        """The stores have a manifest of it, so it is running only because the ledger is from a backup."""
+        if scan.header.phase == "active":
+            self._catalog.change_phase(scan, "stalled")
+            self._lifecycle.release(scan)
+
+    def scan_resumed(self, halted: Scan) -> None:
+        if halted.header.phase == "stalled":
+            halted.silent_since_s = self._fleet.now_s
+            self._catalog.change_phase(halted, "active")
+
     def scan_found(self, scan: Scan, manifest: Record) -> None:
         """It takes the place of any beginning of it that the ledger's backup had."""
-        known = self._catalog.in_memory(scan.id)
+        if known := self._catalog.in_memory(scan.id):
+            self.scan_halted(known)
         users = self._catalog.users_of(known) if known else []
         self._findings.ended_in_archive.discard(scan.id)
         self._restoring.stop(scan.id)

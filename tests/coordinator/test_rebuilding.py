@@ -1,0 +1,88 @@
+"""A backup has caught a series on its way, and the leader changes at any point of the rebuild."""
+
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from slicefarm.coordinator.core.scan_values import build_scan, compacted_values
+from slicefarm.coordinator.core.upkeep.archiving import how_far
+from slicefarm.coordinator.upkeep.adopter import Adopter, Found
+from slicefarm.model.errors import Problem
+from slicefarm.model.labels import Label, Rebuilt
+from slicefarm.model.messages.stores import SavedFrames
+from slicefarm.model.records import Record
+from slicefarm.model.segments import Kind, inner_id
+from tests.coordinator.stage import HOLDERS, Stage, record_frames
+from tests.coordinator.terms import next_term
+from tests.coordinator.test_segments import WINDOW, acquiring, publish_open_volumes, records_of
+
+
+class Restore:
+    def __init__(self, ending):
+        scan = acquiring(stage := Stage(), range(WINDOW + 3))
+        publish_open_volumes(stage, scan)
+        stage.settle()
+        backup, segments = dict(stage.ledger), list(scan.segments.values())
+        self.frames_id = inner_id(scan.id, Kind.FRAMES, 0)
+        stage.farm.frames.reported(SavedFrames(self.frames_id, records_of(range(3 * WINDOW)), {"store": 1.0}))
+        publish_open_volumes(stage, scan)
+        if ending == "complete":
+            stage.farm.segments.end_at(scan, 3 * WINDOW)
+            stage.wait(0.1)
+        stage.farm.lifecycle.scan_cancelled(scan)
+        for segment in segments:
+            stage.farm.segments.end(scan, segment)
+        self.stage, stage.ledger, self.truth, self.progress = stage, backup, counts(scan), Rebuilt()
+        self.values = {each.id: compacted_values(each) for each in (scan, *segments)}
+        self.found = {
+            each.id: Found(Label(each.name, each.header, ""), Record("ab", HOLDERS), how_far(each))
+            for each in (scan, *segments)
+        }
+
+    def adopter(self, term):
+        async def read(scan_id, *_):
+            return self.values[scan_id]
+
+        async def labelled(scan_id, _):
+            label = self.found[scan_id].label
+            return label, build_scan(label.name, label.header, self.values[scan_id])
+
+        term._reader, term.salvage.labelled = SimpleNamespace(read=read), labelled
+        return Adopter(term, self.progress, self.found)
+
+
+def counts(series):
+    status = series.status()
+    return status.state, status.projections, status.saved_frames, status.final_volumes, status.final_slices
+
+
+@pytest.mark.parametrize(("ending", "steps"), list(itertools.product(["complete", "cancelled"], range(3))))
+async def test_a_series_has_its_true_length_wherever_the_leader_changes(ending, steps):
+    own, *segments = (restore := Restore(ending)).found.values()
+    assert restore.truth[0] == ending
+    for some in (segments[:steps], segments):
+        async with next_term(restore.stage) as term:
+            await (adopter := restore.adopter(term)).adopt(own)
+            series = await term.scan("g/a")
+            for segment in some:
+                await adopter.adopt(segment, series)
+            loaded = [await term.scan(segment.label.name) for segment in segments]
+            restore.stage.wait(1)
+            assert counts(series) == restore.truth
+            if some != segments:
+                with pytest.raises(Problem, match=f"lacks the manifests of {2 - steps} of its folders"):
+                    await adopter.wind_up(series)
+    assert [len(each.records) for each in loaded] == [3 * WINDOW, 6]
+    assert restore.progress == Rebuilt(returned=1)
+
+
+@pytest.mark.parametrize("index", [2 * WINDOW, 4 * WINDOW], ids=["other bytes", "beyond its end"])
+async def test_a_series_that_was_sent_another_frame_since_the_restore_keeps_it_and_goes_on(index):
+    own, *_ = (restore := Restore("complete")).found.values()
+    record_frames(restore.stage.ledger, restore.frames_id, {f"projections/{index}": Record("f" * 32, HOLDERS)})
+    async with next_term(restore.stage) as term:
+        with (adopter := restore.adopter(term)).halting([series := await term.scan("g/a")]):
+            await adopter.adopt(own)
+        assert "has gone on" in restore.progress.left[series.id]
+        assert (series.state, series.saved_projections) == ("acquiring", WINDOW + 4)

@@ -1,5 +1,6 @@
 """A series and its segments, with no audit to make up for anything."""
 
+import asyncio
 import json
 from types import SimpleNamespace
 
@@ -7,7 +8,9 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api.events import get_events
+from slicefarm.coordinator.api.series import get_volume
 from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.records import Record
 from slicefarm.model.segments import Kind, inner_id
@@ -68,6 +71,18 @@ async def test_nobody_hears_of_a_series_end_before_all_its_folders_have_manifest
         assert await ask(term) == state
         assert set(written[:-2]) == {inner_id(scan_id, kind, 0) for kind in (Kind.FRAMES, Kind.SLICES)}
         assert written[-2:] == [scan_id] * 2
+
+
+async def test_a_reader_who_waits_for_a_volume_beyond_the_end_is_refused_once_that_is_known():
+    acquiring(stage := Stage(), range(2 * WINDOW))
+    stage.settle()
+    request = make_mocked_request("GET", "/?wait=100", match_info={"group": "g", "name": "a", "volume": "7"})
+    async with next_term(stage) as term:
+        waiting = asyncio.create_task(get_volume(term, request))
+        await asyncio.sleep(1)
+        await term.series.finish(await term.scan("g/a"), 2 * WINDOW)
+        with pytest.raises(Problem, match="7 is out of range"):
+            await asyncio.wait_for(waiting, 5)
 
 
 def test_a_frame_that_comes_with_its_loaded_segment_opens_its_volumes_also_in_a_rerun():

@@ -115,6 +115,25 @@ def test_a_volume_that_cannot_be_made_holds_up_only_itself(farm):
     farm.check(declaring(volume(series, 3), angles[36:]))
 
 
+def test_volumes_tell_the_next_leader_s_readers_of_their_angles_blanks_and_failures(start_farm):
+    farm = start_farm(stores=2, workers=1)
+    series, angles = random_series(48, max_projections=48, measured_angles=True), rippled(48, 15)
+    angles[24:], series.frames["projections"][14:17] = [360] * 24, 0
+    paths = [f"{scan_path(volume_name(series.name, k))}{part}" for k in range(4) for part in ("", "/recipe")]
+    with Client.from_file(farm.file) as client:
+        send_measured(client, farm, series, angles, range(48))
+        farm.wait(series, "failed")
+        client.rerun(series.name, "first", Rerun(volumes=1))
+        client.wait("tests/first")
+        before = [farm.get(path).json() for path in paths]
+        assert before[3]["settings"]["skip_projections"] == [2, 3, 4] and "angle" in before[6]["warnings"][0]
+        farm.kill("coordinator-0")
+        farm.restart("coordinator-0")
+        assert [farm.get(path).json() for path in paths] == before
+        client.delete(series.name)
+        assert "only the planned angles" in client.recipe("tests/first/volumes/0").warnings[-1]
+
+
 def test_a_sender_that_has_lost_a_frame_gets_the_incomplete_rerun_before_its_scan_stalls(start_farm):
     farm, scan = start_farm(stall_after_s=600, stores=2, workers=1), random_scan()
     farm.open(scan)

@@ -89,6 +89,23 @@ class SeriesShell:
         self._farm.catalog.header(series.name)  # It may have been deleted meanwhile.
         return series.volume(number, home)
 
+    async def recall_frames(self, volume: Volume) -> None:
+        """An ended volume's measured angles and frames of zeros are known only from its frames' records."""
+        if volume.header.ended and volume.unsaved:
+            try:
+                volume.take_frames(*await self._keepers_of(volume))
+                volume.close()
+            except Problem as problem:
+                if problem.code not in GONE:
+                    raise
+                volume.frames_are_gone = True
+
+    async def _keepers_of(self, volume: Volume) -> tuple[Scan, list[Segment]]:
+        """Of its flats and darks, and of its projections."""
+        source = await self._named(volume.header.rerun_of or volume.series.name)
+        references = await self._term.scan(volume.header.flats_from or source.name)
+        return references, await self.frames_of(source, source.course.projections.segments_of(volume.projections))
+
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:
         return [found for number in segments if (found := await self.segment(series, Kind.FRAMES, number))]
 
@@ -139,6 +156,7 @@ class SeriesShell:
                     judged = projections
                 finally:
                     self._farm.segments.finish_judged(series, judged)
+                    self._farm.volumes.series_changed(series)
                     self._term.act()
 
     async def _look_from(self, series: Series, projection: int) -> None:
@@ -170,13 +188,10 @@ class SeriesShell:
 
     async def _twins(self, home: Segment, slots: Collection[str]) -> dict[Volume, Volume]:
         series, twins = await self._named(outer_name(home.name)), {}
-        source = await self._named(series.header.rerun_of or series.name)
-        references = await self._term.scan(series.header.flats_from or source.name)
         numbers = {int(place.partition("/")[2]) // series.settings.slices for place in slots}
         for number in sorted(numbers)[:SCANS_AT_ONCE]:
             twin = twins[series.volume(number, home)] = Volume(series, series.centered, number)
-            keepers = await self.frames_of(source, source.course.projections.segments_of(twin.projections))
-            twin.take_frames(references, keepers)
+            twin.take_frames(*await self._keepers_of(twin))
         return twins
 
     async def claim_folders(self, unknown: Iterable[str]) -> set[str]:

@@ -18,7 +18,7 @@ from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, volume_of, wait_s
-from slicefarm.coordinator.api.series import finish_series, get_volume
+from slicefarm.coordinator.api.series import finish_series, get_volume, get_volume_recipe
 from slicefarm.coordinator.api.upgrades import finalize, get_versions
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
@@ -262,7 +262,7 @@ ROUTES = [
     ("GET", SCAN_PATH + "/layers", get_layers),
     ("POST", SCAN_PATH + "/finish", finish_series),
     ("GET", VOLUME_PATH, get_volume),
-    ("GET", VOLUME_PATH + "/recipe", get_recipe),
+    ("GET", VOLUME_PATH + "/recipe", get_volume_recipe),
     ("GET", VOLUME_PATH + "/slices/{row}", get_slice),
     ("GET", VOLUME_PATH + "/packed/{content:slices}/{numbers}", get_packed),
     ("GET", VOLUME_PATH + "/previews/{row}", get_preview),

@@ -3,7 +3,7 @@
 from aiohttp import web
 from msgspec.structs import replace
 
-from slicefarm.coordinator.api.requests import scan_of, wait_s
+from slicefarm.coordinator.api.requests import scan_of, scan_or_volume, wait_s
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
@@ -21,12 +21,21 @@ async def finish_series(term: Term, request: web.Request) -> web.Response:
     return json_response(await term.status(series.name))
 
 
-async def get_volume(term: Term, request: web.Request) -> web.Response:
+async def get_volume_recipe(term: Term, request: web.Request) -> web.Response:
     volume = await scan_of(term, request)
     assert isinstance(volume, Volume)
-    await term.until(volume.id, lambda: volume.header.ended, wait_s(request))
-    series = await term.scan(volume.series.name)
-    assert isinstance(series, Series)
+    await term.series.recall_frames(volume)
+    return json_response(volume.recipe())
+
+
+async def get_volume(term: Term, request: web.Request) -> web.Response:
+    awaited = await scan_of(term, request)
+    assert isinstance(awaited, Volume)
+    await term.until(awaited.id, lambda: awaited.header.ended, wait_s(request))
+    volume = await scan_or_volume(term, awaited.series.name, str(awaited.number))  # The series may end before it now.
+    assert isinstance(volume, Volume) and isinstance(volume.series, Series)
+    series = volume.series
+    await term.series.recall_frames(volume)
     owner, missing = series.source or series, {}
     if volume.unpublished and not owner.origin:
         await term.look_for_frames(owner, STATUS_LAG_S)

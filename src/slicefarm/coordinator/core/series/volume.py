@@ -10,12 +10,15 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.model.messages.workers import Placing
 from slicefarm.model.records import Record
+from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings, slot, volume_name
 from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
 
+_ANGLES_GONE = "Its recipe has only the planned angles, since the measured ones went with its frames."
+
 
 class Volume(Scan):
-    """Its rows and projections count from 0. It has frames only once it has been opened for workers."""
+    """Its rows and projections count from 0. It has frames only once workers or its recipe have needed them."""
 
     placing: Placing
 
@@ -41,6 +44,8 @@ class Volume(Scan):
         self.keepers: dict[Scan, int] = {}
         """While it is open: those that have its frames, and their `moves` when it last looked."""
         self.dealt_s = -math.inf
+        self.frames_are_gone = False
+        """Their records were wanted, and cannot be found."""
         self._reads_archive, self._home_moves = False, 0
 
     @property
@@ -56,6 +61,24 @@ class Volume(Scan):
     def has_center(self) -> bool:
         """Until then it is only searched and previewed."""
         return self.settings.center is not None
+
+    @property
+    def is_cut_off(self) -> bool:
+        """Its series has turned out to end before it."""
+        return bool(self.number >= self.series.course.volumes.limit)
+
+    @property
+    def reason(self) -> str | None:
+        """Workers' errors go with the leader that heard of them. The series keeps the first."""
+        inherits = self.header.phase == "failed" and self.series.reason
+        return super().reason or (f"Its series has failed. {self.series.reason}" if inherits else None)
+
+    def _cannot_be_made(self, reason: str) -> None:
+        self.failures.verdict = reason if self.header.phase not in ("complete", "cancelled") else None
+
+    def _told(self) -> tuple[Report, list[str]]:
+        report, warnings = super()._told()
+        return report, warnings + [_ANGLES_GONE] * bool(self.frames_are_gone and self.acquired.measured_angles)
 
     @property
     def home_id(self) -> str:
@@ -77,7 +100,7 @@ class Volume(Scan):
                 place, stored = slot("slices", each.row), self.home.records[self.placing.slice_slot(each.row)]
                 self.remember(place, replace(self.records[place], holders=stored.holders))
         header, phase = self.header, "failed" if self.failures.verdict else self.series.header.phase
-        phase = phase if self.unpublished else "complete"
+        phase = "complete" if not self.unpublished else "cancelled" if self.is_cut_off else phase
         if (header.phase, header.order, header.engine) != (phase, (its := self.series.header).order, its.engine):
             self.header = replace(header, phase=phase, order=its.order, engine=its.engine)
         if self.declared.center is None and settings.center is not None:

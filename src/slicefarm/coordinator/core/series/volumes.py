@@ -71,9 +71,8 @@ class Volumes:
                 self._give_up(series, volume, verdict)
             is_passed = newest not in volume.projections and now_s - volume.silent_since_s > _PATIENCE_S
             is_quiet = series.source and series.source.header.phase != "active"
-            is_cut_off = volume.number >= series.course.volumes.limit
             waits = volume.unsaved or (volume.number and not volume.has_center)
-            if (waits and (is_passed or is_quiet)) or is_cut_off or series.failures.verdict:
+            if (waits and (is_passed or is_quiet)) or volume.is_cut_off or series.failures.verdict:
                 self.close(series, volume)
         self.open_more(series)
 
@@ -161,10 +160,10 @@ class Volumes:
         volume.close()
 
     def series_changed(self, series: Series) -> None:
-        """It has another phase, or has got its centre."""
+        """It has another phase, or has got its centre or its length."""
         for volume in list(series.volumes.values()):
             volume.follow(series.centered)
-            if series.header.phase != "active":
+            if series.header.phase != "active" or volume.is_cut_off:
                 self._end(series, volume)
         self.open_more(series)
 

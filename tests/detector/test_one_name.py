@@ -270,3 +270,13 @@ async def test_a_scan_that_was_flipped_back_and_one_that_was_not_lend_each_other
         await Reuse(**{lent: scan}).settings(client, own)
     assert (await Reuse(**{lent: scan}).settings(client, theirs)).notes != theirs.notes
     await client.cancel(scan)
+
+
+async def test_a_stalled_series_holds_only_the_frames_that_came(start_farm, scan):
+    farm = await asyncio.to_thread(start_farm, workers=1, stall_after_s=2)
+    series = replace(SETTINGS, angles_deg=(), angle_start_deg=0, angle_step_deg=3.6, max_projections=150, window=50)
+    async with AsyncClient.from_file(farm.file) as client:
+        await interrupted(client, scan, saved := FRAMES[1:9], series)
+        stalled = {"state": "stalled", "saved_frames": len(saved)}.items()
+        await asyncio.to_thread(eventually, lambda: farm.get(scan_path(scan)).json().items() >= stalled)
+        assert await submission.saved_frames(client, scan, series) == saved

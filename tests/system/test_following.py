@@ -5,10 +5,13 @@ import itertools
 import subprocess
 import sys
 
+import h5py
 import numpy as np
 import pytest
 import tifffile
+from msgspec.structs import replace
 
+from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.sources.scan_files import Read
 from tests.system import writers
 from tests.system.commands import refusal, succeeds
@@ -177,3 +180,27 @@ def test_what_a_killed_writer_left_can_be_submitted_as_advised(run):
     assert "--stopped-early" in refusal(*afresh)
     succeeds(*afresh, "--stopped-early")
     assert np.array_equal(Read(run.path, stopped_early=True).projections, writers.FRAMES["projections"][:20])
+
+
+def test_a_scan_that_is_taken_again_under_its_name_is_cancelled(run):
+    run.start(writers.tiffs)
+    run.follow()
+    run.write(9)
+    run.until_saved(8)
+    tifffile.imwrite(run.path / "rock_projections_0.tif", writers.FRAMES["projections"][0] + 1)
+    assert "has been taken again" in run.said(1)
+    assert (run.status()["state"], run.status()["final_slices"]) == ("cancelled", 0)
+
+
+def test_a_file_whose_frames_contradict_its_angles_does_not_turn_final(run):
+    settings = synthetic_settings(rows=8, columns=96, angles=240, flats=4, darks=0)
+    full_turn = SyntheticScan(replace(settings, angles_deg=2 * np.array(settings.angles_deg)))
+    with h5py.File(run.path, "w", libver="latest") as file:
+        file["exchange/data_white"] = full_turn.read_band("flats", range(4), range(8))
+        file["exchange/data"] = full_turn.read_band("projections", range(240), range(8))
+        file.swmr_mode = True
+        run.flags = ["--planned", 240, "--angle-range", 0, 179.25]
+        run.follow()
+        run.until_saved(200)
+    assert "--trust-angles" in run.said(1)
+    assert (run.status()["state"], run.status()["final_slices"]) == ("cancelled", 0)

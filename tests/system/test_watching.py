@@ -3,14 +3,17 @@
 import contextlib
 import itertools
 import json
+import os
 import secrets
+import shutil
 import subprocess
+import time
 
 import h5py
 import numpy as np
 import pytest
 
-from tests.sources.scan_files import dxchange
+from tests.sources.scan_files import dxchange, write_hdf5
 from tests.system import writers
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import scan_path
@@ -20,7 +23,7 @@ from tests.waiting import eventually
 class Watch:
     def __init__(self, farm, root):
         self.farm, self.folder, self.group = farm, root / "visit", f"w{secrets.token_hex(4)}"
-        self.out = self.folder / "out"
+        self.out, self.log = self.folder / "out", root / "log"
         self.folder.mkdir()
         self.flags = ["watch", self.folder, "--group", self.group, "--cluster", farm.file, "--center", 15.5]
         self.flags += ["--export", self.out / "{name}.h5"]
@@ -33,7 +36,8 @@ class Watch:
 
     @contextlib.contextmanager
     def running(self, *flags):
-        with subprocess.Popen(["slicefarm", *map(str, [*self.flags, "--quiet-s", 300, *flags])]) as process:
+        command = ["slicefarm", *map(str, [*self.flags, "--quiet-s", 300, *flags])]
+        with self.log.open("w") as log, subprocess.Popen(command, stdout=log) as process:
             try:
                 yield
             finally:
@@ -118,3 +122,65 @@ def test_flags_that_could_never_work_are_refused_at_the_start(watch):
     assert "Put {name} in it" in refusal(*watch.flags, "--export", "all.h5")
     assert "taken for a scan" in refusal(*watch.flags, "--export", watch.folder / "{name}.h5")
     assert "--planned" in refusal(*watch.flags, "--angle-range", 0, 180)
+
+
+def test_a_scan_whose_pixel_size_comes_last_is_sent_again_and_so_is_one_whose_size_is_corrected(watch):
+    size = "measurement/instrument/objective/resolution"
+    writer = writers.tomoscan(path := watch.folder / "rock.h5", more={size: ([0.69], "um")})
+    with contextlib.closing(writer), watch.running():
+        list(itertools.islice(writer, 12))
+        watch.until_saved("rock", 8)
+        list(writer)
+        eventually((watch.out / "rock~2.h5").exists, patience_s=120)
+    shutil.rmtree(os.environ["XDG_CACHE_HOME"])
+    with h5py.File(path, "a") as file:
+        file[size][0] = 0.7
+    assert watch.once().returncode == 0
+    assert watch.scans() == {"rock": "cancelled", "rock~2": "complete", "rock~3": "complete"}
+
+
+@pytest.mark.parametrize(("method", "tail", "word"), [("DELETE", "", "deleted"), ("POST", "/cancel", "cancelled")])
+def test_a_scan_that_the_user_ends_while_it_is_followed_stays_so(watch, method, tail, word):
+    writer = writers.tomoscan(watch.folder / "rock.h5", more={"measurement/sample/name": "rock"})
+    with contextlib.closing(writer), watch.running():
+        list(itertools.islice(writer, 12))
+        watch.until_saved("rock", 8)
+        watch.farm.ask(method, scan_path(f"{watch.group}/rock") + tail)
+        for _ in writer:
+            time.sleep(0.2)
+        eventually(lambda: f"rock was {word}" in watch.log.read_text(), patience_s=120)
+    assert "rock~2" not in watch.scans()
+
+
+def test_whatever_could_be_a_scan_is_sent_or_named(watch):
+    (watch.folder / "day1").mkdir()
+    for seed, name in enumerate(["tomo_data_000012.h5", "sand_16.h5", "flats.h5", ".hidden.h5", "day1/rock.h5"]):
+        watch.write(name, seed)
+    for _ in range(2):
+        done = watch.once("--export", watch.folder / "{name}_16.h5", "--export", watch.folder / "{name}_rec/tiffs")
+        assert done.returncode == 0, done.stderr
+        assert watch.scans() == {"tomo_data_000012": "complete", "sand_16": "complete"}
+        assert all(f"{name}: It is left out" in done.stdout for name in ("flats.h5", ".hidden.h5", "day1"))
+
+
+def test_new_shared_flats_send_no_old_scan_again_and_another_export_is_not_vouched_for(watch, tmp_path):
+    watch.write("rock.h5", 0)
+    for count in 4, 2:
+        shutil.rmtree(os.environ["XDG_CACHE_HOME"], ignore_errors=True)
+        flats = dxchange(tmp_path / "flats.h5", data_white=writers.FRAMES["flats"][-count:])
+        assert watch.once("--flats", flats).returncode == 0
+    assert "with 32 bits" in watch.once("--flats", flats, "--bits", 8).stderr
+    assert watch.scans() == {"rock": "complete"}
+
+
+def test_a_change_of_a_linked_file_is_noticed(watch, tmp_path):
+    raw = write_hdf5(tmp_path / "raw.h5", {"data": writers.FRAMES["projections"]})
+    with h5py.File(path := watch.write("rock.h5", 0), "a") as file:
+        del file["exchange/data"]
+        file["exchange/data"] = h5py.ExternalLink("../raw.h5", "data")
+    with watch.running():
+        eventually((watch.out / "rock.h5").exists, patience_s=120)
+        with h5py.File(raw, "a") as file:
+            file["data"][7] += 9
+        eventually((watch.out / "rock~2.h5").exists, patience_s=120)
+    assert watch.has_exported(path, "rock~2")

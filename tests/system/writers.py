@@ -6,6 +6,7 @@ import tifffile
 
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from tests.sources.scan_files import write_hdf5
 
 _SOURCE = SyntheticScan(synthetic_settings(rows=6, columns=32, angles=25, flats=4, darks=2))
 ANGLES = np.array(_SOURCE.settings.angles_deg)
@@ -32,8 +33,8 @@ def _in_halves(stack, index, pixels):
     stack.flush()
 
 
-def tomoscan(path, theta=ANGLES, swmr=True):
-    """It records its plan first, and adds the angles after it has closed the file."""
+def tomoscan(path, theta=ANGLES, swmr=True, more=()):
+    """It records its plan first, and adds the angles and `more` after it has closed the file."""
     with h5py.File(path, "w", libver="latest" if swmr else "earliest") as file:
         plan = {
             "rotation/start": 0,
@@ -51,8 +52,7 @@ def tomoscan(path, theta=ANGLES, swmr=True):
             file.swmr_mode = True
         for kind, index in ORDER:
             yield from _in_halves(stacks[kind], index, FRAMES[kind][index])
-    with h5py.File(path, "a") as file:
-        file["exchange/theta"] = theta
+    write_hdf5(path, {"exchange/theta": theta} | dict(more), "a")
 
 
 def nxtomo(path):

@@ -66,6 +66,7 @@ def _options(
 
 def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Its pool would spin on every core after each small fit.
+    os.environ.pop("HDF5_USE_FILE_LOCKING", None)  # It could make HDF5 lock a detector's files against our will.
     # Every request to stop unwinds like Ctrl-C, so that a command stops the processes that it started.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, _interrupt)

@@ -5,7 +5,7 @@ import itertools
 import math
 import tempfile
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -48,6 +48,8 @@ class Reconstruction:
     scan: FileScan
     threads: engine.Threads
     out: Path
+    require_unchanged: Callable[[], object] = lambda: None
+    """Raises if the scan's files have changed since they were opened."""
 
     def rows(self, text: str, trust_angles: bool) -> None:
         """The frames are checked first, so that wrong angles are refused before any time is spent on them."""
@@ -113,6 +115,7 @@ class Reconstruction:
             scratch = tempfile.TemporaryDirectory(".partial", f".{out.name[:50]}.", out.parent)
         with scratch as folder:
             yield (slices := Path(folder, "slices.npy"))
+            self.require_unchanged()
             if out.suffix.lower() == ".npy":
                 with refusing_unwritable(out):
                     return _hand_over(slices, out)

@@ -160,7 +160,8 @@ def reconstruct(
     """
     from slicefarm import engine
     from slicefarm.cli.reconstruction import Reconstruction
-    from slicefarm.sources.files import Choices, open_scan
+    from slicefarm.sources.files import Choices
+    from slicefarm.sources.files.comparison import Guard
 
     if sweep is not None and rows is not None:
         raise invalid("Give only one of --rows and --sweep.")
@@ -169,13 +170,14 @@ def reconstruct(
             raise invalid(f"{listed[0]} has several numbers. Give one, or add --sweep ROW to try them all.")
         recipe[listed[0]] = listed[1][0]
     with (
-        open_scan(file, Choices(**recipe, **flags, metadata=metadata)) as source,
+        Guard(file, Choices(**recipe, **flags, metadata=metadata)) as guard,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
+        reconstruction = Reconstruction(file, guard.source, pool, out, guard.confirm)
         if sweep is None:
-            Reconstruction(file, source, pool, out).rows(rows or ":", flags["trust_angles"])
+            reconstruction.rows(rows or ":", flags["trust_angles"])
         else:
-            Reconstruction(file, source, pool, out).sweep(sweep, listed, recipe.get("center"), sweep_width, sweep_step)
+            reconstruction.sweep(sweep, listed, recipe.get("center"), sweep_width, sweep_step)
 
 
 @takes(flags=file_flags, sending=sending_flags, metadata=metadata_flag, recipe=recipe_flags())
@@ -197,7 +199,7 @@ def submit(
     """
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.detector.submission import declared_settings, reuse_for, send_file, vet_frames
-    from slicefarm.sources.files import open_scan
+    from slicefarm.sources.files.comparison import Guard
     from slicefarm.sources.files.growing import GrowingScan
 
     choices, asked = sending.choices(flags, recipe, metadata), sending.reuse
@@ -230,12 +232,13 @@ def submit(
             return
         with progress_bars() as bars:
             frames = bars.add_task("Frames saved", total=source.settings.frames)
-            await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse)
+            await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse, guard)
             await follow(client, scan, bars)
         tell(await client.recipe(scan), source.settings.notes)
         _tell_final(scan, source.settings)
 
-    with open_scan(file, choices) as source:
+    with Guard(file, choices) as guard:
+        source = guard.source
         send(cluster=cluster, patience_s=patience_s)
 
 

@@ -22,7 +22,7 @@ from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
-    from slicefarm.detector.watching import Phase
+    from slicefarm.detector.watching import Needs, Phase
 
 _NAME = "{name}"
 _LONGEST_NAME = MAX_NAME_LENGTH - len("~999")
@@ -47,10 +47,30 @@ class _Exports:
                 raise invalid(f"--export {template} could be taken for a scan. Give the exports a folder of their own.")
 
     def hold(self, path: Path) -> bool:
-        """Whether it is an export or its draft, is inside one, or is a folder for them."""
+        """Whether its name shows that it is a draft, is inside one, or is the folder for all exports."""
+        own = path.relative_to(self.folder).parts
+        is_draft = any(part.endswith(".unfinished") for part in own)
+        return any(is_draft or parts[: len(own)] == own for parts in self._fitting(path))
+
+    def have_written(self, path: Path) -> bool:
+        """Whether it is an export, is inside one, or is one's own folder. A scan may have such a name too."""
+        from slicefarm.export.draft import is_export
+        from slicefarm.sources.files.settling import own_stamps
+
+        own = path.relative_to(self.folder).parts
+        exports = list[Path]()
+        for parts in self._fitting(path):
+            if rest := parts[len(own) :]:
+                exports += path.glob(f"{_pattern('/'.join(rest))}.unfinished")
+            named = path.glob(_pattern("/".join(rest))) if rest else [self.folder.joinpath(*own[: len(parts)])]
+            exports += filter(is_export, named)
+        return bool(exports) and all(any(map(Path(name).is_relative_to, exports)) for name in own_stamps(path))
+
+    def _fitting(self, path: Path) -> list[tuple[str, ...]]:
+        """The templates that agree with it as far as both go."""
         own = [part.removesuffix(".unfinished") for part in path.relative_to(self.folder).parts]
-        patterns = ([glob.escape(part).replace(_NAME, "*") for part in self._inside(one)] for one in self.templates)
-        return any(parts and all(map(fnmatch.fnmatch, own, parts)) for parts in patterns)
+        inside = filter(None, map(self._inside, self.templates))
+        return [parts for parts in inside if all(map(fnmatch.fnmatch, own, map(_pattern, parts)))]
 
     def _inside(self, template: str) -> tuple[str, ...]:
         """Its path from the watched folder, if it is in there."""
@@ -63,7 +83,7 @@ class _Exports:
 
         paths = [template.replace(_NAME, scan.partition("/")[2]) for template in self.templates]
         for out in map(Path, paths):
-            if not is_export_of((await client.recipe(scan)).id, out):
+            if not is_export_of((await client.recipe(scan)).id, self.bits, out):
                 await export_slices_async(client, scan, out, self.bits)
         return paths
 
@@ -110,19 +130,21 @@ def watch(
     _require_group(cluster=cluster, patience_s=patience_s, group=group)
     shared = {realpath(name.partition("::")[0]) for name in flags.values() if isinstance(name, str)}
 
-    async def attempt(path: Path, phase: "Phase") -> str | None:
+    async def attempt(path: Path, phase: "Phase", needs: "Needs") -> "str | Needs":
         with reading(path):
+            if exports.have_written(path):
+                return ""
             name = scan_name(group, _name_of(path, folder))
         growing = GrowingScan(path, choices, sending.plan(choices))
         async with AsyncClient.from_file(cluster, patience_s) as client:
-            scan = await Unattended(client, name, growing, sending.reuse, sending.quiet_s).send(phase)
-            return scan and await _finish(client, scan, exports)
+            scan = await Unattended(client, name, growing, sending.reuse, sending.quiet_s).send(phase, needs)
+            return await _finish(client, scan, exports) if isinstance(scan, str) else scan
 
     typer.echo(f"Watching {printable(str(folder))}.", err=True)
     watcher = Watcher(
         folder,
         match,
-        lambda path, phase: run_loop(attempt(path, phase)),
+        lambda path, phase, needs: run_loop(attempt(path, phase, needs)),
         _tell,
         lambda path: realpath(path) in shared or exports.hold(path),
         sending.quiet_s,
@@ -148,6 +170,10 @@ async def _finish(client: "AsyncClient", scan: str, exports: _Exports) -> str:
     paths = await exports.write(client, scan)
     lines = [f"{scan} is complete, and exported to {' and '.join(paths)}." if paths else f"{scan} is complete."]
     return "\n  Warning: ".join(map(printable, lines + status.warnings))
+
+
+def _pattern(template: str) -> str:
+    return glob.escape(template).replace(_NAME, "*")
 
 
 def _name_of(path: Path, folder: Path) -> str:

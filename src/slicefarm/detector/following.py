@@ -1,15 +1,17 @@
 """Sending a scan while its files are being written.
 
-The scan is declared from its plan, and each frame is sent once it is whole. One frame is held back until the finished
-files have been read in the usual way and agree with that plan. So no slice turns final from a plan that was not kept.
+The scan is declared from its plan, and each frame is sent once it is whole. One frame is held back until the files
+have come to rest, have been read as `submit` reads finished ones, and hold all that was declared and sent. So a scan
+turns final only as its finished files would give it.
 Files that do not show their plan, or cannot be read while they are open, are waited for and then sent as usual.
 """
 
 import asyncio
 import functools
 import logging
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -22,40 +24,50 @@ from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.records import digest_of
 from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
 from slicefarm.net.tasks import together
-from slicefarm.sources.files import FileScan, open_scan
+from slicefarm.sources.files import FileScan
+from slicefarm.sources.files.comparison import CHANGED, Guard, differences
 from slicefarm.sources.files.contents import listed
-from slicefarm.sources.files.growing import Ending, GrowingScan
+from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.files.plans import NO_MATTER, unlike
+from slicefarm.sources.files.settling import rest_after_s
 from slicefarm.sources.source import Pixels
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _POLL_S = 0.05
+_LOOK_S = 0.25
 _TIMED_S = 0.5
 """The writer is watched for this long, to tell the cluster its rate."""
 _TOLD_AFTER_S = 3
-_NO_PLAN = "It does not show how many projections are to come, so it is sent once it stops changing. See --planned."
+_NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
+_RETAKEN = "has been taken again, since its first projection is another now. Submit it under a new name."
 
 
-class _Quiet:
-    """Whether something has stayed the same for so long."""
+class _Stillness:
+    """For how long something has been seen to stay the same."""
 
-    def __init__(self, limit_s: float) -> None:
-        self._limit_s, self._seen, self._since_s = limit_s, object(), 0.0
+    def __init__(self) -> None:
+        self._seen, self._since_s, self._last_s = object(), math.inf, 0.0
+        self.pause_s = 0.0
+        """The longest time after which it changed again."""
 
-    def __call__(self, seen: object) -> bool:
+    def __call__(self, seen: object, at_s: float) -> float:
+        """`at_s` is from before the look, which may itself take long."""
         if seen != self._seen:
-            self._seen, self._since_s = seen, time.monotonic()
-        return time.monotonic() - self._since_s > self._limit_s
+            self._seen, self._since_s, self.pause_s = seen, time.monotonic(), max(self.pause_s, self._last_s)
+        self._last_s = max(0, at_s - self._since_s)
+        return self._last_s
 
 
 class Follower:
-    """A writer that changes nothing for `quiet_s` is taken to have ended, or died."""
+    """A writer that changes nothing for `quiet_s` is taken to have ended, or died.
+
+    `record` is called with False once a growing scan is open, and with True before the follower itself cancels it.
+    """
 
     def __init__(
         self,
@@ -65,10 +77,11 @@ class Follower:
         reuse: Reuse,
         quiet_s: float,
         on_progress: Callable[[int, int], object] = lambda done, total: None,
+        record: Callable[[bool], Awaitable[object]] = lambda gives_up: asyncio.sleep(0),
     ) -> None:
         self._client, self._scan, self._growing, self._reuse = client, scan, growing, reuse
         self._quiet_s, self._on_progress, self._path = quiet_s, on_progress, growing.path
-        self._reader = ThreadPoolExecutor(1)
+        self._reader, self._record = ThreadPoolExecutor(1), record
         self._sent = self._frames = 0
 
     async def run(self) -> ScanSettings:
@@ -76,36 +89,41 @@ class Follower:
         with self._reader:
             if planned := await self._plan():
                 return await self._follow(planned)
-        with open_scan(self._path, self._growing.choices) as source:
-            await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
-            return await self.send_finished(source)
+        with Guard(self._path, self._growing.choices) as guard:
+            return await self.send_finished(guard)
 
-    async def send_finished(self, source: FileScan) -> ScanSettings:
+    async def send_finished(self, guard: Guard) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
+        await self.vet(source := guard.source)
         settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S))
-        await send_rounds(self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse)
+        await send_rounds(
+            self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse, guard
+        )
         return settings
 
     async def _plan(self) -> FileScan | None:
         """None if the writer ends before its scan can be followed."""
-        is_quiet, lasts, told, first = _Quiet(self._quiet_s), _Quiet(_TOLD_AFTER_S), "", None
+        still, resting, lasting, told, first = _Stillness(), _Stillness(), _Stillness(), "", None
         while True:
-            seen = await self._in_thread(self._growing.survey)
+            at_s, seen = time.monotonic(), await self._in_thread(self._growing.survey)
+            is_quiet = still(self._growing.stamps, at_s) > self._quiet_s
             if seen.plan:
                 first = first or (time.monotonic(), seen.projections)
                 if (watched_s := time.monotonic() - first[0]) >= _TIMED_S:
                     fps = max(0, seen.projections - first[1]) / watched_s or seen.plan.settings.fps
                     seen.plan.settings = replace(seen.plan.settings, fps=float(f"{fps:.2g}"))
                     return seen.plan
-            elif seen.has_ended:
+            elif seen.lack and is_quiet:
+                raise invalid(f"{self._silence} Nothing was sent. {seen.lack}")
+            elif not seen.lack and await self._has_rested(resting, still.pause_s):
                 return None
-            elif is_quiet(seen.stamps):
-                if seen.lack:
-                    raise invalid(f"{self._silence} Nothing was sent. {seen.lack}")
-                return None
-            elif lasts(why := seen.lack or _NO_PLAN) and why != told:
+            elif lasting(why := seen.lack or self._growing.trouble or _NO_END, at_s) > _TOLD_AFTER_S and why != told:
                 log.warning("Waiting for %s. %s", self._path, told := why)
-            await asyncio.sleep(_POLL_S)
+            await asyncio.sleep(_POLL_S if seen.plan or seen.lack else _LOOK_S)
+
+    async def _has_rested(self, still: _Stillness, pause_s: float = 0) -> bool:
+        at_s, rest_s = time.monotonic(), await self._in_thread(functools.partial(self._growing.rest_s, self._quiet_s))
+        return still(self._growing.stamps, at_s) > min(self._quiet_s, max(rest_s, rest_after_s(pause_s)))
 
     async def _open(self, own: ScanSettings) -> tuple[ScanSettings, bool]:
         """A scan that is begun keeps all that makes no difference to its slices. Also says whether it is new."""
@@ -128,6 +146,8 @@ class Follower:
     async def _follow(self, planned: FileScan) -> ScanSettings:
         """As for a finished file, the saved frames are compared first, and the last waits for all others."""
         settings, is_new = await self._open(planned.settings)
+        await self._record(False)
+        declared = replace(planned.settings, metadata=settings.metadata)
         own = [frame for frame in frames_of(settings) if frame[0] not in self._reuse.lenders]
         saved = set[Frame]()
         if not is_new:
@@ -136,29 +156,25 @@ class Follower:
             await self._send(planned, [frame for frame in own if frame in saved], but=0)
         await self._reuse.send_frames(self._client, self._scan, settings)
         last = await self._send(planned, [frame for frame in own if frame not in saved], but=1)
-        ending = await self._ending(planned)
-        differences = ending.differences or [
-            f"other pixels in {kind} {index}"
-            for (kind, index), digest in ending.rewritten
-            if digest_of((await self._client.frame(self._scan, kind, index, settings)).tobytes()) != digest
-        ]
-        if differences:
-            if last:
+        if fault := _RETAKEN if self._growing.is_retaken else await self._judge(declared):
+            if is_unfinished := not saved.issuperset(own):
+                if (await self._client.status(self._scan)).state != "cancelled":
+                    await self._record(True)
                 await self._client.cancel(self._scan)
-            raise invalid(
-                f"{self._path} did not end as planned: it has {listed(differences)}. "
-                f"{f'So {self._scan} is cancelled. ' * bool(last)}To reconstruct it as it is, {_AFRESH}."
-            )
+            raise Problem(409, CHANGED, f"{self._path} {fault}{f' {self._scan} is cancelled.' * is_unfinished}")
         for frame, pixels in last:
             await self._put(frame, pixels)
         return settings
 
     async def _send(self, planned: FileScan, frames: list[Frame], but: int) -> list[tuple[Frame, Pixels]]:
         """Each as it turns whole, `but` for so many of the last, which it returns."""
-        wanted, held, is_quiet = dict.fromkeys(frames), [], _Quiet(self._quiet_s)
+        wanted, held, still, at_s = dict.fromkeys(frames), [], _Stillness(), 0.0
         room = asyncio.Semaphore(frames_held(planned.settings))
         async with together() as sending:
-            while wanted and not is_quiet((len(wanted), self._growing.stamps)):
+            while wanted and still((len(wanted), self._growing.stamps), at_s) <= self._quiet_s:
+                if self._growing.is_retaken:
+                    return []
+                at_s = time.monotonic()
                 whole = self._growing.whole_frames(planned, list(wanted))
                 try:
                     while found := await self._in_thread(functools.partial(next, whole, None)):
@@ -176,15 +192,36 @@ class Follower:
             raise self._stalled(f"It waits for {kind[:-1]} {index}, counted from 0. {self._growing.trouble}")
         return held
 
-    async def _ending(self, planned: FileScan) -> Ending:
-        is_quiet = _Quiet(self._quiet_s)
+    async def _judge(self, declared: ScanSettings) -> str:
+        """Why the finished files do not give the scan that was sent, if they do not."""
+        still, choices = _Stillness(), self._growing.choices
         while True:
-            is_last_try = is_quiet(self._growing.stamps)
-            if ending := await self._in_thread(functools.partial(self._growing.ending, planned, is_last_try)):
-                return ending
-            if is_last_try:
-                raise self._stalled(self._growing.trouble)
-            await asyncio.sleep(_POLL_S)
+            while not await self._has_rested(still):
+                await asyncio.sleep(_LOOK_S)
+            try:
+                with Guard(self._path, choices) as guard:
+                    found = guard.source
+                    words = await self._in_thread(
+                        functools.partial(differences, declared, self._growing.digests, found)
+                    )
+                    if not words:
+                        await self.vet(found)
+                fault = f"did not end as planned: it has {listed(words)}. To reconstruct it as it is, {_AFRESH}."
+                fault *= bool(words)
+            except Problem as problem:
+                if problem.status != 422:
+                    raise
+                if self._growing.trouble:  # Its writer may yet go on.
+                    raise self._stalled(self._growing.trouble) from problem
+                fault = f"is refused, now that it is finished. {problem}"
+            if await self._has_rested(still):  # Or else it has changed during the comparison.
+                for note in () if fault else found.settings.notes:
+                    if note not in declared.notes:
+                        log.warning("%s: %s", self._path, note)
+                return fault
+
+    async def vet(self, source: FileScan) -> None:
+        await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
 
     async def _put(self, frame: Frame, pixels: Pixels) -> None:
         await self._client.put_frame(self._scan, *frame, pixels)

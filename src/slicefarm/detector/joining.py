@@ -30,8 +30,8 @@ async def saved_frames(client: AsyncClient, scan: str, settings: ScanSettings) -
         return frames
     await client.is_saved(scan, *frames[-1])  # Asking for a missing frame brings the status up to date.
     status = await client.status(scan)
-    if status.missing_frames:
-        missing = {(kind, index) for kind, indexes in status.missing_frames.items() for index in indexes}
+    missing = {(kind, index) for kind, indexes in status.missing_frames.items() for index in indexes}
+    if missing and len(missing) + status.saved_frames == len(frames):  # A series lists only some.
         return [frame for frame in frames if frame not in missing]
     saved: list[Frame] = []
     for first in range(0, len(frames), _ASKED_AT_ONCE):

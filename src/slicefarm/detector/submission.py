@@ -6,7 +6,8 @@ So a file goes in *rounds*, each acknowledged whole before the next begins:
 1. The frames that are saved already. Another file is refused here, having added nothing.
 2. The first missing projection, flat and dark, one by one. Of two files that race, one loses here.
 3. All the rest but one.
-4. The last. Every other frame is known to be this file's by now, so a scan never completes as a mixture.
+4. The last, if the file is still as it was. Every other frame is known to be its own by now, so a scan never completes
+   as a mixture.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.metadata import joined
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
 from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
+from slicefarm.sources.files.comparison import Guard
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.neighbours import SHARED, STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
@@ -86,8 +88,9 @@ async def send_file(
     on_acknowledged: Callable[[], object] = lambda: None,
     readers: int = 1,
     reuse: Reuse = _NOTHING,
+    guard: Guard | None = None,
 ) -> None:
-    """Returns once every frame is saved. Running it again carries on with the same scan."""
+    """Returns once every frame is saved. Running it again carries on with the same scan. Files need their `guard`."""
     settings = await _own_settings(client, source, reuse)
     try:
         is_new = await when_there_is_room(lambda: client.open(scan, settings))
@@ -96,7 +99,7 @@ async def send_file(
             raise
         settings = await declared_settings(client, scan, source, reuse)
         is_new = await when_there_is_room(lambda: client.open(scan, settings))
-    await send_rounds(client, scan, source, settings, is_new, on_acknowledged, readers, reuse)
+    await send_rounds(client, scan, source, settings, is_new, on_acknowledged, readers, reuse, guard)
 
 
 async def send_rounds(
@@ -108,14 +111,19 @@ async def send_rounds(
     on_acknowledged: Callable[[], object],
     readers: int,
     reuse: Reuse,
+    guard: Guard | None,
 ) -> None:
     """To a scan that is open with these settings."""
     saved: list[Frame] = []
     if not is_new:
         await until_quiet(client, scan)
         saved = await saved_frames(client, scan, settings)
-    read = functools.partial(read_frame, source)
-    for frames in _rounds(frames_of(settings), saved):
+    read = guard.read if guard else functools.partial(read_frame, source)
+    for frames in (rounds := _rounds(frames_of(settings), saved)):
+        if guard and frames is rounds[-1]:
+            for frame in (frame for frame in frames if frame[0] not in reuse.lenders):
+                await asyncio.to_thread(guard.read, *frame)  # So that it is compared too.
+            await asyncio.to_thread(guard.confirm)
         await reuse.send_frames(client, scan, settings, only=set(frames))
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers)
@@ -179,7 +187,7 @@ def _rounds(frames: list[Frame], saved: list[Frame]) -> list[list[Frame]]:
     # The projection leads, since different files often share their flats and darks.
     firsts = [[frame for frame in early if frame[0] == kind][:1] for kind in reversed(FRAME_KINDS)]
     rest = [frame for frame in early if [frame] not in firsts]
-    return [some for some in (saved, *firsts, rest, last) if some]
+    return [*filter(None, (saved, *firsts, rest)), last]
 
 
 async def when_there_is_room(ask: Callable[[], Awaitable[T]]) -> T:

@@ -4,84 +4,108 @@ The cluster is the only record. A file's scan is the first of NAME, NAME~2, NAME
 else the first that is free. So an attempt may be cut short and repeated, and a file that is replaced gets a new scan.
 
 Comparing means reading the whole file. A note in the user's cache spares that while the file stays as it is.
+Another says who cancelled a scan. Without it, a cancelled scan that matches its file is taken for the user's wish.
 """
 
 import asyncio
 import contextlib
 import itertools
+import math
 import os
 from collections.abc import AsyncIterator
 from pathlib import Path
 from urllib.parse import quote, unquote
+
+from msgspec.structs import fields
 
 from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.following import Follower
 from slicefarm.detector.schedule import Frame, frames_of
-from slicefarm.detector.submission import reuse_for, vet_frames
-from slicefarm.detector.watching import Phase, stamps_of
+from slicefarm.detector.submission import reuse_for
+from slicefarm.detector.watching import Needs, Phase
 from slicefarm.model.errors import Problem
+from slicefarm.model.processing import COUNTING, given
 from slicefarm.model.records import digest_of
-from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.net.tasks import all_of
-from slicefarm.sources.files import FileScan, open_scan
+from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.assembly import SOURCE_FILE
+from slicefarm.sources.files.comparison import CHANGED, Guard, digest_of_pixels
 from slicefarm.sources.files.growing import GrowingScan
-from slicefarm.sources.files.plans import have_like_frames
-from slicefarm.sources.source import read_frame
+from slicefarm.sources.files.plans import unlike
 
 _UNFINISHED = ("acquiring", "stalled")
 _COMPARED_AT_ONCE = 8
 _FREE, _DELETED = "unknown_scan", "deleted"
+_FOLLOWED, _GIVEN_UP = "followed", "given up"
+"""Notes on unfinished scans. That on a scan whose frames are all saved is the digest of its files' stamps."""
 
 
 class Unattended:
     def __init__(self, client: AsyncClient, name: str, growing: GrowingScan, reuse: Reuse, quiet_s: float) -> None:
         self._client, self._name, self._growing, self._reuse, self._quiet_s = client, name, growing, reuse, quiet_s
 
-    async def send(self, phase: Phase) -> str | None:
-        """The scan's name, once all its frames are saved. None if the file cannot be sent yet."""
-        if phase == "quiet" or self._growing.is_whole():
-            return None if phase == "changing" else await self._send_finished()
-        if not self._growing.survey().plan:
-            return None
+    async def send(self, phase: Phase, known: Needs) -> str | Needs:
+        """The scan's name, once all its frames are saved. The `phase` holds only for needs that were `known`."""
+        rest_s = self._growing.rest_s(self._quiet_s)
+        linked = known.linked | (self._growing.linked - {str(self._growing.path)})
+        needs = Needs(linked, rest_s if math.isfinite(rest_s) else 0)
+        scan = None
+        if linked != known.linked:
+            return needs
+        if phase == "quiet" or (phase == "resting" and rest_s <= known.rest_s):
+            scan = await self._send_finished(phase)
+        elif math.isinf(rest_s) and self._growing.survey().awaits_projections:
+            scan = await self._follow()
+        return scan or needs
+
+    async def _follow(self) -> str | None:
+        """After a scan that the user has ended, only the finished file shows whether it holds another."""
+        was_ended = False
         async for scan, state in self._names():
+            if state == _FREE and was_ended:
+                break
             if state in (_FREE, *_UNFINISHED):
                 try:
                     await (await self._follower(scan)).run()
                     return scan
                 except Problem as problem:
-                    if problem.code == "invalid":  # It has left its plan, and is read again once it has ended.
-                        return None
+                    if problem.code in ("invalid", CHANGED, "cancelled", _DELETED):  # It is read again at its end.
+                        break
                     if problem.code != "conflict":
                         raise
+            was_ended = state == _DELETED or (state == "cancelled" and await self._note(scan) != _GIVEN_UP)
         return None
 
-    async def _send_finished(self) -> str:
-        stamps = digest_of(repr(sorted(stamps_of(self._growing.path).items())).encode())
-        with open_scan(self._growing.path, self._growing.choices) as source:
+    async def _send_finished(self, phase: Phase) -> str | None:
+        with Guard(self._growing.path, self._growing.choices) as guard:
+            stamps = digest_of(repr(sorted(guard.stamps.items())).encode(errors="replace"))
             deleted = None
             async for scan, state in self._names():
                 if state == _FREE and deleted:
                     return deleted
-                deleted = scan if state == _DELETED else None
-                if state == _FREE or (not deleted and await self._is_of(source, scan, stamps)):
-                    if state not in (_FREE, *_UNFINISHED) or await self._sends(source, scan):
-                        note = _note_of((await self._client.recipe(scan)).id)
-                        with contextlib.suppress(OSError):
-                            note.parent.mkdir(parents=True, exist_ok=True)
-                            note.write_bytes(stamps.encode())
+                if deleted := scan if state == _DELETED else None:
+                    continue
+                if state == _FREE or await self._is_of(guard, scan, state, stamps):
+                    if state == "cancelled":  # If a follower did that for the file's faults, they are told again.
+                        await (await self._follower(scan)).vet(guard.source)
                         return scan
-                elif state in _UNFINISHED and await self._has_its_path(source, scan):
+                    if state not in (_FREE, *_UNFINISHED) or await self._sends(guard, scan):
+                        await self._write_note(scan, stamps)
+                        return scan
+                elif phase != "quiet" and state == "complete" and await self._is_being_replaced(guard, scan):
+                    return None
+                elif state in _UNFINISHED and await self._has_its_path(guard.source, scan):
+                    await self._write_note(scan, _GIVEN_UP)
                     await self._client.cancel(scan)  # It can never be finished, and would keep its room.
         raise AssertionError("the names never end")
 
-    async def _sends(self, source: FileScan, scan: str) -> bool:
+    async def _sends(self, guard: Guard, scan: str) -> bool:
         """False if the scan turns out to have other frames or settings."""
-        await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
         try:
-            await (await self._follower(scan)).send_finished(source)
+            await (await self._follower(scan)).send_finished(guard)
         except Problem as problem:
             if problem.code != "conflict":
                 raise
@@ -89,8 +113,12 @@ class Unattended:
         return True
 
     async def _follower(self, scan: str) -> Follower:
+        async def record(gives_up: bool) -> None:
+            await self._write_note(scan, _GIVEN_UP if gives_up else _FOLLOWED)
+
         reuse = await reuse_for(self._client, scan, self._reuse)
-        return Follower(self._client, scan, self._growing, reuse, self._quiet_s)
+        growing = GrowingScan(self._growing.path, self._growing.choices, self._growing.planned)
+        return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record)
 
     async def _names(self) -> AsyncIterator[tuple[str, str]]:
         for number in itertools.count(1):
@@ -102,29 +130,58 @@ class Unattended:
                     raise
             yield scan, state
 
-    async def _is_of(self, source: FileScan, scan: str, stamps: str) -> bool:
-        """Whether every saved frame has the digest of the file's."""
-        recipe = await self._client.recipe(scan)
-        kinds = tuple(kind for kind in reversed(FRAME_KINDS) if kind not in self._reuse.lenders)
-        if not have_like_frames(recipe.settings, source.settings, kinds):
+    async def _is_of(self, guard: Guard, scan: str, state: str, stamps: str) -> bool:
+        """Whether it has all that the file says, and every saved frame has the digest of the file's."""
+        settings, note, source = (await self._client.recipe(scan)).settings, await self._note(scan), guard.source
+        kinds = tuple(kind for kind in reversed(FRAME_KINDS) if self._has_own(source, kind))
+        other = unlike(settings, source.settings).keys() & self._said_by(source.settings, kinds)
+        if note == stamps and "angles_deg" not in other:
+            return True
+        if (note == _GIVEN_UP or (other and note != _FOLLOWED)) if state == "cancelled" else other:
             return False
-        with contextlib.suppress(OSError):
-            if _note_of(recipe.id).read_bytes() == stamps.encode():
-                return True
-        frames, differing = iter(frames_of(source.settings, kinds)), list[Frame]()
-
-        def digest_in_file(frame: Frame) -> str:
-            return digest_of(read_frame(source, *frame).tobytes())
+        frames = (frame for frame in frames_of(source.settings, kinds) if frame[1] < settings.count(frame[0]))
+        differing = list[Frame]()
 
         async def compare() -> None:
             for frame in itertools.takewhile(lambda _: not differing, frames):
-                if (saved := await self._digest(scan, frame)) and saved != await asyncio.to_thread(
-                    digest_in_file, frame
-                ):
+                if await self._differs(guard, scan, frame):
                     differing.append(frame)
 
         await all_of(compare() for _ in range(_COMPARED_AT_ONCE))
         return not differing
+
+    def _has_own(self, source: FileScan, kind: FrameKind) -> bool:
+        """Flats or darks that a flag gives to all scans may be taken anew. That makes no old scan another."""
+        if kind == "projections":
+            return True
+        if kind in self._reuse.lenders:
+            return False
+        if not getattr(self._growing.choices, kind) or not (path := source.frame(kind, 0).stack.path):
+            return True
+        return path.is_relative_to(self._growing.path) or path == source.frame("projections", 0).stack.path
+
+    def _said_by(self, own: ScanSettings, kinds: tuple[FrameKind, ...]) -> set[str]:
+        """The settings that come from the file, as `unlike` names them. Other flags make no old scan another."""
+        choices = self._growing.choices
+        said = {field.name for field in fields(own) if getattr(own, field.name) != field.default} | {*kinds}
+        said |= {f"metadata.{key}" for key in own.metadata or () if key not in (choices.metadata or ())}
+        for kind in set(COUNTING).difference(kinds):
+            said -= {kind, *COUNTING[kind]}
+        if "flats" not in kinds or choices.flat_value is not None:
+            said.discard("flat_value")
+        return said - given(choices).keys() - ({"center"} if self._reuse.center_from else set())
+
+    async def _is_being_replaced(self, guard: Guard, scan: str) -> bool:
+        """Whether the files begin with other frames than that scan, but still end with its last projection."""
+        own, theirs = guard.source.settings, (await self._client.recipe(scan)).settings
+        if own.angles != theirs.angles or await self._differs(guard, scan, ("projections", own.angles - 1)):
+            return False
+        kinds = (kind for kind in FRAME_KINDS if own.count(kind) and theirs.count(kind))
+        return any([await self._differs(guard, scan, (kind, 0)) for kind in kinds])
+
+    async def _differs(self, guard: Guard, scan: str, frame: Frame) -> bool:
+        saved = await self._digest(scan, frame)
+        return bool(saved) and saved != await asyncio.to_thread(lambda: digest_of_pixels(guard.read(*frame)))
 
     async def _digest(self, scan: str, frame: Frame) -> str | None:
         """The link to a saved frame names it, so no pixel travels."""
@@ -140,8 +197,18 @@ class Unattended:
         own = (source.settings.metadata or {}).get(SOURCE_FILE)
         return bool(own) and (await self._client.status(scan)).metadata.get(SOURCE_FILE) == own
 
+    async def _note(self, scan: str) -> str:
+        path = await self._note_path(scan)
+        with contextlib.suppress(OSError):
+            return path.read_text(errors="replace")
+        return ""
 
-def _note_of(scan_id: str) -> Path:
-    return Path(
-        os.environ.get("XDG_CACHE_HOME") or "~/.cache", "slicefarm/watched", quote(scan_id, safe="")
-    ).expanduser()
+    async def _write_note(self, scan: str, text: str) -> None:
+        path = await self._note_path(scan)
+        with contextlib.suppress(OSError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(text)
+
+    async def _note_path(self, scan: str) -> Path:
+        name = quote((await self._client.recipe(scan)).id, safe="")
+        return Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "slicefarm/watched", name).expanduser()

@@ -8,46 +8,62 @@ when it has been quiet for so long that its writer must have ended.
 import functools
 import math
 import multiprocessing
-import re
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from multiprocessing.connection import wait
 from pathlib import Path, PurePath
-from typing import Literal
+from typing import Literal, NamedTuple
 
+from slicefarm.detector.candidates import matching, stamps_of, unreadable
 from slicefarm.detector.children import Child
 from slicefarm.model.errors import Problem
-from slicefarm.sources.files.names import says_only
-from slicefarm.sources.files.settling import Stamp, stamp_of, stamps_in
+from slicefarm.sources.files.settling import rest_after_s
+from slicefarm.sources.files.stamps import Stamps, stamp_of
 
 Phase = Literal["changing", "resting", "quiet"]
-Attempt = Callable[[Path, Phase], str | None]
-"""Says what became of the scan, or None if it is too early. It raises a `Problem` if it fails."""
 
-_TIFF = (".tif", ".tiff")
-_FILES = (".h5", ".hdf5", ".hdf", ".nx", ".nxs", *_TIFF)
-_DECTRIS_DATA = re.compile(r".*_data_[0-9]{6}")
+
+class Needs(NamedTuple):
+    """What only reading a scan shows about how to wait for it."""
+
+    linked: frozenset[str] = frozenset()
+    """The other files that it leads to."""
+    rest_s: float = 0
+
+
+Attempt = Callable[[Path, Phase, Needs], str | Needs]
+"""Says what became of the scan, or what it needs if it is too early. It raises a `Problem` if it fails."""
+
 _POLL_S = 0.25
-_REST_S = 2
-"""A scan rests after this long, or after three times the longest pause that its writer has made."""
 _RETRY_S = (5, 600)
+_GONE = "It was moved or removed before it had been sent."
 _FORK = multiprocessing.get_context("fork")  # This process has no threads, and a child needs no imports.
 
 
 @dataclass
 class _Entry:
     path: Path
+    was_there: bool
+    """From the start. Only then are its own times believed, since the disk's clock may be behind."""
     stamp: int | None = None
+    needs: Needs = field(default_factory=Needs)
     changed_s: float = math.nan
     pause_s: float = 0
     seen_s: float = -math.inf
-    tried: tuple[int | None, Phase] | None = None
+    tried: tuple[int | None, Phase, Needs] | None = None
     retry_at_s: float = math.inf
     backoff_s: float = _RETRY_S[0]
     outcome: str | Problem | None = None
+    """None while it is under way, and empty if there is nothing to say."""
     told: str = ""
     child: Child | None = None
+    error: OSError | None = None
+    """Of a folder on the way to the scans."""
+
+    @property
+    def is_unmentioned(self) -> bool:
+        return self.stamp is not None and self.outcome is None and not self.told
 
 
 @dataclass
@@ -62,6 +78,7 @@ class Watcher:
     jobs: int
     """So many changing scans are tried at once, and as many finished ones beside them."""
     _entries: dict[Path, _Entry] = field(default_factory=dict)
+    _has_begun: bool = False
 
     def run(self, once: bool = False) -> int:
         """With `once`, it returns the number of failures when every scan has had its turn."""
@@ -76,88 +93,90 @@ class Watcher:
 
     def _poll(self) -> bool:
         """Whether any scan is still under way."""
-        known = self._entries
-        self._entries = {path: entry for path, entry in known.items() if entry.child}
-        self._entries |= {path: known.get(path) or _Entry(path) for path in self._listed(known)}
+        self._list()
         until_s = time.monotonic() + _POLL_S / 25
-        for entry in sorted(self._entries.values(), key=lambda entry: (not entry.outcome, entry.seen_s)):
+        for entry in sorted(self._entries.values(), key=lambda entry: (entry.outcome is None, entry.seen_s)):
             if entry.child and entry.child.receiver.poll():
                 self._collect(entry, entry.child)
                 self._look_at(entry)
-            elif not entry.child and (not entry.outcome or time.monotonic() < until_s):  # Old scans take turns.
+            elif not entry.child and (entry.outcome is None or time.monotonic() < until_s):  # The others take turns.
                 self._look_at(entry)
         running = [entry.tried[1] == "changing" for entry in self._entries.values() if entry.child and entry.tried]
         for entry in sorted(self._scans, key=lambda entry: -entry.changed_s):  # Someone may be waiting for the newest.
-            phase = self._phase(entry)
-            is_due = time.monotonic() > entry.retry_at_s if entry.outcome else entry.tried != (entry.stamp, phase)
+            turn = entry.stamp, (phase := self._phase(entry)), entry.needs
+            is_due = entry.tried != turn if entry.outcome is None else time.monotonic() > entry.retry_at_s
             if is_due and not entry.child and running.count(phase == "changing") < self.jobs:
                 running.append(phase == "changing")
-                entry.tried = entry.stamp, phase
-                entry.child = Child(functools.partial(self.attempt, entry.path, phase), _FORK)
-        return any(entry.child or not entry.outcome for entry in self._scans)
+                entry.tried = turn
+                entry.child = Child(functools.partial(self.attempt, entry.path, phase, entry.needs), _FORK)
+        return any(entry.child or entry.outcome is None for entry in self._scans)
 
     @property
     def _scans(self) -> list[_Entry]:
         return [entry for entry in self._entries.values() if entry.stamp is not None]
 
-    def _listed(self, known: dict[Path, _Entry]) -> Iterator[Path]:
-        try:
-            yield from (path for path in self.folder.glob(self.match) if path in known or self._may_be_a_scan(path))
-        except OSError:  # A network's disk may be away for a while.
-            yield from known
-
-    def _may_be_a_scan(self, path: Path) -> bool:
-        is_hidden = any(part.startswith(".") for part in path.relative_to(self.folder).parts)
-        is_reference = any(says_only(kind, PurePath(path.stem), PurePath()) for kind in ("flats", "darks"))
-        return not (is_hidden or is_reference or _DECTRIS_DATA.fullmatch(path.stem) or self.is_other(path))
+    def _list(self) -> None:
+        """What is in a folder that cannot be listed stays known, since a network's disk may be away for a while."""
+        known, found = self._entries, dict(matching(self.folder, PurePath(self.match).parts))
+        away = [path for path, error in found.items() if error]
+        for path in known.keys() - found.keys():
+            if not known[path].child and not any(map(path.is_relative_to, away)) and known.pop(path).is_unmentioned:
+                self.tell(path, _GONE)
+        for path, error in found.items():
+            if path not in known and (error or not self.is_other(path)):
+                known[path] = _Entry(path, not self._has_begun)
+            if path in known:
+                known[path].error = error
+        self._has_begun = True
 
     def _look_at(self, entry: _Entry) -> None:
         """Its stamp is None for as long as it is no scan."""
-        path, still_s, entry.seen_s = entry.path, entry.seen_s - entry.changed_s, time.monotonic()
-        if not (stamps := stamps_of(path)):
+        still_s, entry.seen_s = entry.seen_s - entry.changed_s, time.monotonic()
+        if not isinstance(stamps := self._stamps(entry), dict):
+            is_gone = stamps == "" and entry.is_unmentioned and not stamp_of(entry.path)
             entry.stamp = None
+            self._settle(entry, _GONE if is_gone else stamps)
             return
         if (stamp := hash(frozenset(stamps.items()))) == entry.stamp:
             return
-        if entry.stamp is None:
-            entry.changed_s = entry.seen_s - min(map(_age_s, stamps))
+        if entry.was_there:
+            entry.changed_s = entry.seen_s - min((stamp.age_s for stamp in stamps.values() if stamp), default=0)
         else:
-            entry.pause_s = 0 if entry.outcome else max(entry.pause_s, still_s)
-            entry.changed_s = entry.seen_s
-        entry.stamp, entry.outcome, entry.backoff_s = stamp, None, _RETRY_S[0]
+            is_under_way = entry.stamp is not None and entry.outcome is None
+            entry.changed_s, entry.pause_s = entry.seen_s, max(entry.pause_s, still_s) if is_under_way else 0
+        entry.stamp, entry.outcome, entry.backoff_s, entry.was_there = stamp, None, _RETRY_S[0], False
+
+    def _stamps(self, entry: _Entry) -> Stamps | str | Problem:
+        if entry.error:
+            return unreadable(entry.error)
+        try:
+            return stamps_of(entry.path, entry.path.relative_to(self.folder), entry.needs.linked)
+        except Problem as problem:
+            return problem
 
     def _phase(self, entry: _Entry) -> Phase:
         if (still_s := entry.seen_s - entry.changed_s) > self.quiet_s:
             return "quiet"
-        return "resting" if still_s > max(_REST_S, 3 * entry.pause_s) else "changing"
+        return "resting" if still_s > max(entry.needs.rest_s, rest_after_s(entry.pause_s)) else "changing"
 
     def _collect(self, entry: _Entry, child: Child) -> None:
         """Any failure is tried again, since its cause may be the cluster, a full disk or a file that is yet to come."""
         try:
-            entry.outcome, entry.retry_at_s = child.result(), math.inf
+            outcome, entry.retry_at_s = child.result(), math.inf
         except Problem as problem:
-            entry.outcome, entry.retry_at_s = problem, time.monotonic() + entry.backoff_s
+            outcome, entry.retry_at_s = problem, time.monotonic() + entry.backoff_s
             entry.backoff_s = min(2 * entry.backoff_s, _RETRY_S[1])
         child.close()
         entry.child = None
-        if entry.outcome and str(entry.outcome) != entry.told:
-            entry.told = str(entry.outcome)
-            self.tell(entry.path, entry.outcome)
+        if not isinstance(outcome, Needs):
+            self._settle(entry, outcome)
+            return
+        if outcome.linked != entry.needs.linked:  # Those files have not been watched so far.
+            entry.was_there = self._phase(entry) == "quiet"
+        entry.outcome, entry.needs = None, outcome
 
-
-def stamps_of(path: Path) -> Mapping[str, Stamp | None]:
-    """Of all files of a scan. It is empty for what is no scan."""
-    if path.suffix.lower() not in _FILES:
-        stamps = stamps_in(path)
-        return stamps if any(name.lower().endswith(_TIFF) for name in stamps) else {}
-    beside = stamps_in(path.parent, 0) if path.stem.endswith("_master") else {}
-    data = str(path.with_name(f"{path.stem.removesuffix('master')}data_"))
-    return {str(path): stamp_of(path)} | {name: stamp for name, stamp in beside.items() if name.startswith(data)}
-
-
-def _age_s(name: str) -> float:
-    """Since it was last written or moved. A copy may keep the original's other times."""
-    try:
-        return max(0, time.time() - Path(name).stat().st_ctime)
-    except OSError:
-        return 0
+    def _settle(self, entry: _Entry, outcome: str | Problem) -> None:
+        entry.outcome = outcome
+        if outcome and str(outcome) != entry.told:
+            entry.told = str(outcome)
+            self.tell(entry.path, outcome)

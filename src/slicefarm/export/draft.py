@@ -211,13 +211,25 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | Non
     return metadata
 
 
-def is_export_of(scan_id: str, out: Path) -> bool:
-    """Whether it is a whole one with no draft left. Its pixels are not read."""
+def is_export_of(scan_id: str, bits: int, out: Path) -> bool:
+    """Whether it is a whole one of all slices as they are, with no draft left. Its pixels are not read."""
     out = out.expanduser()
     with contextlib.suppress(OSError, LookupError, TypeError, msgspec.DecodeError):
-        has_draft = exists(out.with_name(f"{out.name}.{_UNFINISHED}")) or exists(out / _UNFINISHED)
-        return not has_draft and format_of(out).read_metadata(out).request.scan_id == scan_id
+        found = format_of(out).read_metadata(out).request
+        is_plain = found.content == "slices" and not (found.region or found.grey_range or found.stack or found.volumes)
+        return is_plain and (found.scan_id, found.bits) == (scan_id, bits) and not _has_draft(out)
     return False
+
+
+def is_export(out: Path) -> bool:
+    """Of any scan, whole or not."""
+    with contextlib.suppress(OSError, LookupError, TypeError, msgspec.DecodeError):
+        return _has_draft(out) or format_of(out).read_metadata(out).request.content == "slices"
+    return False
+
+
+def _has_draft(out: Path) -> bool:
+    return exists(out.with_name(f"{out.name}.{_UNFINISHED}")) or exists(out / _UNFINISHED)
 
 
 def unchanged(out: Path, metadata: Metadata, kind: type[Volume]) -> Metadata:

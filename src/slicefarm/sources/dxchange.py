@@ -41,7 +41,7 @@ class Recorded(Processing, frozen=True, kw_only=True):
 
 def is_simulated(path: Path) -> bool:
     """The other files with our settings are exports, which hold real frames."""
-    with contextlib.suppress(OSError), h5py.File(path, "r") as file:
+    with contextlib.suppress(OSError), h5py.File(path, "r", locking=False) as file:
         return RECORDED in file and EXPORTED not in file
     return False
 

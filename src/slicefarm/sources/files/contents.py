@@ -1,5 +1,6 @@
 """What a file holds, in terms that every format shares."""
 
+import bisect
 import contextlib
 import os
 from collections.abc import Iterable, Iterator, Sequence
@@ -63,6 +64,15 @@ class Frame(NamedTuple):
 
 Frames = Sequence[Frame | None]
 """None stands for a frame that has a place in the file, but was never written."""
+
+
+def reach(frames: Frames) -> int:
+    """How far a writer has come that fills them in order. Zeros may be places that are only set aside."""
+
+    def is_ahead(frame: Frame | None) -> bool:
+        return not frame or frame.is_blank()
+
+    return bisect.bisect(frames, False, key=is_ahead) if frames and is_ahead(frames[-1]) else len(frames)
 
 
 class Flips(NamedTuple):

@@ -2,13 +2,14 @@
 
 A scan must be declared before its first frame is sent. So it is assembled from the *plan*, with a stand-in for every
 frame, and real frames take the stand-ins' places once they are whole. The finished files may still turn out to hold
-another scan than was planned. `ending` says so, before the last frame is sent.
+another scan than was planned, so they are compared with it before the last frame is sent.
 """
 
 import contextlib
 import functools
-import gc
-from collections.abc import Callable, Collection, Generator, Iterator, Mapping
+import itertools
+import math
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,27 +18,30 @@ from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import is_dir
-from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
 from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.assembly import assemble
 from slicefarm.sources.files.awaited import Awaited
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import Frame, Frames, reading
+from slicefarm.sources.files.comparison import Slot, digest_of_pixels
+from slicefarm.sources.files.contents import Frame, Frames, reach, reading
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import DatasetStack
+from slicefarm.sources.files.hdf5_writers import is_marked_open
 from slicefarm.sources.files.names import parse_ahead
 from slicefarm.sources.files.opening import Opening
 from slicefarm.sources.files.places import places_of
-from slicefarm.sources.files.plans import NEARLY_HALF_A_TURN_DEG, planned_projections, unlike
-from slicefarm.sources.files.settling import Counting, SettledTiffs, Stamp, Succession, is_locked, stamp_of, stamps_in
+from slicefarm.sources.files.plans import NEARLY_HALF_A_TURN_DEG, planned_projections
+from slicefarm.sources.files.settling import Counting, SettledTiffs, Succession, rest_after_s
+from slicefarm.sources.files.stamps import Stamps, stamp_of, stamping
 from slicefarm.sources.source import Pixels, read_frame
 
-Slot = tuple[FrameKind, int]
 _Whole = Callable[[FrameKind, int], Frame | None]
 """Gives a frame of the files, if it is whole."""
+_FIRST: Slot = "projections", 0
 _OPEN = "Its writer has not closed it."
+_SHORT = "It has fewer frames than were planned."
 
 
 class Look:
@@ -57,6 +61,13 @@ class Look:
         """Only HDF5 shows that."""
         return any(file.swmr_mode for file in self._files.opened.values())
 
+    @property
+    def is_laid_out(self) -> bool:
+        """Whether the projections are in one HDF5 dataset that cannot grow."""
+        file, names = self._files.opened.get(Path(self.contents.name)), self.contents.projection_names()
+        stack = hdf5.get(file, str(names[0])) if file and len(names) == 1 else None
+        return hdf5.is_numbers(stack) and stack.maxshape == stack.shape
+
     def before_a_gap(self) -> int:
         """How many projections there are before the first one that their ids or names show to be missing."""
         count = len(self.frames("projections"))
@@ -67,19 +78,11 @@ class Look:
 class Survey(NamedTuple):
     """What a look shows before anything is sent."""
 
-    stamps: object
     plan: FileScan | None = None
     projections: int = 0
-    has_ended: bool = False
+    awaits_projections: bool = False
     lack: str = ""
     """Why the files cannot be finished yet."""
-
-
-class Ending(NamedTuple):
-    differences: list[str]
-    """From the plan, in words."""
-    rewritten: list[tuple[Slot, str]]
-    """The frames whose TIFF files have changed since they were read, with their digests now."""
 
 
 class GrowingScan:
@@ -90,71 +93,129 @@ class GrowingScan:
         self._selection = Selection(choices.select, choices.window)
         self._tiffs = SettledTiffs(self._selection)
         self._awaited: dict[str, Awaited] = {}
-        self._was_followable = False
-        self._folders_plan: int | None = None
+        self._count: int | None = None
         """A list of angles that was seen ahead of the frames stays the plan once they have caught up."""
         self._wanted = set[Slot]()
         self._counting: Counting | None = None
-        self.stamps: object = None
-        """It changes whenever a look finds that the files have."""
+        self.stamps = Stamps()
+        """Of the scan's files, as the last look found them."""
+        self.linked = set[str]()
+        """Every HDF5 file that a look has reached, or has missed."""
         self.trouble = ""
         """Why the last look failed. Files that are being written may be unreadable for a moment."""
         self._succession = Succession()
-        self._read: dict[Slot, tuple[object, Stamp | None]] = {}
-        """Where each frame was read from, and how its TIFF file stood then."""
+        self.digests: dict[Slot, str] = {}
+        """Of the frames that `whole_frames` has given."""
+        self.is_retaken = False
+        """The first projection is no longer the one that was given. No more frames are given then."""
+        self._reached = Stamps()
 
     @contextlib.contextmanager
     def _look(self) -> Iterator[Look]:
-        self.stamps, self.trouble = self._tiffs.refresh(self.path) if is_dir(self.path) else stamp_of(self.path), ""
-        files = hdf5.Hdf5Files(self._selection, writer="alive")
+        files, reached, self.trouble = hdf5.Hdf5Files(self._selection, writer="alive"), Stamps(), ""
         try:
-            with files, reading(self.path, *hdf5.FAILURES):
+            with files, reading(self.path, *hdf5.FAILURES), stamping(reached):
+                self._reached = reached
+                is_folder = is_dir(self.path)
+                self.stamps = self._tiffs.refresh(self.path) if is_folder else {str(self.path): stamp_of(self.path)}
                 yield Look(
                     Opening(self.path, files, self._tiffs.frames), files, replace(self.choices, stopped_early=True)
                 )
         except Problem as problem:
             self.trouble, self._counting = str(problem), None
             raise
+        finally:
+            self.linked.update(reached)
+            self.stamps = {name: reached.get(name) or stamp_of(name) for name in self.linked} | self.stamps
 
     def survey(self) -> Survey:
         try:
             with self._look() as look:
-                there = {kind: len(list(filter(None, look.frames(kind)))) for kind in self._kinds}
-                given, projections = look.opening.angles(self.choices), there["projections"]
-                count = self.planned.get("projections") or planned_projections(
-                    look.contents, given, projections, self.choices
-                )
-                count = count or self._folders_plan
-                self._was_followable |= look.has_a_writer
-                if count and (look.has_a_writer or is_dir(self.path)) and (plan := self._plan(look, count)):
-                    self._folders_plan = count if is_dir(self.path) else None
-                    return Survey(self.stamps, plan, projections)
-                is_open = look.has_a_writer or is_locked(self.path)
-                is_short = any(
-                    there[kind] < (count if kind == "projections" else self._planned(look, kind))
-                    for kind in there
-                    if count
-                )
-        except Problem:  # The files that it links to may be the ones that grow.
-            return Survey((self.stamps, stamps_in(self.path.parent, depth=0)), lack=self.trouble)
+                count = self._planned_projections(look)
+                may_follow = look.has_a_writer or (is_dir(self.path) and not self._is_being_overwritten(look))
+                if count and may_follow and (plan := self._plan(look, count)):
+                    return Survey(plan, there := reach(look.frames("projections")), there < count)
+                is_open, is_short = look.has_a_writer, count and self._is_short(look, count)
+        except Problem:
+            return Survey(lack=self.trouble)
         if self.choices.angle_range and not count:
             raise invalid("A range fits any number of projections. Say how many are to come, as in --planned 1800.")
-        if is_open or is_short:
-            return Survey(self.stamps, lack=_OPEN if is_open else "It has fewer frames than were planned.")
-        return Survey(self.stamps, has_ended=not is_dir(self.path) and bool(count or self._was_followable))
+        return Survey(lack=_OPEN if is_open else _SHORT if is_short else "")
 
-    def is_whole(self) -> bool:
-        """Whether the files are closed, and hold a scan that lacks nothing, as far as they or the user say."""
+    def rest_s(self, quiet_s: float) -> float:
+        """How long the files must stay as they are to count as finished.
+
+        It is infinite unless they themselves show the scan's end: they are closed, they say how long it is, and they
+        lack nothing. Otherwise only a silence of `quiet_s` tells the end from a pause.
+        """
         with contextlib.suppress(Problem), self._look() as look:
-            references = (kind for kind in self._kinds if kind != "projections")
-            if look.has_a_writer or is_locked(self.path):
-                return False
-            if any(len(list(filter(None, look.frames(kind)))) < self._planned(look, kind) for kind in references):
-                return False
-            scan = look.opening.scan(look.contents, replace(self.choices, stopped_early=False)).settings
-            covers = np.ptp(scan.first_volume.angles_deg) > NEARLY_HALF_A_TURN_DEG
-            return bool(look.contents.recorded() or (covers and not scan.lost_frames and not scan.blank_projections))
-        return False
+            count, contents = self._planned_projections(look), look.contents
+            if self._is_open:
+                raise invalid(_OPEN)
+            if self._is_short(look, count or len(look.frames("projections"))):
+                raise invalid(_SHORT)
+            scan = look.opening.scan(contents, replace(self.choices, planned=len(look.frames("projections"))))
+            if is_dir(self.path):  # Another scan may be under way beside it.
+                self.stamps = {str(path): self._tiffs.stamp(path) for path in scan.files}
+            if not self._is_open and (contents.recorded() or (self._has_its_end(look, scan) and self._is_full(scan))):
+                return rest_after_s(self._longest_pause_s(scan, quiet_s))
+        return math.inf
+
+    @property
+    def _is_open(self) -> bool:
+        return any(is_marked_open(Path(name)) for name in self._reached)
+
+    def _planned_projections(self, look: Look) -> int | None:
+        there, given = reach(look.frames("projections")), look.opening.angles(self.choices)
+        said = self.planned.get("projections") or planned_projections(look.contents, given, there, self.choices)
+        self._count = said or (self._count if self._count and there <= self._count else None)
+        return self._count
+
+    def _is_short(self, look: Look, count: int) -> bool:
+        wanted = {kind: count if kind == "projections" else self._planned(look, kind) for kind in self._kinds}
+        has_gaps = any(len(list(filter(None, look.frames(kind)))) < number for kind, number in wanted.items())
+        return has_gaps or reach(look.frames("projections")) < count
+
+    def _has_its_end(self, look: Look, scan: FileScan) -> bool:
+        """Angles that grow with the frames fit them at every pause. tomoscan adds its own after closing the file."""
+        are_given = self.choices.angles or self.choices.angle_range
+        if not are_given and look.contents.rotation() and not look.contents.angles():
+            return False
+        if self._count or self.digests:
+            return True
+        if np.ptp(scan.settings.first_volume.angles_deg) <= NEARLY_HALF_A_TURN_DEG:
+            return False
+        return look.is_laid_out or self._has_a_list_from_before(scan)
+
+    def _has_a_list_from_before(self, scan: FileScan) -> bool:
+        """Whether the angles are in a text file that was whole before the last three projections came."""
+        of_frames = {frame.stack.path for kind in FRAME_KINDS for frame in _all(scan, kind)}
+        lists = [stamp_of(path) for path in scan.files - of_frames if str(path) not in self._reached]
+        late = stamp_of(scan.frame("projections", max(0, scan.settings.angles - 3)).stack.path or self.path)
+        return any(one and late and one.written_ns < late.written_ns for one in lists)
+
+    def _is_full(self, scan: FileScan) -> bool:
+        """Zeros may be yet to be filled, unless they are a counting detector's darks that were seen to come."""
+        kinds: list[FrameKind] = ["flats"] if self.digests or is_dir(self.path) else ["flats", "darks"]
+        has_zeros = any(frame.is_blank() for kind in kinds for frame in _all(scan, kind)[-1:])
+        return not (has_zeros or scan.blanks or scan.settings.lost_frames or scan.settings.blank_projections)
+
+    def _written_s(self, frames: Iterable[Frame | None]) -> list[float]:
+        """Of those that are in the folder's TIFF files."""
+        stamps = (self._tiffs.stamp(frame.stack.path) for frame in frames if frame)
+        return [stamp.written_ns / 1e9 for stamp in stamps if stamp]
+
+    def _is_being_overwritten(self, look: Look) -> bool:
+        """The last projections are then an earlier acquisition's."""
+        times = self._written_s(look.frames("projections"))
+        return bool(times) and times[0] > times[-1]
+
+    def _longest_pause_s(self, scan: FileScan, quiet_s: float) -> float:
+        """As a folder's times show it. One that is half overwritten shows the time between the two acquisitions."""
+        began_s = min(self._written_s(_all(scan, "projections")), default=0)
+        times = sorted(self._written_s(frame for kind in FRAME_KINDS for frame in _all(scan, kind)))
+        pauses = ((after - before, after) for before, after in itertools.pairwise(times))
+        return max((pause_s for pause_s, end_s in pauses if end_s > began_s or pause_s < quiet_s), default=0)
 
     @property
     def _kinds(self) -> list[FrameKind]:
@@ -195,35 +256,19 @@ class GrowingScan:
             is_more = not self._wanted.issuperset(wanted)  # Flats that are there already may then be among them.
             self._wanted = set(wanted)
             whole = (None if is_more else self._counted_on()) or self._whole(looking.enter_context(self._look()))
-            for slot in wanted:
-                frame = scan.frame(*slot)
-                if stack := self._awaited.get(frame.stack.name):
-                    if not (real := whole(stack.kind, frame.number)):
-                        continue
-                    stack.show(frame := real)
-                pixels = read_frame(scan, *slot)
-                self._read[slot] = _origin(frame), self._tiffs.stamp(frame.stack.path)
-                yield slot, pixels
+            if _FIRST in self.digests and (pixels := self._read(scan, whole, _FIRST)) is not None:
+                self.is_retaken |= digest_of_pixels(pixels) != self.digests[_FIRST]
+            for slot in () if self.is_retaken else wanted:
+                if (pixels := self._read(scan, whole, slot)) is not None:
+                    self.digests[slot] = digest_of_pixels(pixels)
+                    yield slot, pixels
 
-    def ending(self, planned: FileScan, is_last_try: bool) -> Ending | None:
-        """None until the files are finished. tomoscan closes its file, and only then adds the angles."""
-        with contextlib.suppress(Problem), _collecting_later(), self._look() as look:
-            if look.has_a_writer or is_locked(self.path):
-                raise invalid(_OPEN)
-            if is_last_try or self.choices.angles or self.choices.angle_range or look.contents.angles():
-                return self._compared(planned, look.opening.scan(look.contents, replace(self.choices, planned=None)))
-        return None
-
-    def _compared(self, planned: FileScan, finished: FileScan) -> Ending:
-        if differences := unlike(planned.settings, finished.settings):
-            return Ending(differences, [])
-        rewritten = []
-        for slot, (origin, stamp) in self._read.items():
-            if _origin(frame := finished.frame(*slot)) != origin:
-                return Ending([f"its {slot[0]} in another order"], [])
-            if self._tiffs.stamp(frame.stack.path) != stamp:
-                rewritten.append((slot, digest_of(read_frame(finished, *slot).tobytes())))
-        return Ending([], rewritten)
+    def _read(self, scan: FileScan, whole: _Whole, slot: Slot) -> Pixels | None:
+        if stack := self._awaited.get((frame := scan.frame(*slot)).stack.name):
+            if not (real := whole(stack.kind, frame.number)):
+                return None
+            stack.show(real)
+        return read_frame(scan, *slot)
 
     def _counted_on(self) -> _Whole | None:
         """A look reads every name in a folder. That can be spared while the only new files are the next projections."""
@@ -241,11 +286,12 @@ class GrowingScan:
 
     def _whole(self, look: Look) -> _Whole:
         kinds = [stack.kind for stack in self._awaited.values()]
-        if look.has_a_writer:
+        if self._is_open:
             known = self._succession.begun
             whole = self._succession.whole({kind: _begun(look.frames(kind), known[kind]) for kind in kinds})
         else:
             whole = {kind: [*look.frames(kind), None].index(None) for kind in kinds}
+            whole["projections"] = reach(look.frames("projections")[: whole["projections"]])
         whole["projections"] = min(whole["projections"], look.before_a_gap())
         files, others = look.contents.projection_names(), (kind for kind in kinds if kind != "projections")
         may_count_on = len(files) == len(look.frames("projections")) and all(all(look.frames(kind)) for kind in others)
@@ -253,14 +299,8 @@ class GrowingScan:
         return lambda kind, number: look.frames(kind)[number] if number < whole[kind] else None
 
 
-@contextlib.contextmanager
-def _collecting_later() -> Iterator[None]:
-    """A full collection would add a tenth of a second to the tail."""
-    gc.disable()
-    try:
-        yield
-    finally:
-        gc.enable()
+def _all(scan: FileScan, kind: FrameKind) -> list[Frame]:
+    return [scan.frame(kind, index) for index in range(scan.settings.count(kind))]
 
 
 def _begun(frames: Frames, known: int) -> int:
@@ -269,7 +309,3 @@ def _begun(frames: Frames, known: int) -> int:
         if not frame or (isinstance(frame.stack, DatasetStack) and frame.stack.is_virtual) or frame.is_blank():
             return index
     return len(frames)
-
-
-def _origin(frame: Frame) -> object:
-    return frame.stack.path, frame.stack.name, frame.number

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import os
-import re
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -20,6 +19,8 @@ from slicefarm.model.paths import is_file
 from slicefarm.model.processing import SETTINGS
 from slicefarm.sources.files.contents import READERS, in_micrometres, reading
 from slicefarm.sources.files.further_axes import Selection
+from slicefarm.sources.files.hdf5_writers import not_closed
+from slicefarm.sources.files.stamps import note_reached
 
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
@@ -31,12 +32,14 @@ _UNITS_PER_KEV = {"ev": 1000, "kev": 1}
 
 
 class Hdf5Files(contextlib.ExitStack):
-    """Opens each file once, and closes them all. Unless their `writer` is done, it may have them open in SWMR mode."""
+    """Opens each file once, and closes them all. Unless their `writer` is done, it may have them open in SWMR mode.
+
+    No file is ever locked, since that would keep a detector from opening its own.
+    """
 
     def __init__(self, selection: Selection | None = None, writer: Literal["done", "dead", "alive"] = "done") -> None:
         super().__init__()
         self.writer = writer
-        self._locking = False if writer == "alive" else None  # A lock could keep it from opening its own file.
         self.selection = selection or Selection()
         self.opened: dict[Path, h5py.File] = {}
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
@@ -60,15 +63,16 @@ class Hdf5Files(contextlib.ExitStack):
 
     def open(self, path: Path) -> h5py.File:
         if path not in self.opened:
+            note_reached(path)
             if not is_file(path):
                 raise invalid(f"There is no file {path}.")
             with reading(path):
                 try:
-                    file = _open(path, swmr=False, locking=self._locking)
+                    file = _open(path, swmr=False)
                 except Problem:
                     if self.writer == "done":
                         raise
-                    file = _open(path, swmr=True, locking=self._locking)
+                    file = _open(path, swmr=True)
                 self.opened[path] = self.enter_context(file)
         return self.opened[path]
 
@@ -79,24 +83,20 @@ def _chunks_by_first_axis(dataset: h5py.Dataset) -> dict[int, list[h5py.h5d.Stor
     return found
 
 
-def _open(path: Path, swmr: bool, locking: bool | None) -> h5py.File:
+def _open(path: Path, swmr: bool) -> h5py.File:
     try:
         # With a larger cache, HDF5 would load a whole uncompressed frame to give a few of its rows.
-        return h5py.File(path, "r", swmr=swmr, locking=locking, rdcc_nbytes=1 << 16)
+        return h5py.File(path, "r", swmr=swmr, locking=False, rdcc_nbytes=1 << 16)
     except OSError as error:
-        if not re.search("already open for|unable to lock file.*temporarily", str(error)):
+        if "already open for" not in str(error):
             raise
-        advice = "run `h5clear -s` on a copy of it, and give that" if swmr else "give --stopped-early"
-        raise invalid(
-            f"{path} has not been closed by the program that writes it. If the scan is still running, wait for its "
-            f"end, or use `submit --follow`. Only if that program has died, {advice}."
-        ) from error
+        raise not_closed(path, is_readable=not swmr) from error
 
 
 def open_like(dataset: h5py.Dataset, path: Path) -> h5py.File:
     """A source of a virtual dataset, in the mode in which HDF5 itself opens it."""
-    takes_locks = dataset.file.id.get_access_plist().get_file_locking()[0]
-    return _open(path, dataset.file.swmr_mode, None if takes_locks else False)
+    note_reached(path)
+    return _open(path, dataset.file.swmr_mode)
 
 
 def find(group: h5py.Group, name: str) -> h5py.Dataset | None:
@@ -134,7 +134,10 @@ def get(group: h5py.Group, name: str) -> h5py.HLObject | None:
     """Whatever has that name, if it can be opened."""
     with contextlib.suppress(OSError, *FAILURES):
         node = group[name]
-        if node.id.fileno == group.id.fileno or not is_astray(Path(node.file.filename), Path(group.file.filename)):
+        if node.id.fileno == group.id.fileno:
+            return node
+        if not is_astray(linked := Path(node.file.filename), Path(group.file.filename)):
+            note_reached(linked)
             return node
     return None
 
@@ -164,7 +167,10 @@ def broken_link(group: h5py.Group, name: str, hops: int = 0) -> h5py.ExternalLin
             link = group.get(part, getlink=True)
             if isinstance(link, h5py.SoftLink) and hops < _MAX_LINKS:
                 return broken_link(group, link.path, hops + 1)
-            return link if isinstance(link, h5py.ExternalLink) else None
+            if not isinstance(link, h5py.ExternalLink):
+                return None
+            note_reached(Path(group.file.filename).parent / link.filename)
+            return link
         if not isinstance(child, h5py.Group):
             break
         group = child

@@ -14,7 +14,7 @@ from slicefarm.model.scan import FrameKind
 from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists, nexus_geometry
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames
+from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames, reach
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 from slicefarm.sources.files.hdf5_metadata import NXTOMO, read_metadata
 
@@ -122,7 +122,10 @@ class KeyedFrames(Contents):
         nexus_geometry.refuse_motion(self._entry, self._keys == _KEYS["projections"], pixel_um, self.notes)
 
     def metadata(self) -> ScanMetadata:
-        return read_metadata([self._entry, self._entry.parent], NXTOMO)  # A subentry leaves some to its entry.
+        own = np.flatnonzero(self._keys == _KEYS["projections"])
+        if self._files.writer == "alive":  # Its lists may be laid out ahead, and lag a frame behind.
+            own = own[: max(1, reach(self.frames("projections")) - 1)]
+        return read_metadata([self._entry, self._entry.parent], NXTOMO, own)  # A subentry leaves some to its entry.
 
     def foreign_center(self) -> float | None:
         return hdf5.number(self._entry, f"{_DETECTOR}/x_rotation_axis_pixel_position")

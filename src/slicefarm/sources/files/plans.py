@@ -1,12 +1,10 @@
 """What an unfinished file says about the scan that it will hold, and whether the finished one kept to that."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
-from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files.angle_steps import TURN_RAD, while_moving
-from slicefarm.sources.files.assembly import FRAME_RANGES
+from slicefarm.sources.files.assembly import FRAME_RANGES, SOURCE_FILE
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents
 
@@ -14,9 +12,10 @@ _SAME_DEG = 1e-4
 """A planned angle changes by less when it is saved as a float32."""
 NEARLY_HALF_A_TURN_DEG = 160
 NO_MATTER = {"angles_deg", "notes", "metadata", "fps", "deadline_s"}
-"""Settings that may differ between like scans. The angles may do so only by rounding."""
-_FOUND = {"center", "skip_flats", "skip_projections", "blank_projections"}
-"""The cluster finds the centre and frames of zeros for itself."""
+"""Settings that may differ between like scans. The angles and the stage's place may do so only by rounding."""
+_SAME_UM = 1
+_BLANKS = {"skip_flats", "skip_projections", "blank_projections"}
+"""The cluster finds frames of zeros for itself."""
 
 
 def planned_projections(contents: Contents, given: AngleList | None, there: int, choices: Choices) -> int | None:
@@ -35,20 +34,28 @@ def planned_projections(contents: Contents, given: AngleList | None, there: int,
     return count if covers and (count := len(while_moving(values))) > there + 1 else None
 
 
-def have_like_frames(one: ScanSettings, other: ScanSettings, kinds: Sequence[FrameKind]) -> bool:
-    """Whether they have equally many of these kinds, of one size and at the same angles."""
-    sizes = {(each.rows, each.columns, len(each.angles_deg), *map(each.count, kinds)) for each in (one, other)}
-    return len(sizes) == 1 and np.allclose(one.angles_deg, other.angles_deg, rtol=0, atol=_SAME_DEG)
-
-
-def unlike(planned: ScanSettings, found: ScanSettings) -> list[str]:
-    """What differs so that the slices would, in words."""
-    words = [
-        f"{name} {getattr(found, name)} in place of {getattr(planned, name)}"
-        for name in planned.__struct_fields__
-        if name not in NO_MATTER | _FOUND and getattr(planned, name) != getattr(found, name)
-    ]
+def unlike(planned: ScanSettings, found: ScanSettings) -> dict[str, str]:
+    """All that differs, in words, by the setting's name or as `metadata.KEY`."""
+    words = dict[str, str]()
     if planned.angles != found.angles:
-        return [f"{found.angles} projections in place of {planned.angles}", *words]
-    off_deg = np.abs(np.subtract(planned.angles_deg, found.angles_deg)).max(initial=0)
-    return [f"angles that differ by up to {off_deg:.3g} degrees"] * bool(off_deg > _SAME_DEG) + words
+        words["angles_deg"] = f"{found.angles} projections in place of {planned.angles}"
+    elif planned.is_series == found.is_series:
+        off_deg = np.abs(np.subtract(planned.angles_deg, found.angles_deg)).max(initial=0)
+        if off_deg > _SAME_DEG:
+            words["angles_deg"] = f"angles that differ by up to {off_deg:.3g} degrees"
+    apart = NO_MATTER | _BLANKS | ({"center"} if found.center is None else set())  # The cluster may have found it.
+    for name in planned.__struct_fields__:
+        if name not in apart and getattr(planned, name) != getattr(found, name):
+            words[name] = f"{name} {getattr(found, name)} in place of {getattr(planned, name)}"
+    then, now = planned.metadata or {}, found.metadata or {}
+    for key in sorted((then.keys() | now.keys()) - {SOURCE_FILE}) if then else ():  # 0.8.0 recorded none.
+        if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0):
+            words[f"metadata.{key}"] = f"{key} {now.get(key)!r} in place of {then.get(key)!r}"
+    return words
+
+
+def _is_same(key: str, one: object, other: object, pixel_um: float) -> bool:
+    """A stage's place is the median of its readings so far, and an encoder jitters."""
+    if key.startswith("stage_") and isinstance(one, float) and isinstance(other, float):
+        return abs(one - other) <= max(_SAME_UM, pixel_um / 2) / 1000
+    return one == other

@@ -1,57 +1,38 @@
 """Which files are wholly written. It works by polling, as it must on a network's disk."""
 
 import contextlib
-import fcntl
-import os
 import re
-import stat
 import time
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path, PurePath
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.paths import is_dir
 from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files import tiff
 from slicefarm.sources.files.contents import Frames
 from slicefarm.sources.files.further_axes import Selection
+from slicefarm.sources.files.stamps import Stamp, Stamps, stamp_of, stamps_in
 from slicefarm.sources.files.tiff_pages import frames_in
-
-Stamp = tuple[int, int]
-"""A file's size, and when it was last changed."""
 
 _REST_S = 0.02
 _ZEROS_S = 2
 """A writer may give a file its full size first. So one that ends in zeros must stay as it is for this long."""
 
 
-def is_locked(path: Path) -> bool:
-    """As HDF5 does to a file that it writes, except in SWMR mode. Older files have no other sign of that."""
-    try:
-        with path.open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
+def own_stamps(path: Path, linked: Iterable[str] = ()) -> Stamps:
+    """Of a scan's file or the files of its folder, and of those that it leads to. A log beside them does not count."""
+    stamps: Stamps = {str(path): stamp_of(path)}
+    if is_dir(path):
+        stamps = {name: stamp for name, stamp in stamps_in(path).items() if tiff.is_read(name.rpartition("/")[2])}
+    return stamps | {name: stamp_of(name) for name in linked if name not in stamps}
 
 
-def stamp_of(path: Path) -> Stamp | None:
-    with contextlib.suppress(OSError):
-        return (found := path.stat()).st_size, found.st_mtime_ns
-    return None
-
-
-def stamps_in(folder: Path, depth: int = 1) -> dict[str, Stamp]:
-    """Of the files in a folder, and in the folders so deep inside it."""
-    stamps = dict[str, Stamp]()
-    with contextlib.suppress(OSError), os.scandir(folder) as entries:
-        for entry in entries:
-            with contextlib.suppress(OSError):  # It may just have been renamed.
-                if not stat.S_ISDIR((found := entry.stat()).st_mode):
-                    stamps[entry.path.removeprefix("./")] = found.st_size, found.st_mtime_ns
-                elif depth:
-                    stamps |= stamps_in(Path(entry.path), depth - 1)
-    return stamps
+def rest_after_s(pause_s: float) -> float:
+    """How long files that look finished must stay as they are, if this was their writer's longest pause."""
+    return max(2, 3 * pause_s)
 
 
 class Succession:
@@ -109,7 +90,7 @@ class SettledTiffs:
     def __init__(self, selection: Selection) -> None:
         self._selection, self._files, self._now_s = selection, dict[str, _File](), 0.0
 
-    def refresh(self, folder: Path) -> dict[str, Stamp]:
+    def refresh(self, folder: Path) -> Stamps:
         """New files are listed again a moment later, so that they count at once if they are at rest."""
         stamps = self._list(folder)
         if all(file.since_s <= self._now_s - _REST_S for file in self._files.values()):
@@ -117,11 +98,12 @@ class SettledTiffs:
         time.sleep(_REST_S)
         return self._list(folder)
 
-    def _list(self, folder: Path) -> dict[str, Stamp]:
-        self._now_s, known, stamps = time.monotonic(), self._files, stamps_in(folder)
+    def _list(self, folder: Path) -> Stamps:
+        self._now_s, known, stamps = time.monotonic(), self._files, own_stamps(folder)
         self._files = {
             path: known[path] if path in known and known[path].stamp == stamp else _File(stamp, self._now_s)
             for path, stamp in stamps.items()
+            if stamp
         }
         return stamps
 
@@ -139,6 +121,6 @@ class SettledTiffs:
                 last = (frames := frames_in(path, self._selection))[-1]
                 if last.read(range(last.stack.frame_shape[0])[-1:]).any():
                     file.frames = [*frames[:-1], last._replace(has_counts=True)]
-                elif self._now_s > file.since_s + _ZEROS_S:
+                elif max(self._now_s - file.since_s, file.stamp.age_s) > _ZEROS_S:
                     file.frames = frames
         return (file and file.frames) or [None]

@@ -18,6 +18,7 @@ from slicefarm.sources.files.named_frames import NamedFrames, in_turn
 from slicefarm.sources.files.names import by_series, in_natural_order, path_named, pattern_of
 from slicefarm.sources.files.tiff_pages import axis_in, frames_in, pixel_size_um
 
+SUFFIXES = (".tif", ".tiff")
 _SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 _ANGLE_FILE = re.compile(r".*(angle|theta|rotation).*\.(txt|csv|tsv|dat|npy)|.*\.(tlt|rawtlt|ang)|angles", re.I)
 
@@ -25,6 +26,11 @@ _ANGLE_FILE = re.compile(r".*(angle|theta|rotation).*\.(txt|csv|tsv|dat|npy)|.*\
 def is_tiff(path: Path) -> bool:
     with reading(path), path.open("rb") as file:
         return file.read(4) in _SIGNATURES
+
+
+def is_read(name: str) -> bool:
+    """Whether a folder's reader may use a file of this name."""
+    return not name.startswith(".") and (name.lower().endswith(SUFFIXES) or bool(_ANGLE_FILE.fullmatch(name)))
 
 
 def matching(pattern: str, folder: Path) -> list[Path]:
@@ -121,4 +127,4 @@ class TiffFolder(NamedFrames):
 
 
 def _is_named_tiff(name: PurePath) -> bool:
-    return name.suffix.lower() in (".tif", ".tiff")
+    return name.suffix.lower() in SUFFIXES

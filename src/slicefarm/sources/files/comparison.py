@@ -1,0 +1,110 @@
+"""The one comparison of what was sent with what the files hold, which comes before a scan's last frame."""
+
+import contextlib
+import time
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import digest_of
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.selection import runs
+from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.contents import READERS, listed, reading
+from slicefarm.sources.files.file_scan import FileScan
+from slicefarm.sources.files.hdf5_writers import refusing_open_files
+from slicefarm.sources.files.opening import open_scan
+from slicefarm.sources.files.plans import unlike
+from slicefarm.sources.files.settling import own_stamps
+from slicefarm.sources.files.stamps import Stamps, stamp_of, stamping
+from slicefarm.sources.source import Pixels, read_frame
+
+Slot = tuple[FrameKind, int]
+CHANGED = "file_changed"
+
+_TICK_S = 2
+"""Some file systems give one time to all writes that are so close."""
+_LARGE_BYTES = 1 << 20
+_MOST_BESIDE = 16
+
+
+def digest_of_pixels(pixels: Pixels) -> str:
+    return digest_of(np.ascontiguousarray(pixels).data)
+
+
+def differences(declared: ScanSettings, digests: Mapping[Slot, str], found: FileScan) -> list[str]:
+    """In words. Every frame that has a digest is read again."""
+    if words := unlike(declared, found.settings):
+        return list(words.values())
+    with ThreadPoolExecutor(READERS if declared.frame_bytes > _LARGE_BYTES else found.readers) as pool:
+        now = pool.map(lambda slot: digest_of_pixels(read_frame(found, *slot)), digests)
+        other = sorted(slot for slot, digest in zip(digests, now, strict=True) if digest != digests[slot])
+    by_kind = {kind: [index for own, index in other if own == kind] for kind in FRAME_KINDS}
+    return [f"other pixels in {kind} {runs(indexes)}" for kind, indexes in by_kind.items() if indexes]
+
+
+class Guard(contextlib.ExitStack):
+    """Reads a finished scan, and raises a `CHANGED` problem if its files do not stay as they were."""
+
+    def __init__(self, path: Path, choices: Choices) -> None:
+        """The files are stamped before they are read."""
+        super().__init__()
+        self._path, self._choices = path, choices
+        with reading(path):
+            listing, reached, began_s = own_stamps(path), Stamps(), time.monotonic()
+        with refusing_open_files(choices.stopped_early), stamping(reached):
+            self.source = source = self.enter_context(open_scan(path, choices))
+        source.files |= {Path(name) for name, stamp in reached.items() if stamp}
+        self.stamps = reached | listing
+        self.stamps |= {name: stamp_of(name) for name in set(map(str, source.files)).difference(self.stamps)}
+        young_s = _TICK_S + time.monotonic() - began_s
+        self._is_in_doubt = any(stamp and stamp.age_s < young_s for stamp in self.stamps.values())
+        self._digests: dict[Slot, str] = {}
+        self._beside: list[Path] = []
+        if source.settings.is_series:  # Its volumes turn final before its last frame, so it cannot wait for `confirm`.
+            slots = ((kind, index) for kind in FRAME_KINDS for index in range(source.settings.count(kind)))
+            self._beside = sorted(source.files - {source.frame(*slot).stack.path for slot in slots})[:_MOST_BESIDE]
+
+    def read(self, kind: FrameKind, index: int) -> Pixels:
+        """It gives nothing from a file that has been written to, so the scan can still be finished from a copy."""
+        try:
+            pixels = read_frame(self.source, kind, index)
+        finally:
+            self._require_unwritten([*filter(None, [self.source.frame(kind, index).stack.path]), *self._beside])
+        if self._digests.setdefault((kind, index), digest := digest_of_pixels(pixels)) != digest:
+            raise self._changed(f"It now has other pixels in {kind} {index}.")
+        return pixels
+
+    def confirm(self) -> None:
+        """That the files still hold the scan that was read. They are read again only if their stamps leave a doubt."""
+        with reading(self._path):
+            now = own_stamps(self._path, self.stamps)
+        if now == self.stamps and not self._is_in_doubt:
+            return
+        self._require_unwritten((earlier := self.source).files)
+        self.close()  # HDF5 answers from its cache about a file that is open already.
+        try:
+            self.source = self.enter_context(open_scan(self._path, self._choices))
+            words = differences(earlier.settings, self._digests, self.source)
+        except Problem as problem:
+            raise self._changed(str(problem)) from problem
+        if words:
+            raise self._changed(f"It now has {listed(words)}.")
+        self._require_unwritten(earlier.files)
+
+    def _require_unwritten(self, files: Iterable[Path]) -> None:
+        for file in files:
+            then, now = self.stamps.get(str(file)), stamp_of(file)
+            if (then and then._replace(changed_ns=0)) != (now and now._replace(changed_ns=0)):
+                raise self._changed(f"{file} {'has been written to' if now else 'is gone'}.")
+
+    def _changed(self, how: str) -> Problem:
+        advice = "Once it is at rest, run this again. If it now holds another scan, give that a new name."
+        return Problem(
+            409,
+            CHANGED,
+            f"{self._path} changed while it was being read, so its scan is left unfinished. {how} {advice}",
+        )

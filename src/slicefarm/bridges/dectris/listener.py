@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import struct
 import time
@@ -27,7 +28,7 @@ log = logging.getLogger(__name__)
 PORT = 31001
 _QUEUED_MESSAGES = 16
 _LOOK_UP_S = 0.1
-_GIVEN_UP_MS = 2000
+_GIVEN_UP_S = 2.0
 _HANG_UP_S = _QUIET_S = 1.0
 _WIDE_GAP_MS, _WIDE_GAPS = 20, 2
 """Hanging up takes much less. An image that the detector deals out meanwhile is lost."""
@@ -57,6 +58,12 @@ class Listener:
         self._connected, self._descriptor = False, -1
         self._taken_bytes = 0
         """Of this connection's whole messages, with their headers."""
+        self._changes: zmq.Socket[bytes] | None = None
+        self._given_up_s = math.inf
+        self._before_break = 0
+        """How many of the queued messages may have come before the connection broke."""
+        self._is_mixed = False
+        """Those of a later connection may be among them, so the break could lie before any."""
 
     def memory(self) -> tuple[bytes, list[Frame]]:
         memory = self._sorter.memory
@@ -74,16 +81,19 @@ class Listener:
                         f"Cannot connect to {self._url}: {error.strerror}. Give HOST or HOST:PORT."
                     ) from error
                 log.info("Waiting for the detector at %s.", self._url)
+                self._changes = zmq.Socket.shadow(events.underlying)
                 watcher = asyncio.create_task(self._watch(socket, events))
                 try:
                     await self._read(socket)
                     last_messages = self._hang_up(socket, events)
                 finally:
                     watcher.cancel()
+                    self._changes = None
                     socket.disable_monitor()
         for encoded in last_messages:
             await self._take(encoded)
-        self._sorter.report_strays()
+        self._pass_break()
+        self._sorter.stop()
 
     async def _read(self, socket: zmq.asyncio.Socket) -> None:
         """After a stop it reads on, however long, to a gap in the stream: the detector drops what it has dealt to us.
@@ -98,11 +108,13 @@ class Listener:
             if intake.is_past_last_call and intake.out_of_time.is_set() and not is_overdue:
                 is_overdue = True
                 log.info("Reading on until the detector leaves a gap. A second signal stops now, and may lose images.")
+            self._hear_changes()
             with contextlib.suppress(zmq.Again):
                 was_image = await self._take(direct.recv(zmq.NOBLOCK, copy=False).buffer)
                 heard_s, wide_gaps = time.monotonic(), wide_gaps if was_image else 0
                 await asyncio.sleep(0)
                 continue
+            self._pass_break()
             intake.caught_up()
             is_after_message = time.monotonic() - heard_s < _LOOK_UP_S
             if intake.is_past_last_call and is_after_message:
@@ -117,7 +129,7 @@ class Listener:
             if intake.stopping.is_set() and is_quiet and not self._is_receiving():
                 return
             if time.monotonic() - heard_s > intake.silence_s:
-                self._sorter.fell_silent(self._connected)
+                self._sorter.fell_silent(self._connected or bool(self._before_break))
                 intake.settle()
         if self._sorter.memory.series:
             log.warning("The detector has left no gap, and may drop images. The next start lists them.")
@@ -155,6 +167,10 @@ class Listener:
 
     async def _take(self, encoded: memoryview) -> bool:
         """Says whether it was an image."""
+        self._hear_changes()
+        if self._before_break and self._is_mixed:
+            self._before_break -= 1
+            self._sorter.was_cut_off()
         self._taken_bytes += len(encoded) + (2 if len(encoded) < 256 else 9)
         try:
             message, pixels = decode(encoded, self._channel)
@@ -174,22 +190,36 @@ class Listener:
             await self._intake.note()
         return isinstance(message, Image)
 
+    def _pass_break(self) -> None:
+        """The queue is empty. ZeroMQ tells of a break at once, ahead of the messages that came before it."""
+        if self._before_break:
+            self._before_break = 0
+            self._sorter.was_cut_off()
+
     async def _watch(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> None:
         while True:
-            change = parse_monitor_message(await events.recv_multipart())
+            await events.poll(int(_LOOK_UP_S * 1000))
+            self._hear_changes()
+            if time.monotonic() > self._given_up_s:
+                self._given_up_s = math.inf
+                self._intake.report.refused("The detector broke ZeroMQ's rules, or announced a message of over 1 GiB.")
+                socket.disconnect(self._url)  # After that, ZeroMQ does not try again by itself.
+                socket.connect(self._url)
+
+    def _hear_changes(self) -> None:
+        while self._changes is not None and self._changes.poll(0):
+            change = parse_monitor_message(self._changes.recv_multipart())
             if (event := change["event"]) == zmq.EVENT_CONNECTED:
                 self._descriptor = change["value"]
             elif event in (zmq.EVENT_DISCONNECTED, zmq.EVENT_CONNECT_RETRIED):
                 self._taken_bytes = 0
             was_connected, self._connected = self._connected, event == zmq.EVENT_HANDSHAKE_SUCCEEDED
             if was_connected and not self._connected:
-                self._sorter.was_away()
+                self._is_mixed, self._before_break = bool(self._before_break), 2 * _QUEUED_MESSAGES
+            self._is_mixed |= self._connected
             if self._connected != was_connected:
                 log.info("Connected to %s." if self._connected else "Lost %s, and trying again.", self._url)
-            if event == zmq.EVENT_DISCONNECTED and not await events.poll(_GIVEN_UP_MS):
-                self._intake.report.refused("The detector broke ZeroMQ's rules, or announced a message of over 1 GiB.")
-                socket.disconnect(self._url)  # After that, ZeroMQ does not try again by itself.
-                socket.connect(self._url)
+            self._given_up_s = time.monotonic() + _GIVEN_UP_S if event == zmq.EVENT_DISCONNECTED else math.inf
 
 
 def _url(address: str) -> str:

@@ -92,6 +92,8 @@ class Memory(msgspec.Struct):
     last_series_id: int | None = None
     closed_unmarked: tuple[str, FrameKind] | None = None
     """The last scan, if an unmarked series has closed it and the next has no flats or darks yet, and as which kind."""
+    is_on_duty: bool = False
+    """Nobody has stopped the bridge since the last series began, so one that it misses is a loss."""
 
     def upgrade(self, assembly: Assembly) -> None:
         """For one that an earlier release wrote."""

@@ -8,7 +8,7 @@ unless the user said that they follow the projections.
 import bisect
 import dataclasses
 
-from slicefarm.bridges.assembly import Assembly, Frame, Owner, References
+from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Owner, References
 from slicefarm.bridges.dectris import leading
 from slicefarm.bridges.dectris.memory import Memory, Part, Series, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Marker, Message, Start
@@ -30,6 +30,11 @@ class Sorter:
     def __init__(self, assembly: Assembly, options: SeriesOptions, memory: Memory) -> None:
         self._assembly, self._options, self.memory = assembly, options, memory
         self._was_away = False
+        """Since the last series began."""
+        self._may_lack_images = False
+        """It was away since the last image."""
+        self._is_cut_off = False
+        """The connection broke, and no message has shown since what was taken meanwhile."""
         memory.upgrade(assembly)
         while (series := memory.series) and series.start and series.unrouted:
             self._route(series, series.start, *series.unrouted.pop(0))
@@ -45,8 +50,19 @@ class Sorter:
 
     def was_away(self) -> None:
         """Series may have been taken meanwhile. The next one's id shows that."""
-        self._was_away = True
+        self._was_away = self._may_lack_images = True
         self._assembly.lose_track()
+
+    def was_cut_off(self) -> None:
+        """After the last message that came before the break."""
+        self.was_away()
+        self._is_cut_off = True
+
+    def stop(self) -> None:
+        self.report_strays()
+        self.memory.is_on_duty = False
+        if self._is_cut_off:
+            self._assembly.remark(UNHEARD, is_loss=True)
 
     def started(self, start: Start, when: str) -> None:
         series = self._open(start, start, when)
@@ -59,6 +75,7 @@ class Sorter:
         if (series := self.memory.series) is None or series.key != image.series:
             series = self._open(image, None, when)
             series.fault = "the start of their series never came: the bridge was late, or is not the only reader"
+        self._may_lack_images = self._is_cut_off = False
         if series.start is None or series.fault or image.image_id >= series.start.number_of_images:
             return self._stray(series, frame)
         marker = image.marker or ("invalid" if series.start.marker == "invalid" else None)
@@ -85,6 +102,9 @@ class Sorter:
             return
         if series.start and series.unsorted:
             self._sort_by_markers(series, series.start)
+        if self._may_lack_images:  # Its scan may have begun only now.
+            self._assembly.lose_track()
+        self._is_cut_off &= end is None
         if not self.report_strays() and series.start and series.last_id < 0 and not series.fault:
             text = f"Series {series.key[0]} ended, and none of its {series.start.number_of_images} images came."
             self._assembly.remark(text, is_loss=series.start.number_of_images > 0)
@@ -99,7 +119,9 @@ class Sorter:
             self._end_scan()
 
     def _open(self, message: Message, start: Start | None, when: str) -> Series:
+        self._may_lack_images = True  # If a series is still open, its end never came.
         self.ended()
+        self._list_missed(message.series_id)
         has_jumped = self.memory.last_series_id not in (None, message.series_id - 1)
         if has_jumped:
             self._assembly.lose_track()
@@ -108,9 +130,20 @@ class Sorter:
         if (has_jumped and self._was_away) or not start:  # It may have been their projections, or a retake.
             for part in list(self.memory.waiting):
                 self._give_up(part, "the bridge missed a series that followed them", is_loss=True)
-        self.memory.last_series_id, self._was_away = message.series_id, False
+        self.memory.last_series_id, self.memory.is_on_duty = message.series_id, True
+        self._was_away = self._may_lack_images = self._is_cut_off = False
         self.memory.series = Series(message.series, f"{when}-{message.series_id}", start)
         return self.memory.series
+
+    def _list_missed(self, series_id: int) -> None:
+        """Ids begin at 1 when the detector starts. They also jump while its stream is switched off."""
+        last = self.memory.last_series_id
+        is_loss = self._is_cut_off or (self._was_away and self.memory.is_on_duty)
+        if last is not None and series_id > last + 1:
+            missed = f"{last + 1}" + f"-{series_id - 1}" * (series_id > last + 2)
+            self._assembly.remark(f"Series {missed} never came.", is_loss)
+        elif is_loss and series_id != (last or 0) + 1:
+            self._assembly.remark(f"Any series that were taken just before series {series_id} never came.", is_loss)
 
     def _note_lost_flats(self, series: Series, start: Start) -> None:
         """Of a series without images. If it may have been flats, older ones must not be lent on."""

@@ -86,7 +86,9 @@ class Monitor:
         """Updates that came while a frame waited for room."""
         self._arrivals: deque[_Arrival] = deque()
         """Frames that wait until everything that tomoscan said before them is heard."""
-        self._is_first, self._has_reconnected = True, False
+        self._is_first, self._is_connected = True, False
+        self._is_cut_off = False
+        """The connection broke after the latest frame, and nothing has shown that the camera took none meanwhile."""
         self._latest: tuple[int, float | None] | None = None
         self._arrived = asyncio.Event()
         intake.recall(type(None))
@@ -110,9 +112,10 @@ class Monitor:
                     await self._take(self._backlog.popleft(), lambda: 0)
                 await self._wait()
             await self._hear_until(lambda: not self._arrivals, _LAST_ANSWER_S)
+        last_word = self._timeline.now()
         self._timeline.lose_touch(Span(self._tomoscan.heard_until_s, time.monotonic()))
         self._sort(math.inf)
-        self._sequencer.stop()
+        self._sequencer.stop(self._timeline.now() if self._tomoscan.is_lost else last_word, self._is_cut_off)
 
     async def _hear_until(self, is_done: Callable[[], bool], limit_s: float) -> None:
         deadline_s = time.monotonic() + limit_s
@@ -180,21 +183,21 @@ class Monitor:
         """Without a connection, it shows nothing of the camera."""
         if self._arrivals:
             return
-        if not self._has_reconnected:
+        if not self._is_cut_off:
             self._sequencer.heard_nothing_for(silent_s)
         if silent_s > self._intake.silence_s and not self._timeline.is_running:
-            self._sequencer.gave_up_waiting()
+            self._sequencer.gave_up_waiting(self._is_cut_off)
         self._intake.settle()
 
     async def _take(self, value: Any, queued: Callable[[], int]) -> None:
         if isinstance(value, Exception):
             log.warning("Lost %s, and trying again. %s", self._channel, value)
-            self._has_reconnected = not self._is_first
+            self._is_connected, self._is_cut_off = False, not self._is_first
             return
         is_first, self._is_first = self._is_first, False
-        if is_first or self._has_reconnected:
+        if not self._is_connected:
             log.info("Connected to %s.", self._channel)
-        has_reconnected, self._has_reconnected = self._has_reconnected, False
+        self._is_connected = True
         try:
             update = updates.read(value, self._marking)
         except UnusableError as error:
@@ -203,8 +206,11 @@ class Monitor:
             else:
                 self._intake.report.refused(str(error))
             return
-        # A server sends its latest frame again after a reconnection.
-        if update is None or (has_reconnected and self._latest == (update.unique_id, update.time_s)):
+        if update is None:  # After a frame, that shows a restart of the IOC.
+            self._is_cut_off &= self._latest is not None
+            return
+        has_reconnected, self._is_cut_off = self._is_cut_off, False
+        if has_reconnected and self._latest == (update.unique_id, update.time_s):  # A server sends its latest again.
             return
         self._latest, size = (update.unique_id, update.time_s), len(update.pixels.data)
         stamp_s, now_s, when = update.time_s or time.time(), time.monotonic(), self._intake.now()

@@ -12,7 +12,7 @@ Nothing is carried from one of tomoscan's runs into the next.
 
 from dataclasses import dataclass
 
-from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
+from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Geometry, References
 from slicefarm.bridges.pva.acquisition import Acquisition
 from slicefarm.bridges.pva.leftovers import Leftovers
 from slicefarm.bridges.pva.numbering import Numbering, Shot, Tick
@@ -29,6 +29,8 @@ class _Scan:
     """The first slot of each kind that is still due, in the order taken."""
     next_position: int
     """Where its next acquisition begins, if the ids count nothing but its frames."""
+    was_cut_off: bool = False
+    """The connection broke since its latest frame."""
 
 
 class Sequencer:
@@ -47,14 +49,14 @@ class Sequencer:
         self._unused: str | None = None
         self._has_scan = False
         """Of this run: why the first frames were spared, and whether any projection got a slot."""
+        self._break: Tick | None = None
+        """The frame after the last stretch, before the present projections, in which a scan may have been missed."""
+        self._unseen_runs = set[int]()
+        """Those of tomoscan's runs in which the connection was down, until they give a scan or are reported."""
 
     def take(self, shot: Shot) -> None:
         before, tick = self.numbering.last, self.numbering.tick(shot)
-        if before and tick.gap >= tick.plan.angles > 1:  # Ids also jump while the channel's plugin is switched off.
-            text = f"The frames between {before.frame.number} and {tick.frame.number} never came"
-            self._assembly.remark(f"{text}: enough for a whole scan.", is_loss=tick.reconnected)
-        if tick.reconnected:
-            self._assembly.lose_track()
+        self._note_break(before, tick)
         if tick.starts or tick.opens_run:
             self._finish(tick)
             self._refusal = None
@@ -63,10 +65,15 @@ class Sequencer:
             self._refusal = doubt
         elif acquisition and tick.position >= acquisition.end:
             self._run_past(acquisition, tick)
+        is_amid_projections = self._acquisition and self._acquisition.kind == "projections"
+        if (tick.reconnected or tick.gap >= tick.plan.angles > 1) and not is_amid_projections:
+            self._break = tick
         if not self._acquisition:
             self._begin(tick)
         if acquisition := self._acquisition:
             acquisition.add(tick)
+            if self._scan:
+                self._scan.was_cut_off = False
             if acquisition.kind == "projections":
                 self._place(acquisition, acquisition.proved())
             self.heard_nothing_for(0)
@@ -80,24 +87,58 @@ class Sequencer:
         if acquisition and acquisition.is_over(silent_s) and not self._awaits_what_follows(acquisition):
             self._finish(None)
 
-    def gave_up_waiting(self) -> None:
+    def gave_up_waiting(self, is_cut_off: bool = False) -> None:
         """No more frames of this scan are to be expected. Leading flats and darks wait on."""
         if self._acquisition and not self._leads(self._acquisition):
-            self._finish(None)
+            self._finish(None, may_go_on=is_cut_off)
         self._end_scan()
         self._leftovers.report()
 
-    def stop(self) -> None:
-        self._finish(None)
+    def stop(self, now: Plan | None = None, is_cut_off: bool = False) -> None:
+        """`now` has tomoscan's state. If the bridge `is_cut_off`, frames may have been taken since the last one."""
+        now = now or Plan()
+        self._finish(None, may_go_on=is_cut_off or not now.is_idle)
+        if is_cut_off and now.has_runs:
+            self._miss_runs(self.numbering.last, now)
+        elif is_cut_off:
+            self._assembly.remark(UNHEARD, is_loss=True)
         self._set_lead_aside("the bridge stopped before any projections followed", is_loss=False)
         self._end_run()
+        self._report_unseen_runs(now.run)
         self._leftovers.report()
+
+    def _note_break(self, before: Tick | None, tick: Tick) -> None:
+        """Lists what may have been taken unseen between two frames."""
+        if before and tick.gap >= tick.plan.angles > 1:  # Ids also jump while the channel's plugin is switched off.
+            text = f"The frames between {before.frame.number} and {tick.frame.number} never came"
+            self._assembly.remark(f"{text}: enough for a whole scan.", is_loss=tick.reconnected)
+        if not tick.reconnected:
+            return
+        self._assembly.lose_track()
+        if self._scan:
+            self._scan.was_cut_off = True
+        if tick.plan.has_runs:
+            self._miss_runs(before, tick.plan)
+        elif tick.restarted or (tick.gap and not self.numbering.ids_run_on):
+            text = f"The ids do not show what was taken while the connection was lost, before frame {tick.frame.number}"
+            self._assembly.remark(f"{text}. Any scans of that time are lost.", is_loss=True)
+
+    def _miss_runs(self, before: Tick | None, now: Plan) -> None:
+        first = before.plan.run + (before.plan.is_idle or self._has_scan) if before else 1
+        self._unseen_runs.update(range(max(first, 1), now.run + 1))
+
+    def _report_unseen_runs(self, last_ended: int) -> None:
+        if missed := {run for run in self._unseen_runs if run <= last_ended}:
+            self._unseen_runs -= missed
+            text = f"Up to {len(missed)} scans never came, which tomoscan ran while the camera was out of reach."
+            self._assembly.remark(text, is_loss=True)
 
     def _begin(self, tick: Tick) -> None:
         """For a frame that continues no acquisition."""
         plan, marks = tick.plan, tick.marks
         if plan.run != self._run or plan.is_idle:
             self._end_run()
+            self._report_unseen_runs(plan.run - (not plan.is_idle))
             if plan.run > self._run + 1 or (plan.run != self._run and not self._has_scan):
                 self._assembly.lose_track()
             self._run, self._has_scan = plan.run, self._has_scan and plan.run == self._run
@@ -150,7 +191,7 @@ class Sequencer:
         kinds, length = list(scan.slots), scan.plan.after[kind]
         due = scan.next_position + sum(scan.plan.after[each] for each in kinds[: kinds.index(kind)])
         is_due = self.numbering.ids_run_on and 0 <= tick.position - due < length
-        may_be_due = not (self.numbering.ids_run_on or tick.reconnected)
+        may_be_due = not (self.numbering.ids_run_on or scan.was_cut_off or tick.reconnected)
         may_lead = kind in scan.plan.before and self._was_cut_short
         if not (scan.plan.has_runs or is_due or (may_be_due and not may_lead)):
             return None
@@ -173,7 +214,9 @@ class Sequencer:
 
     def _doubt(self, acquisition: Acquisition, tick: Tick) -> str | None:
         """Without tomoscan, lost frames can hide the end of one scan and the beginning of the next."""
-        if tick.plan.has_runs or self._pause_s or acquisition.kind != "projections":
+        if tick.plan.has_runs or self._pause_s or self._leads(acquisition):
+            return None
+        if acquisition.kind != "projections" and not tick.reconnected:
             return None
         count, earlier = tick.marks.count, acquisition.last.marks.count
         if count is not None and earlier is not None:
@@ -192,8 +235,11 @@ class Sequencer:
         self._refusal = _surplus(acquisition)
         return None
 
-    def _finish(self, following: Tick | None, doubt: str | None = None) -> None:
-        """Ends the present acquisition, if there is one. With a `doubt`, the frames that still wait get no slot."""
+    def _finish(self, following: Tick | None, doubt: str | None = None, may_go_on: bool = False) -> None:
+        """Ends the present acquisition, if there is one. With a `doubt`, the frames that still wait get no slot.
+
+        If it `may_go_on` unseen, or frames are missing before the `following` one, a series is not known to be whole.
+        """
         if not (acquisition := self._acquisition):
             return
         self._acquisition, kind, plan = None, acquisition.kind, acquisition.first.plan
@@ -211,6 +257,8 @@ class Sequencer:
         if kind == "projections":
             self._was_cut_short = bool(acquisition.waiting) or not acquisition.is_full
             self._set_lead_aside("their projections are not")
+            if not acquisition.is_full and (may_go_on or (following and (following.reconnected or following.gap))):
+                self._assembly.lose_track()
         if scan := self._scan:
             scan.next_position = acquisition.end
             del scan.slots[kind]
@@ -254,6 +302,7 @@ class Sequencer:
         self._assembly.begin(f"{first.when}-{number}", source, first.frame.shape, geometry, lead)
         self._assembly.scans[-1].notes += plan.notes
         self._has_scan = True
+        self._unseen_runs.discard(plan.run)
         closing = {kind: self._assembly.expect(kind, count) for kind, count in plan.after.items()}
         return _Scan(plan, {"projections": 0, **closing}, projections.end)
 
@@ -264,9 +313,14 @@ class Sequencer:
     def _references(self, kind: FrameKind, plan: Plan, origin: int) -> References:
         """Without tomoscan, those after a scan that was cut short may be its closing ones. Running ids tell."""
         ticks = self._lead.pop(kind, [])
+        start = origin - sum(list(plan.before.values())[list(plan.before).index(kind) :])
+        if not plan.has_runs and (cut := self._break):
+            sure_from = min(start, cut.position) if self.numbering.ids_run_on and not cut.restarted else cut.position
+            others = [tick for tick in ticks if tick.position < sure_from]
+            self._leftovers.set_aside(others, "they may be those of a scan that the bridge missed")
+            ticks = ticks[len(others) :]
         may_be_earlier = self._was_cut_short and kind in plan.after
         if may_be_earlier and self.numbering.ids_run_on:
-            start = origin - sum(list(plan.before.values())[list(plan.before).index(kind) :])
             others = [tick for tick in ticks if tick.position < start]
             self._leftovers.set_aside(others, "they may end the scan before")
             ticks, may_be_earlier = ticks[len(others) :], False

@@ -38,6 +38,11 @@ class Tomoscan:
         self._question: Any = None
         self._asked_s = self._answered_s = self.heard_until_s = time.monotonic()
 
+    @property
+    def is_lost(self) -> bool:
+        """It may have started a scan of which the timeline knows nothing."""
+        return "StartScan" in self._lost_s
+
     def subscribe(self, context: Any, stack: contextlib.ExitStack, wake: Callable[[], object]) -> None:
         self._context, self._wake, self._stack = context, wake, stack
         for name in self._channels:

@@ -4,7 +4,10 @@ The ids and the counter say how many frames may have been lost before the first 
 narrows that as more come. Frames wait until one answer is left.
 """
 
+import bisect
+
 from slicefarm.bridges.pva.numbering import Numbering, Tick
+from slicefarm.bridges.pva.pace import Pace
 from slicefarm.model.scan import FrameKind
 
 _DELIVERY_S = 0.25
@@ -20,6 +23,7 @@ class Acquisition:
         self.due: int | None = None
         """Where it begins if the ids count nothing but scans. That is believed if it also ends where it then would."""
         self._has_jumped, self._step_s = False, 0.0
+        self.pace = Pace()
 
     @property
     def end(self) -> int:
@@ -39,17 +43,32 @@ class Acquisition:
         self._has_jumped |= tick.restarted and tick is not self.first
         self._step_s, self.last = abs(tick.stamp_s - self.last.stamp_s), tick
         self.waiting.append(tick)
+        if self.kind == "projections" and self.first.plan.is_triggered:
+            self.pace.add(tick)
         self._numbering.learn_from_id(self.first, tick, self.length)
         if self.origin is None and not self.must_be_whole:
             lost = self._numbering.lost_before(self.first, self.length)
             if len(range(lost.start, min(lost.stop, self.end - tick.position))) == 1:
                 self.origin = self.first.position - lost.start
 
+    def fill(self, late: Tick) -> bool:
+        """Says whether the frame belongs in one of its gaps."""
+        if fits := self.first.position < late.position < self.last.position and late.marks.kind == self.kind:
+            bisect.insort(self.waiting, late, key=lambda tick: tick.position)
+        return fits
+
     def proved(self) -> list[Tick]:
         """The frames that need not wait for the end. Each is returned once. The first waits to show the rate."""
         if self.origin is None or self._has_jumped or self.is_full or self.last is self.first:
             return []
         return self._give()
+
+    def lagging(self) -> list[Tick]:
+        """The frames after an ignored trigger. Each is returned once."""
+        count = self._in_pace() if self.pace.is_broken else len(self.waiting)
+        lagging = self.waiting[count:]
+        del self.waiting[count:]
+        return lagging
 
     def is_over(self, silent_s: float = 0) -> bool:
         """Where nothing marks the end, the camera is given the time to run past it. That can only withhold frames."""
@@ -58,6 +77,7 @@ class Acquisition:
 
     def finish(self) -> list[Tick]:
         """The last frames that are proved. Only the full length shows that a jump of the ids hid none."""
+        self.pace.finish()
         if self.origin is None and (self.is_full or self._ends_as_due):
             self.origin = self.last.position + 1 - self.length
         if self.origin == self.first.position and self.is_full:
@@ -68,6 +88,12 @@ class Acquisition:
     def _ends_as_due(self) -> bool:
         return self.origin is None and self.last.position + 1 - self.length == self.due
 
+    def _in_pace(self) -> int:
+        """How many of the waiting frames are known to be."""
+        end = self.pace.unproved[0].position if self.pace.unproved else self.last.position + 1
+        return bisect.bisect_left(self.waiting, end, key=lambda tick: tick.position)
+
     def _give(self) -> list[Tick]:
-        given, self.waiting = self.waiting, []
+        count = self._in_pace()
+        given, self.waiting = self.waiting[:count], self.waiting[count:]
         return given

@@ -8,7 +8,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 from p4p.client.raw import Context, Disconnected
 
@@ -16,8 +16,9 @@ from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
-from slicefarm.bridges.pva.marks import Marking, Marks
+from slicefarm.bridges.pva.marks import Marking
 from slicefarm.bridges.pva.numbering import Shot
+from slicefarm.bridges.pva.order import Arrival, ReorderBuffer
 from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, RESOLUTION, VARIABLES
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.pva.timeline import Span, Timeline
@@ -31,16 +32,6 @@ _QUEUED_UPDATES = 1024
 _LOOK_UP_S = 0.05
 _ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
 _SEARCH_EVERY_S = 1.0
-
-
-class _Arrival(NamedTuple):
-    frame: Frame
-    marks: Marks
-    stamp_s: float
-    came_s: float
-    age_s: float
-    when: str
-    reconnected: bool
 
 
 class _Search:
@@ -84,8 +75,8 @@ class Monitor:
         self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
         self._backlog: deque[Any] = deque()
         """Updates that came while a frame waited for room."""
-        self._arrivals: deque[_Arrival] = deque()
-        """Frames that wait until everything that tomoscan said before them is heard."""
+        self._arrivals = ReorderBuffer()
+        """Frames that wait for earlier ones, or until everything that tomoscan said before them is heard."""
         self._is_first, self._is_connected = True, False
         self._is_cut_off = False
         """The connection broke after the latest frame, and nothing has shown that the camera took none meanwhile."""
@@ -96,7 +87,7 @@ class Monitor:
     def memory(self) -> tuple[bytes, list[Frame]]:
         """No restart can carry on, since the ids go on meanwhile. But it must be able to tell what a kill took."""
         is_idle = self._timeline.now().is_idle
-        return b"", [*self._sequencer.held(), *(arrival.frame for arrival in self._arrivals if not is_idle)]
+        return b"", [*self._sequencer.held(), *(arrival.frame for arrival in self._arrivals.waiting if not is_idle)]
 
     async def listen(self) -> None:
         wake = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, self._arrived.set)
@@ -111,7 +102,7 @@ class Monitor:
                 while self._backlog:
                     await self._take(self._backlog.popleft(), lambda: 0)
                 await self._wait()
-            await self._hear_until(lambda: not self._arrivals, _LAST_ANSWER_S)
+            await self._hear_until(lambda: not self._arrivals.waiting, _LAST_ANSWER_S)
         last_word = self._timeline.now()
         self._timeline.lose_touch(Span(self._tomoscan.heard_until_s, time.monotonic()))
         self._sort(math.inf)
@@ -166,14 +157,14 @@ class Monitor:
         self._sort(self._tomoscan.heard_until_s)
 
     def _sort(self, until_s: float) -> None:
-        while self._arrivals:
-            frame, marks, stamp_s, came_s, age_s, when, reconnected = self._arrivals[0]
+        while first := self._arrivals.first(max(until_s, time.monotonic())):
+            frame, marks, stamp_s, came_s, age_s, when, reconnected = first
             has_angle = marks.kind == "projections"
             wait_s = self._timeline.wait_s(stamp_s, came_s, age_s) if has_angle else 0
             if came_s + wait_s > until_s:
                 return
-            self._arrivals.popleft()
-            later = ((arrival.stamp_s, arrival.came_s) for arrival in self._arrivals)
+            self._arrivals.pop()
+            later = ((arrival.stamp_s, arrival.came_s) for arrival in self._arrivals.waiting)
             plan = self._timeline.plan_at(stamp_s, came_s, age_s, has_angle, later if wait_s else ())
             shot = Shot(frame=frame, marks=marks, plan=plan, stamp_s=stamp_s, when=when, reconnected=reconnected)
             self._sequencer.take(shot)
@@ -181,7 +172,7 @@ class Monitor:
 
     def _note_silence(self, silent_s: float) -> None:
         """Without a connection, it shows nothing of the camera."""
-        if self._arrivals:
+        if self._arrivals.waiting:
             return
         if not self._is_cut_off:
             self._sequencer.heard_nothing_for(silent_s)
@@ -223,7 +214,7 @@ class Monitor:
             self._sequencer.numbering.tick(stale)
         else:
             frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * queued())
-            self._arrivals.append(_Arrival(frame, update.marks, *times_s, when, has_reconnected))
+            self._arrivals.add(Arrival(frame, update.marks, *times_s, when, has_reconnected))
 
 
 def open_context() -> Any:

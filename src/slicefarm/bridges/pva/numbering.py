@@ -1,10 +1,14 @@
 """Where each frame stands in the stream, by its `uniqueId`, which wraps and restarts, and by its counter. Pure."""
 
+from collections import deque
 from dataclasses import dataclass
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.pva.marks import Marks
 from slicefarm.bridges.pva.plan import Plan
+
+_GAPS = 64
+"""So many are remembered, for frames that come late."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -48,9 +52,31 @@ class Numbering:
         """They are known not to restart with each acquisition."""
         self._first_id: int | None = None
         self._first_count: int | None = None
+        self._gaps = deque[tuple[Tick, Tick]](maxlen=_GAPS)
+        """The frames on either side of each, since the ids last restarted."""
+
+    def is_repeat(self, shot: Shot) -> bool:
+        """Whether the last frame was published again."""
+        seen = self.last and (self.last.frame.number, self.last.stamp_s, self.last.marks)
+        return seen == (shot.frame.number, shot.stamp_s, shot.marks)
+
+    def late(self, shot: Shot) -> Tick | None:
+        """The place of a frame whose id and time both lie in an earlier gap."""
+        if not self.last or id_step(self.last.frame.number, shot.frame.number) > 0:
+            return None
+        for before, after in self._gaps:
+            back = id_step(shot.frame.number, after.frame.number)
+            is_alike = shot.marks.kind in (before.marks.kind, after.marks.kind)
+            if is_alike and 0 < back <= after.gap and before.stamp_s < shot.stamp_s < after.stamp_s:
+                return Tick(**vars(shot), position=after.position - back, restarted=False, starts=False)
+        return None
 
     def tick(self, shot: Shot) -> Tick:
-        self.last = self._follow(self.last, shot) if self.last else Tick(**vars(shot))
+        before, self.last = self.last, self._follow(self.last, shot) if self.last else Tick(**vars(shot))
+        if self.last.restarted:
+            self._gaps.clear()
+        elif before and self.last.gap:
+            self._gaps.append((before, self.last))
         if shot.reconnected:  # The IOC may have been set up anew.
             self._first_id = self._first_count = None
         if shot.marks.count == 0:
@@ -83,7 +109,7 @@ class Numbering:
             self._first_count = 1
 
     def _follow(self, last: Tick, shot: Shot) -> Tick:
-        ids, marks, plan = _step(last.frame.number, shot.frame.number), shot.marks, shot.plan
+        ids, marks, plan = id_step(last.frame.number, shot.frame.number), shot.marks, shot.plan
         is_alike = (marks.kind, marks.role, shot.frame.shape) == (last.marks.kind, last.marks.role, last.frame.shape)
         if marks.count is not None and last.marks.count is not None:
             counted = max(marks.count - last.marks.count, 0) if is_alike else 0
@@ -107,6 +133,6 @@ class Numbering:
         )
 
 
-def _step(before: int, after: int) -> int:
+def id_step(before: int, after: int) -> int:
     """Ids are int32, and some cameras count in 16 bits. Of those, some skip 0, so 65535 to 1 stays in doubt."""
     return 1 if (before, after) in ((2**16 - 1, 0), (2**31 - 1, 0)) else (after - before + 2**31) % 2**32 - 2**31

@@ -100,6 +100,8 @@ class Plan:
     """The counts that stand in for darks or flats that the scan does not take."""
     takes_extra_frames: bool = False
     """tomoscan also takes frames that are no part of the scan, under its labels and in its `ImageMode`."""
+    is_triggered: bool = False
+    """Pulses from the stage may trigger the projections, as in a fly scan."""
     notes: tuple[str, ...] = ()
     refusal: str | None = None
     """Why no scan can begin with this plan."""
@@ -148,6 +150,7 @@ def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | Non
         dark_value=None if "darks" in taken else optional.dark_field_value or None,
         flat_value=None if "flats" in taken else optional.flat_field_value or None,
         takes_extra_frames=optional.mcs_prefix is not None or optional.micro_ct == "Yes",
+        is_triggered=any((optional.encoder_counts, optional.interlaced_mode, optional.mcs_prefix)),
         notes=("The flats have an exposure of their own (DifferentFlatExposure), and are not scaled.",) * is_unscaled,
     )
 

@@ -20,6 +20,8 @@ from slicefarm.bridges.pva.plan import Plan
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 
 _ADD_COUNTER = "Add NumImagesCounter to the camera's attributes file"
+_TOO_LATE = "they came long after later frames. Set SortMode to Sorted in the camera's plugins"
+_LAGGING = "their time stamps show that the camera ignored a trigger, so their angles are not certain"
 
 
 @dataclass
@@ -55,7 +57,22 @@ class Sequencer:
         """Those of tomoscan's runs in which the connection was down, until they give a scan or are reported."""
 
     def take(self, shot: Shot) -> None:
-        before, tick = self.numbering.last, self.numbering.tick(shot)
+        if self.numbering.is_repeat(shot):
+            self._leftovers.set_aside([Tick(**vars(shot))], "they were published twice", is_loss=False)
+        elif late := self.numbering.late(shot):
+            self._take_late(late)
+        else:
+            self._take_next(self.numbering.last, self.numbering.tick(shot))
+
+    def _take_late(self, tick: Tick) -> None:
+        if _is_live_view(tick):
+            self._leftovers.drop(tick)
+        elif not ((acquisition := self._acquisition) and acquisition.fill(tick)):
+            self._set_aside([tick], self._refusal or _TOO_LATE)
+        elif acquisition.kind == "projections":
+            self._place(acquisition, acquisition.proved())
+
+    def _take_next(self, before: Tick | None, tick: Tick) -> None:
         self._note_break(before, tick)
         if tick.starts or tick.opens_run:
             self._finish(tick)
@@ -76,6 +93,7 @@ class Sequencer:
                 self._scan.was_cut_off = False
             if acquisition.kind == "projections":
                 self._place(acquisition, acquisition.proved())
+                self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
             self.heard_nothing_for(0)
 
     def held(self) -> list[Frame]:
@@ -142,7 +160,7 @@ class Sequencer:
             if plan.run > self._run + 1 or (plan.run != self._run and not self._has_scan):
                 self._assembly.lose_track()
             self._run, self._has_scan = plan.run, self._has_scan and plan.run == self._run
-        if marks.role == "live view" or (plan.is_idle and marks.role != "scan"):
+        if _is_live_view(tick):
             return self._leftovers.drop(tick)
         if marks.role == "other" or plan.is_idle:
             return self._set_aside([tick], marks.fault or "tomoscan was running no scan")
@@ -252,6 +270,7 @@ class Sequencer:
             if following.marks.kind in order[order.index(kind) + 1 :]:
                 doubt = "they could end one scan or begin the next. Give --tomoscan"
         self._place(acquisition, [] if doubt else acquisition.finish())
+        self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
         self._set_aside(acquisition.waiting, doubt or f"nothing proves which {kind} they are{advice}")
         if kind == "projections":
@@ -353,6 +372,10 @@ class Sequencer:
     def _set_lead_aside(self, why: str, kinds: list[FrameKind] | None = None, is_loss: bool = True) -> None:
         for kind in [kind for kind in self._lead if kinds is None or kind in kinds]:
             self._leftovers.set_aside(self._lead.pop(kind), why, is_loss)
+
+
+def _is_live_view(tick: Tick) -> bool:
+    return tick.marks.role == "live view" or (tick.plan.is_idle and tick.marks.role != "scan")
 
 
 def _surplus(acquisition: Acquisition) -> str:

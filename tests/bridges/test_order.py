@@ -1,0 +1,116 @@
+"""A pvAccess frame gets a slot only where both its number and its time put it."""
+
+import itertools
+import math
+import random
+
+import pytest
+
+from benchmarks.live_detectors import LOCATIONS, nt_array
+from slicefarm.bridges.pva.order import Arrival, ReorderBuffer
+from tests.bridges.beamline import ALL, MODE, Beamline, projections
+from tests.bridges.rig import new_scan
+from tests.bridges.test_pva_bridge import PLAN, connect, searches_only_loopback
+
+__all__ = ["searches_only_loopback"]
+FLY = {"NumAngles": 100, "PSOCountsPerRotation": 36000.0}
+any_camera = pytest.mark.parametrize(("attributes", "restart_at"), list(itertools.product([ALL, MODE], [None, 0, 1])))
+
+
+def unheard(beamline, scans=1, **options):
+    """The frames of some scans, which the sequencer has yet to take."""
+    beamline.sequencer.take = lambda shot: None
+    for _ in range(scans):
+        beamline.scan(**options)
+    del beamline.sequencer.take
+    return beamline.heard
+
+
+def reordered(shots):
+    """They come 10 ms apart."""
+    buffer, by_frame = ReorderBuffer(), {shot.frame: shot for shot in shots}
+    for index, shot in enumerate(shots):
+        buffer.add(Arrival(shot.frame, shot.marks, shot.stamp_s, index / 100, 0, "", False))
+        while first := buffer.first(math.inf if shot is shots[-1] else index / 100):
+            buffer.pop()
+            yield by_frame[first.frame]
+
+
+@any_camera
+@pytest.mark.parametrize("threads", [2, 4, 8])
+def test_frames_that_overtake_each_other_give_whole_scans(attributes, restart_at, threads):
+    for seed in range(30):
+        draw, beamline = random.Random(seed), Beamline("Both", attributes=attributes, restart_at=restart_at)
+        acquisitions = itertools.groupby(unheard(beamline, 2), lambda shot: shot.marks.kind)
+        mixed = (sorted(some, key=lambda s: s.frame.serial + draw.uniform(0, threads)) for _, some in acquisitions)
+        for shot in reordered([*itertools.chain(*mixed)]):
+            beamline.sequencer.take(shot)
+        assert beamline.stop() == {0: [], 1: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize("step_s", [0, 0.1])
+def test_ids_and_a_clock_that_restart_together_are_left_in_their_order(step_s):
+    beamline = Beamline("Both", "None", restart_at=0)
+    shots = unheard(beamline, 2, steps_s=[step_s], before=lambda kind: setattr(beamline, "time_s", 0))
+    assert list(reordered(shots)) == shots
+
+
+@any_camera
+@pytest.mark.parametrize(("index", "later"), [(1, 1), (2, 5), (8, 1)])
+def test_a_frame_that_was_not_waited_for_fills_its_gap_or_is_set_aside(attributes, restart_at, index, later):
+    shots = unheard(beamline := Beamline(attributes=attributes, restart_at=restart_at))
+    shots.insert(5 + index + later, shots.pop(5 + index))
+    for shot in shots:
+        beamline.sequencer.take(shot)
+    assert beamline.stop() == {0: projections(8) if index == 8 else []}
+
+
+@any_camera
+def test_a_frame_that_is_published_twice_shifts_no_other(attributes, restart_at):
+    shots = unheard(beamline := Beamline(attributes=attributes, restart_at=restart_at))
+    for shot in [*shots[:9], *shots[8:]]:
+        beamline.sequencer.take(shot)
+    assert beamline.assembly.aside.pop().serial == 8 and beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+def test_a_bridge_sorts_pairs_that_changed_places(farm, bridges, start_camera):
+    scan, posts = new_scan(), []
+    bridge = connect(bridges, farm, camera := start_camera(), *PLAN, "--scans", 1)
+    for kind, frames in scan.frames.items():
+        for count, frame in enumerate(frames, 1):
+            posts.append(nt_array(frame, HDF5FrameLocation=LOCATIONS[kind], ImageMode=1, NumImagesCounter=count))
+    for index in 0, 1, 2, 3, 4, 6, 5, 7, 10, 9, 8, 11, 13, 12, 14, 15:
+        camera.post(posts[index], index + 1, 1000 + index / 100)
+    bridge.exits(0)
+    bridge.name(scan)
+    farm.check(scan)
+
+
+def fly(delays, ignored=(), lost=(), **camera):
+    """`delays` has, in periods, how late each frame is stamped."""
+    beamline = Beamline("End", "None", variables=FLY, **camera)
+    times = [index + delay + sum(index >= each for each in ignored) for index, delay in enumerate(delays)]
+    beamline.scan(lost, steps_s=[(b - a) / 50 for a, b in itertools.pairwise([-1, *times])])
+    return beamline
+
+
+@any_camera
+@pytest.mark.parametrize("ignored", [[1], [4], [9], [50], [50, 50, 50], [95], [99], range(30, 100), range(2, 100, 2)])
+def test_projections_after_an_ignored_trigger_get_no_slot(attributes, restart_at, ignored):
+    for seed in range(10):
+        draw = random.Random(seed)
+        beamline = fly(
+            [draw.uniform(0, 0.08) for _ in range(100)], ignored, attributes=attributes, restart_at=restart_at
+        )
+        assert beamline.stop() == {0: projections(*range(ignored[0], 100))} and "ignored a trigger" in beamline.log
+
+
+_BURSTS = [(at, *each) for at in (0, 1, 5, 12, 40) for each in [(0.75, 0.75), (1, 0.99), (6, 0.95), (30, 0.9)]]
+
+
+@pytest.mark.parametrize(("at", "delay", "gain"), [*_BURSTS, (12, 3, 0.1), (40, 3, 0.1)])
+def test_stamps_that_are_late_and_catch_up_cost_no_frame(at, delay, gain):
+    for seed in range(10):
+        draw = random.Random(seed)
+        delays = [max(delay - (i - at) * gain, 0) * (i >= at) + draw.uniform(0, 0.01) for i in range(100)]
+        assert fly(delays, lost=projections(*range(80, 90))).stop() == {0: projections(*range(80, 90))}

@@ -21,8 +21,18 @@ from slicefarm.coordinator.core.upkeep.restoring import SCANS_AT_ONCE
 from slicefarm.coordinator.history import History
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import NAMES_PREFIX, ScanKeys
-from slicefarm.model.segments import Kind, inner_id, is_inner, kind_and_number, outer_id, outer_name, segment_name
+from slicefarm.model.old_formats import headers_in
+from slicefarm.model.records import NAMES_PREFIX, Header, ScanKeys
+from slicefarm.model.segments import (
+    Kind,
+    inner_id,
+    is_inner,
+    kind_and_number,
+    outer_id,
+    outer_name,
+    segment_name,
+    segment_stem,
+)
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -59,14 +69,42 @@ class SeriesShell:
         """None if it has not begun. Its series is then up to date with it."""
         if not series.tally_of(kind).has_begun(number):
             return None
-        segment = await self._term.scan(segment_name(series.name, inner_id(series.id, kind, number)))
+        folder = inner_id(series.id, kind, number)
+        if not (entry := await self._term.entry(segment_name(series.name, folder))):
+            raise Problem(
+                503, MANIFEST_MISSING, f"The ledger lacks the series' folder {folder}. Run 'slicefarm rebuild'."
+            )
+        segment = await self._term.scan(entry.name)
         assert isinstance(segment, Segment)
         return segment
+
+    async def segments_under(self, index: str, series: Scan) -> dict[str, Header]:
+        """Those in one of the ledger's indexes of headers, by name."""
+        await self._term.settle()
+        headers = headers_in(await self._term.ledger.read_prefix(index + segment_stem(series.name)))
+        return {name: header for name, header in headers.items() if outer_id(header.id) == series.id}
 
     async def volume(self, series: Series, number: int) -> Volume:
         home = await self.segment(series, Kind.SLICES, number // series.course.volumes.size)
         self._farm.catalog.header(series.name)  # It may have been deleted meanwhile.
         return series.volume(number, home)
+
+    async def recall_frames(self, volume: Volume) -> None:
+        """An ended volume's measured angles and frames of zeros are known only from its frames' records."""
+        if volume.header.ended and volume.unsaved:
+            try:
+                volume.take_frames(*await self._keepers_of(volume))
+                volume.close()
+            except Problem as problem:
+                if problem.code not in GONE:
+                    raise
+                volume.frames_are_gone = True
+
+    async def _keepers_of(self, volume: Volume) -> tuple[Scan, list[Segment]]:
+        """Of its flats and darks, and of its projections."""
+        source = await self._named(volume.header.rerun_of or volume.series.name)
+        references = await self._term.scan(volume.header.flats_from or source.name)
+        return references, await self.frames_of(source, source.course.projections.segments_of(volume.projections))
 
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:
         return [found for number in segments if (found := await self.segment(series, Kind.FRAMES, number))]
@@ -118,6 +156,7 @@ class SeriesShell:
                     judged = projections
                 finally:
                     self._farm.segments.finish_judged(series, judged)
+                    self._farm.volumes.series_changed(series)
                     self._term.act()
 
     async def _look_from(self, series: Series, projection: int) -> None:
@@ -149,13 +188,10 @@ class SeriesShell:
 
     async def _twins(self, home: Segment, slots: Collection[str]) -> dict[Volume, Volume]:
         series, twins = await self._named(outer_name(home.name)), {}
-        source = await self._named(series.header.rerun_of or series.name)
-        references = await self._term.scan(series.header.flats_from or source.name)
         numbers = {int(place.partition("/")[2]) // series.settings.slices for place in slots}
         for number in sorted(numbers)[:SCANS_AT_ONCE]:
             twin = twins[series.volume(number, home)] = Volume(series, series.centered, number)
-            keepers = await self.frames_of(source, source.course.projections.segments_of(twin.projections))
-            twin.take_frames(references, keepers)
+            twin.take_frames(*await self._keepers_of(twin))
         return twins
 
     async def claim_folders(self, unknown: Iterable[str]) -> set[str]:
@@ -202,6 +238,8 @@ class SeriesShell:
     async def _load(self, segment_id: str, series: Series) -> bool:
         is_needed = series.header.phase != "deleted"
         segment = await self.segment(series, *kind_and_number(segment_id)) if is_needed else None
+        if segment and series.is_ahead_of(segment):
+            return False
         self._farm.volumes.segment_loaded(series, segment_id, segment)
         return True
 

@@ -9,7 +9,7 @@ Found by models that tested the stores from outside. Scripts: `copies/both_copie
 The leader put off such a slice, in case it only lacked a newer file, and the worker kept offering the same two copies.
 
 **Fix.** `Hedger.ask` takes each peer's domain once, when it begins. A result whose holders the leader knows as one machine is neither published
-nor put off, so the worker saves it again. The status warns meanwhile.
+nor put off, so the worker saves it again. The status warns meanwhile. The commit of a frame [checks its holders too](bug-moved-stores-old-self.md).
 
 **Cost.** One look-up for each peer in a hedged request.
 

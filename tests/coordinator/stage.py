@@ -27,10 +27,12 @@ HOLDERS = ("s0", "s1")
 def config(stores=3, racks=0, **fields):
     return ClusterConfig(
         secret="x" * 32,
-        ledgers=[LedgerNode(name="ledger", port=1, data_dir="")],
-        coordinators=[Node(name="coordinator", port=2, data_dir="")],
+        ledgers=[LedgerNode(name="ledger", port=1, data_dir="ledger")],
+        coordinators=[Node(name="coordinator", port=2, data_dir="coordinator")],
         stores=[
-            StoreNode(name=f"s{n}", machine=f"m{n}", rack=f"r{n % racks}" if racks else None, port=10 + n, data_dir="")
+            StoreNode(
+                name=f"s{n}", machine=f"m{n}", rack=f"r{n % racks}" if racks else None, port=10 + n, data_dir=f"s{n}"
+            )
             for n in range(stores)
         ],
         **fields,

@@ -24,7 +24,7 @@ def projections(indexes, digest="old"):
 
 
 async def resent(stage, scan, index):
-    (outcome,) = await Committer(MemoryLedger(stage.ledger), Outbox())._commit_all(
+    (outcome,) = await Committer(MemoryLedger(stage.ledger), Outbox(), stage.config.membership)._commit_all(
         [Commit(scan.id, projections([index], "new"))]
     )
     return getattr(outcome, "status", None) or outcome.records[f"projections/{index}"].digest

@@ -119,7 +119,7 @@ async def outcomes(committer, *frames):
 
 
 async def test_no_record_names_a_sealed_store_until_its_drain_is_undone():
-    committer = Committer(ledger := ledger_with(SEALED_KEY), Outbox())
+    committer = Committer(ledger := ledger_with(SEALED_KEY), Outbox(), config(stores=4).membership)
     on_it, elsewhere = ("s0", "s1"), ("s1", "s2")
     assert await outcomes(committer, (0, on_it)) == [{"flats/0"}]
     ledger.values[SEALED_KEY] = msgspec.msgpack.encode(["s0"])
@@ -223,7 +223,10 @@ async def test_a_write_ends_although_its_silent_peers_time_out_in_turns(monkeypa
 @pytest.mark.parametrize("order", list(permutations(["s0", "s1", "s2", "s3"])))
 async def test_a_write_that_is_paused_while_its_stores_are_drained_and_wiped_keeps_two_copies(order):
     stores, blob = {store.name: store for store in config(stores=4).stores}, blob_name("flats/0", "aa")
-    having, committer = {"s0", "s1"}, Committer(ledger := ledger_with(SEALED_KEY), Outbox())
+    having, committer = (
+        {"s0", "s1"},
+        Committer(ledger := ledger_with(SEALED_KEY), Outbox(), config(stores=4).membership),
+    )
 
     def audit(draining=()):
         listings = {store: Listing({blob} if store in having else set(), set(), "") for store in stores}

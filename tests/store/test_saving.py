@@ -21,7 +21,7 @@ from slicefarm.store.saving.commits import Commit, Committer
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.saver import Saver
 from tests.coordinator.memory_ledger import MemoryLedger
-from tests.coordinator.stage import config
+from tests.coordinator.stage import HOLDERS, config
 from tests.store.test_copies import no_drains
 
 
@@ -40,7 +40,7 @@ class Store:
     def __init__(self, folder, pool):
         self.disk, self.peers = Disk(folder, lambda _: None, lambda _: None), RecordingPeers(cluster := config())
         self.ledger, self.outbox, self.strain = MemoryLedger(), Outbox(), Strain()
-        self.committer = Committer(self.ledger, self.outbox)
+        self.committer = Committer(self.ledger, self.outbox, cluster.membership)
         self.saver = Saver(
             CopyWriter(cluster.stores[0], self.disk, self.peers, no_drains(), pool), self.committer.commit, self.strain
         )
@@ -117,7 +117,7 @@ async def test_a_scan_that_has_ended_gets_no_record(store):
 async def test_commits_that_share_a_transaction_do_not_suffer_from_each_other(store):
     await store.save(("6d", 0, "aa"))
     asked = [("5c", 0, "bb"), ("6d", 0, "cc"), ("5c", 0, "dd"), ("ended", 0, "ee"), ("6d", 1, "ff")]
-    commits = [Commit(scan_id, {f"flats/{index}": Record(digest, ())}) for scan_id, index, digest in asked]
+    commits = [Commit(scan_id, {f"flats/{index}": Record(digest, HOLDERS)}) for scan_id, index, digest in asked]
     outcomes = await asyncio.gather(*map(store.committer.commit, commits))
     found = [[record.digest for record in saved.records.values()] for saved in outcomes]
     winner = (await store.records("5c"))["flats/0"].digest
@@ -128,7 +128,7 @@ async def test_commits_that_share_a_transaction_do_not_suffer_from_each_other(st
 
 async def test_resent_frames_cost_a_batch_no_more_calls_however_many_they_are(store):
     await store.save(*(("5c", index, "aa") for index in range(0, 40, 2)))
-    calls, commits = len(store.ledger.history), [Commit("5c", {f"flats/{n}": Record("bb", ())}) for n in range(40)]
+    calls, commits = len(store.ledger.history), [Commit("5c", {f"flats/{n}": Record("bb", HOLDERS)}) for n in range(40)]
     outcomes = await asyncio.gather(*map(store.committer.commit, commits))
     assert len(store.ledger.history) - calls == 1
     answers = [(*(record.digest for record in saved.records.values()), len(saved.created)) for saved in outcomes]
@@ -149,9 +149,9 @@ async def test_a_frames_turn_ends_when_it_has_two_copies_and_it_is_saved_only_wi
 def test_only_the_frames_of_a_scan_near_its_end_are_reported_at_once():
     outbox = Outbox()
     outbox.unhurried = frozenset(["long"])
-    outbox.frames_saved("long", {"flats/0": Record("aa", ())})
+    outbox.frames_saved("long", {"flats/0": Record("aa", HOLDERS)})
     assert not outbox.has_news.is_set()
-    outbox.frames_saved("ending", {"flats/0": Record("aa", ())})
+    outbox.frames_saved("ending", {"flats/0": Record("aa", HOLDERS)})
     assert outbox.has_news.is_set()
     assert len(outbox.saved) == 2
 
@@ -165,7 +165,7 @@ async def test_a_scan_whose_records_are_not_in_blocks_yet_takes_no_frame_and_is_
 async def test_frames_from_more_blocks_than_a_transaction_holds_are_all_recorded(store):
     add, sizes = store.ledger.add, []
     store.ledger.add = lambda entries, expect, *_: sizes.append(len(entries) + len(expect)) or add(entries, expect)
-    commits = [Commit("5c", {f"projections/{64 * n}": Record("aa", ())}) for n in range(1200)]
+    commits = [Commit("5c", {f"projections/{64 * n}": Record("aa", HOLDERS)}) for n in range(1200)]
     assert all(saved.created for saved in await asyncio.gather(*map(store.committer.commit, commits)))
     assert len(await store.records("5c")) == 1200 and max(sizes) <= MAX_ADDING_KEYS
 
@@ -173,7 +173,7 @@ async def test_frames_from_more_blocks_than_a_transaction_holds_are_all_recorded
 def test_a_report_stays_small_however_long_no_coordinator_leads():
     outbox = Outbox()
     for first in range(0, 100_000, 5000):
-        outbox.frames_saved("5c", {f"projections/{first + n}": Record("aa", ()) for n in range(5000)})
+        outbox.frames_saved("5c", {f"projections/{first + n}": Record("aa", HOLDERS) for n in range(5000)})
     saved = outbox.take_saved()
     assert len(saved) == 4 and "projections/99999" in saved[-1].records and not outbox.take_saved()
 

@@ -21,7 +21,7 @@ from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import upgrade
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
-from slicefarm.model.changes import MEMBERS_KEY, Changes
+from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
 from slicefarm.model.old_formats import (
@@ -58,6 +58,7 @@ _SINGLE_KEYS = [
     FORMAT_KEY,
     INCIDENTS_KEY,
     MEMBERS_KEY,
+    PLACES_KEY,
     RESCUED_KEY,
     ROSTER_KEY,
     SEALED_KEY,

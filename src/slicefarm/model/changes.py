@@ -2,6 +2,7 @@
 
 Each node lays it over the lists in its own file. Where the file lists a node, the file is right, unless that very entry
 has been replaced. So a copy of the cluster that is given other addresses does not call the original's nodes.
+A join replaces every other entry that the node is known to have had in any file.
 """
 
 import functools
@@ -12,7 +13,7 @@ import msgspec
 from slicefarm.model.config import AnyNode, LedgerNode, Node, StoreNode
 from slicefarm.model.records import digest_of
 
-MEMBERS_KEY = "members"
+MEMBERS_KEY, PLACES_KEY = "members", "places"
 
 
 class Nodes(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -62,11 +63,18 @@ class Changes(msgspec.Struct, frozen=True, dict=True):
     def left(self) -> set[str]:
         return _names(self.former.all) - _names(self.joined.all)
 
+    @functools.cached_property
+    def _void(self) -> set[tuple[object, ...]]:
+        return set(map(place_of, self.former.all))
+
     def laid_over(self, listed: Sequence[AnyNode], joined: Sequence[AnyNode]) -> list[AnyNode]:
         """The nodes of one role. One that has moved keeps its place in the list."""
-        void, left, newer = set(map(place_of, self.former.all)), self.left, {node.name: node for node in joined}
-        nodes = {it.name: newer.get(it.name, it) if place_of(it) in void else it for it in listed}
+        left, newer = self.left, {node.name: node for node in joined}
+        nodes = {it.name: newer.get(it.name, it) if self.has_replaced(it) else it for it in listed}
         return [node for name, node in (nodes | newer | nodes).items() if name not in left]
+
+    def has_replaced(self, entry: Node) -> bool:
+        return place_of(entry) in self._void
 
     def replacing(self, old: Sequence[Node], new: Nodes) -> "Changes":
         staying = [node for node in self.joined.all if node.name not in _names([*old, *new.all])]
@@ -79,6 +87,10 @@ class Changes(msgspec.Struct, frozen=True, dict=True):
 def place_of(node: Node) -> tuple[object, ...]:
     """All that other nodes act on."""
     return node.name, node.url, node.rack, *(getattr(node, field, None) for field in ("peer_port", "machine", "zone"))
+
+
+def digest_of_places(nodes: Iterable[Node]) -> str:
+    return digest_of(msgspec.msgpack.encode([place_of(node) for node in sorted(nodes, key=lambda it: it.name)]))[:12]
 
 
 def _names(nodes: Iterable[Node]) -> set[str]:

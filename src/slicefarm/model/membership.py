@@ -46,6 +46,18 @@ class Membership(Mapping[str, "StoreNode"]):
             for watcher in self._watchers:
                 watcher()
 
+    def under(self, changes: "Changes") -> "Membership":
+        """The same file's, with these changes in place of those that it has heard of."""
+        members = Membership(*self._listed, self._ended_copies)
+        members.change(changes)
+        return members
+
+    def has_moved(self, entry: "StoreNode") -> bool:
+        """Whether that store has joined elsewhere since. Nobody asks for the copies of one that still runs there."""
+        if entry.name not in self._stores or not (self.changes and self.changes.has_replaced(entry)):
+            return False
+        return (entry.url, entry.machine or entry.host) != (self[entry.name].url, self.machine_of(entry.name))
+
     def news_for(self, digest: str) -> "Changes | None":
         return None if digest == self.digest else self.changes
 

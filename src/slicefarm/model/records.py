@@ -4,6 +4,7 @@ format                        the record format, from 3 on
 version                       the cluster version
 leader                        the leading coordinator's latest beat
 members                       the `Changes`: who has joined, moved or left
+places                        every entry of a node that a leader's or a store's file has had
 draining                      the names of the workers and stores that are being emptied
 sealed                        those of these stores that no new record of a frame or a slice may name
 archive                       the name of the file by which the archive is known

@@ -90,8 +90,8 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
             open_ledger(config, node, node.zone) as ledger,
             contextlib.aclosing(LeaderClient(session, config, node.zone)) as leader,
         ):
-            stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
-            writer = CopyWriter(node, disk, stores, Drains(ledger.transact), write_pool)
+            stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox, config.membership)
+            writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), cores_of(node))
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
@@ -134,6 +134,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
                         Expiry(node, config.authority, outbox.complaints).keep_complaining(),
                         intake.run(),
                         committer.run(),
+                        writer.drains.keep_current(),
                         deletions.run(),
                         keep_measuring(
                             disk, looker, writer.recent.expire, partial(readers.expire, intake.urgency.is_listed)

@@ -28,7 +28,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
-from slicefarm.model.changes import Changes
+from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
 from slicefarm.model.errors import Problem
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import (
@@ -81,6 +81,7 @@ class Catalog(CatalogView):
         """The draining stores that no new record of a frame or a slice may name."""
         self.draining |= self.sealed  # A rescued ledger may have kept only that record.
         self.changes = Changes.found_in(values)
+        self.places = decoded(values.get(PLACES_KEY), Nodes) or Nodes()
         self.archive_identity = decoded(values.get(ARCHIVE_KEY), str)
         self.silences_s = decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
         self.forgotten = {

@@ -195,6 +195,7 @@ class Farm:
         """The first event of a term."""
         self.unix_s = unix_s
         self.tails.took_over()
+        self.enrolling.entries_seen(self.fleet.members.nodes)
         for scan in {each for active in self.catalog.active() for each in (active, *active.sources)}:
             self.segments.scan_loaded(scan)
 
@@ -250,7 +251,12 @@ class Farm:
         if report.name not in self.fleet.stores:
             self._unknown_stores.add(report.name)
             raise unavailable(f"The cluster has no store named {report.name!r} yet. Add it with `slicefarm join`.")
-        self.audits.survey_due |= self.fleet.store_reported(report)
+        if report.nodes:
+            self.enrolling.entries_seen(report.nodes.all)
+        if report.node and self.fleet.members.has_moved(report.node):  # Its orders tell it so.
+            self.fleet.old_selves[report.node] = self.fleet.now_s
+        else:
+            self.audits.survey_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
         for scan_id in report.to_tidy:
@@ -293,6 +299,7 @@ class Farm:
             unhurried,
             *drains,
             members=fleet.members.news_for(members),
+            places=fleet.places,
             sent_at=self.clocks.own_at(self.unix_s),
         )
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
-from slicefarm.model.changes import Changes
+from slicefarm.model.changes import Changes, digest_of_places
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.membership import Membership
 from slicefarm.model.messages import HEARTBEAT_S
@@ -182,7 +182,9 @@ class Fleet:
         self.workers: dict[str, Worker] = {}
         """By boot."""
         self.members = config.membership
-        self.stores = _Stores(self.members)
+        self.stores, self.places = _Stores(self.members), ""
+        self.old_selves: dict[StoreNode, float] = {}
+        """When a process last reported from where its store was before a move."""
         self.homes: dict[str, list[str]] = {}
         """By running scan or series. `Placing` keeps this. A scan with none uses all stores."""
         self.written_to: dict[str, set[str]] = {}
@@ -202,6 +204,7 @@ class Fleet:
     def members_changed(self, changes: Changes) -> None:
         """A store that joins is asked for nothing until it has reported."""
         self.members.change(changes)
+        self.places = digest_of_places(self.members.nodes)
         for name in self.stores.keys() - self.members.keys():
             del self.stores[name]
         for name, node in self.members.items():

@@ -4,8 +4,9 @@ import math
 
 import msgspec
 
-from slicefarm.model.changes import Changes
+from slicefarm.model.changes import Changes, Nodes
 from slicefarm.model.clocks import Moment
+from slicefarm.model.config import StoreNode
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.records import Record
 
@@ -72,6 +73,10 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """Those of them that have answered it since either last started or failed."""
     members: str = ""
     """The digest of the `Changes` that it knows."""
+    node: StoreNode | None = None
+    """The entry that it was started with."""
+    nodes: Nodes | None = None
+    """Those that it knows, if its last orders had other `places`."""
     to_repair: list[str] = []
     """Scans with a copy that turned out damaged or missing here."""
     to_tidy: list[str] = []
@@ -91,6 +96,8 @@ class StoreOrders(msgspec.Struct, frozen=True):
     sealed: frozenset[str] = frozenset()
     members: Changes | None = None
     """Unless the store knows them."""
+    places: str = ""
+    """The leader's `digest_of_places`."""
     sent_at: Moment = {}
     asked_s: float = -math.inf
     """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import io
 import itertools
 import logging
@@ -13,6 +14,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
+from slicefarm.model.changes import Nodes, digest_of_places
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
@@ -90,6 +92,7 @@ async def keep_reporting(
     obey: Callable[[StoreOrders], None],
 ) -> None:
     boot, rates, runnable_s, memory_bytes = secrets.token_hex(8), None, 0.0, total_bytes()
+    places, is_at_odds = functools.lru_cache(1)(lambda _: digest_of_places(stores.members.nodes)), False
     while True:
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
@@ -125,6 +128,8 @@ async def keep_reporting(
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
             members=stores.members.digest,
+            node=node,
+            nodes=Nodes.of(stores.members.nodes) if is_at_odds else None,
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )
@@ -133,6 +138,7 @@ async def keep_reporting(
         rates, outbox.unhurried = orders.rates, orders.unhurried
         outbox.clocks.heard(orders.sent_at, time.monotonic())
         obey(replace(orders, members=orders.members or stores.members.changes, asked_s=asked_s))
+        is_at_odds = orders.places not in ("", places(stores.members.digest))
         soonest_s = time.monotonic() + _LEAST_GAP_S
         await wait_until_set(outbox.has_news, _LEAST_GAP_S + HEARTBEAT_S)
         if (left_s := soonest_s - time.monotonic()) > 0:

@@ -2,11 +2,12 @@
 
 Only one is under way at a time, so a slow ledger gets larger transactions, and not more of them.
 
-Each transaction expects the sealed stores to be those that it knows. So no record names a store whose drain has ended,
-however long its writer was paused or cut off.
+Each transaction expects the members and the sealed stores to be those that it knows. So a record names members on two
+machines, of which none has moved or ended its drain, however long its writer was paused or cut off.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from itertools import compress
 
 import msgspec
 
@@ -14,7 +15,10 @@ from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import MAX_ADDING_KEYS
 from slicefarm.model.blocks import Entries
+from slicefarm.model.changes import MEMBERS_KEY, Changes
+from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.membership import Membership
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
 from slicefarm.model.segments import Door, is_inner, outer_id, whole_key
@@ -33,6 +37,8 @@ class Commit(msgspec.Struct, frozen=True):
     scan_id: str
     records: dict[str, Record]
     size_bytes: int = 0
+    written_at: tuple[StoreNode, ...] = ()
+    """The holders' entries, as their writer knew them."""
 
     @property
     def may_wait_s(self) -> float:
@@ -41,8 +47,10 @@ class Commit(msgspec.Struct, frozen=True):
     def through(self, door: Door) -> dict[str, Record]:
         return self.records if door.end is None else {s: it for s, it in self.records.items() if door.admits(s)}
 
-    def names_any(self, stores: Set[str]) -> bool:
-        return bool(stores) and not all(stores.isdisjoint(record.holders) for record in self.records.values())
+    def is_safe(self, members: Membership, sealed: Set[str]) -> bool:
+        pairs = {record.holders for record in self.records.values()}
+        are_members = all(members.machines(pair) >= 2 and sealed.isdisjoint(pair) for pair in pairs)
+        return are_members and not any(map(members.has_moved, self.written_at))
 
 
 class Saved(msgspec.Struct, frozen=True):
@@ -67,9 +75,10 @@ class Saved(msgspec.Struct, frozen=True):
 
 
 class Committer:
-    def __init__(self, ledger: Ledger, outbox: Outbox) -> None:
-        self._ledger, self._outbox = ledger, outbox
-        self._sealed: dict[str, bytes | None] = {SEALED_KEY: None}
+    def __init__(self, ledger: Ledger, outbox: Outbox, members: Membership) -> None:
+        self._ledger, self._outbox, self._members = ledger, outbox, members.under(Changes())
+        self._standing: dict[str, bytes | None] = {MEMBERS_KEY: None, SEALED_KEY: None}
+        """As last read. `_members` goes by this alone, and not by the leader's orders."""
         self._ends: dict[str, bytes] = {}
         """The doors of finished series, as they were last read."""
         self._batcher = Batcher(self._commit_all)
@@ -85,24 +94,25 @@ class Committer:
         return saved
 
     async def _commit_together(self, commits: list[Commit]) -> list[Saved | Problem]:
-        """It takes every scan to be open, and the seals to be as they were. Only if that is wrong does it read."""
+        """It takes every scan to be open, and the stores to be as they were. Only if that is wrong does it read."""
         door_keys = {commit.scan_id: ScanKeys(outer_id(commit.scan_id)).open for commit in commits}
         whole_keys = {scan_id: whole_key(scan_id) for scan_id in door_keys if is_inner(scan_id)}
         known: dict[str, bytes | None] = {key: self._ends.get(key, OPEN) for key in door_keys.values()}
         known |= dict.fromkeys(whole_keys.values())
         may_wait_s = sum(commit.may_wait_s for commit in commits)
         while True:
-            sealed = names_in(self._sealed, SEALED_KEY)
+            sealed = names_in(self._standing, SEALED_KEY)
+            safe = [commit.is_safe(self._members, sealed) for commit in commits]
             states = {
                 each: None if known.get(whole_keys.get(each, "")) else known[key] for each, key in door_keys.items()
             }
             doors = {scan_id: door for scan_id, state in states.items() if (door := Door.decode(state))}
             offered = {scan_id: dict[str, Record]() for scan_id in doors}
-            for commit in reversed(commits):  # Of those that share a slot, the first is offered.
-                if commit.scan_id in offered and not commit.names_any(sealed):
+            for commit in reversed([*compress(commits, safe)]):  # Of those that share a slot, the first is offered.
+                if commit.scan_id in offered:
                     offered[commit.scan_id] |= commit.through(doors[commit.scan_id])
             keys = [key for scan_id in offered for key in (door_keys[scan_id], whole_keys.get(scan_id)) if key]
-            expect = self._sealed | {key: known[key] for key in keys}
+            expect = self._standing | {key: known[key] for key in keys}
             entries = dict[str, Entries]()
             for scan_id, records in offered.items():
                 entries |= RecordSet(scan_id).entries_of(records)
@@ -112,15 +122,16 @@ class Committer:
             if (taken := await self._ledger.add(entries, expect, self._outbox.now(), may_wait_s)) is not None:
                 break
             values = (await self._ledger.transact(read=list(expect))).values
-            self._sealed = {SEALED_KEY: values.get(SEALED_KEY)}
+            self._standing = {key: values.get(key) for key in self._standing}
+            self._members = self._members.under(Changes.found_in(values))
             known |= {key: values.get(key) for key in keys}
             self._ends = {key: value for key, value in values.items() if value.startswith(OPEN + b" ")}
         self._batcher.gather_s = _GATHERING * self._ledger.gathers_s
         saved = {scan_id: self._announce(scan_id, records, taken) for scan_id, records in offered.items()}
 
-        def outcome(commit: Commit) -> Saved | Problem:
-            if commit.names_any(sealed):
-                return unavailable("A store that took the frame has been drained meanwhile. Send it again.")
+        def outcome(commit: Commit, is_safe: bool) -> Saved | Problem:
+            if not is_safe:
+                return unavailable("A store that took the frame has been drained or moved meanwhile. Send it again.")
             if door := doors.get(commit.scan_id):
                 if not door.is_final and len(commit.through(door)) < len(commit.records):
                     return unavailable("The series may be about to end before this frame. Send it again.")
@@ -129,7 +140,7 @@ class Committer:
                 return unavailable("A coordinator has yet to upgrade this scan's records. Send the frame again.")
             return Saved({}, set(), scan_is_open=False)
 
-        return list(map(outcome, commits))
+        return list(map(outcome, commits, safe))
 
     def _announce(self, scan_id: str, offered: dict[str, Record], taken: Mapping[str, Entries]) -> Saved:
         created = offered

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import random
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from typing import Any, TypeVar
 
 from slicefarm.blobs.batches import BlobBatch
@@ -42,8 +42,13 @@ class CopyWriter:
             lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
         )
         self._partners = functools.lru_cache(512)(lambda scan_id, _: partners_of(stores.members, scan_id, node.name))
+        self._entries = functools.lru_cache(1)(lambda _: {**stores.members, node.name: node})
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
+
+    def entries(self) -> Mapping[str, StoreNode]:
+        """Where a write that begins now finds each store."""
+        return self._entries(self._stores.members.digest)
 
     async def write_two(self, scan_id: str, batch: BlobBatch) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless it is draining, full or slow."""
@@ -108,6 +113,8 @@ class CopyWriter:
             self._early_written.ring()
 
     async def on_disk(self, work: Callable[[], T], written_bytes: int) -> T:
+        if (members := self._stores.members).has_moved(self._node):
+            raise unavailable(f"{self._node.name} has moved to {members[self._node.name].url}.")
         try:
             async with asyncio.timeout(_DISK_SILENCE_S):
                 outcome = await self._pool.run(work)

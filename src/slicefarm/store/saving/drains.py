@@ -1,20 +1,23 @@
 """Which stores get no new copies. This only spares refusals: `commits.py` and the leader refuse what gets past it."""
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import Mapping, Set
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Mapping, Set
+from typing import NamedTuple, NoReturn, Protocol
 
 import msgspec
 
 from slicefarm.ledger.client import Outcome
+from slicefarm.model.changes import MEMBERS_KEY, Changes
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY, SEALED_KEY
 
 _LONGEST_READ_S = 2.0
 """One that took longer has met a pause."""
+_IDLE_READ_S = 3.0
 
 
 class Marks(NamedTuple):
@@ -29,10 +32,13 @@ class _Transact(Protocol):
 
 
 class Drains:
-    """The leader's orders tell them. A process whose last orders are too old asks the ledger."""
+    """The leader's orders tell them. A process whose last orders are too old asks the ledger.
 
-    def __init__(self, transact: _Transact) -> None:
-        self._transact = transact
+    It then `learns` who has joined or moved too. The leader itself may be among them.
+    """
+
+    def __init__(self, transact: _Transact, learns: Callable[[Changes], None] = lambda _: None) -> None:
+        self._transact, self._learns = transact, learns
         self._marks = Marks()
         self._asked_s, self._read_s = -math.inf, 0.0
         self._reading: asyncio.Task[Problem | None] | None = None
@@ -57,14 +63,23 @@ class Drains:
                 raise Problem(problem.status, problem.code, problem.detail)
         return self._marks
 
+    async def keep_current(self) -> NoReturn:
+        """For a store that gets neither orders nor frames."""
+        while True:
+            await asyncio.sleep(_IDLE_READ_S)
+            with contextlib.suppress(Problem):
+                await self.current()
+
     async def _read(self) -> Problem | None:
         """A failure is returned, since nobody may be left to hear of it."""
         asked_s = time.monotonic()
         try:
-            values = (await self._transact(read=[DRAINING_KEY, SEALED_KEY])).values
+            values = (await self._transact(read=[DRAINING_KEY, SEALED_KEY, MEMBERS_KEY])).values
         except Problem as problem:
             return problem
         self._read_s = min(time.monotonic() - asked_s, _LONGEST_READ_S)
+        if MEMBERS_KEY in values and asked_s > self._asked_s:
+            self._learns(Changes.found_in(values))
         self.hear(Marks(names_in(values, DRAINING_KEY), names_in(values, SEALED_KEY)), asked_s)
         return None
 

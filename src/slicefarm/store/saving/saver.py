@@ -99,8 +99,7 @@ class Saver:
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         try:
             async with self._unrecorded(len(batch.frames)):
-                records = await self._write(scan_id, batch)
-                outcome: Saved | Problem = await self._commit(Commit(scan_id, records, batch.size_bytes))
+                outcome: Saved | Problem = await self._commit(await self._write(scan_id, batch))
         except Problem as problem:
             outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
         for waiter in batch.waiters:
@@ -118,11 +117,12 @@ class Saver:
             self._unrecorded_frames -= frames
             self._recorded.ring()
 
-    async def _write(self, scan_id: str, batch: _PendingBatch) -> dict[str, Record]:
+    async def _write(self, scan_id: str, batch: _PendingBatch) -> Commit:
         frames, batch.frames = batch.frames, []
         blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
+        entries = self._writer.entries()
         holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
         records = {frame.slot: Record(frame.digest, holders, angle_deg=frame.angle_deg) for frame in reversed(frames)}
         for written in batch.on_written:
             written()
-        return records
+        return Commit(scan_id, records, batch.size_bytes, tuple(entries[it] for it in holders if it in entries))

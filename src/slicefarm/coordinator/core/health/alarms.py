@@ -51,6 +51,11 @@ _WARNINGS = {
         "A store or a standby runs, but is not reached by every node: {names}.",
         "Check the network between them, and that the caller was restarted on the present configuration and authority.",
     ),
+    "moved_store_runs": ("A store that has moved still runs in its old place: {names}.", "Stop it there."),
+    "racks_differ": (
+        "The leader and {store} disagree on a store's rack, machine or zone, so new copies may have to be moved.",
+        "Run `slicefarm join` for the stores whose entries have changed, or restart all nodes with the same file.",
+    ),
     "standby_down": (
         "The leader lacks {standby}.",
         "Start {them} again with the leader's configuration, or mend what the log names.",

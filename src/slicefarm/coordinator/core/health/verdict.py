@@ -7,11 +7,11 @@ from itertools import islice
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.fleet import LEASE_S, Fleet
+from slicefarm.coordinator.core.fleet import LEASE_S, STORE_LOST_S, Fleet
 from slicefarm.coordinator.core.health.alarms import alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
 from slicefarm.coordinator.core.health.roll import role_health
-from slicefarm.model.config import Node
+from slicefarm.model.config import Node, StoreNode
 from slicefarm.model.health import Alarm, Health, RoleHealth
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.workers import WorkerReport
@@ -67,6 +67,10 @@ def judge(farm: Farm, leader: str) -> Health:
         "scan_too_large": [scan.name for scan in farm.staffing.too_large(farm.catalog.active())],
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
+        "moved_store_runs": [
+            f"{node.name} at {node.url}" for node, at_s in fleet.old_selves.items() if fleet.now_s - at_s < STORE_LOST_S
+        ],
+        "racks_differ": [name for name, report in up.items() if _places_stores_otherwise(report, fleet)],
         "no_room_for_repairs": sorted(farm.findings.without_room),
         "no_room_for_third_copies": sorted(farm.findings.only_twice),
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
@@ -125,6 +129,15 @@ def _with_racks(
 def _greeted_stores(fleet: Fleet) -> set[str]:
     tier = (store for store in fleet.tier_in_use() if store.heard_s - store.up_since_s > _GREETED_AFTER_S)
     return {store.node.name for store in tier if fleet.is_up(store.node.name)}
+
+
+def _places_stores_otherwise(report: StoreReport, fleet: Fleet) -> bool:
+    def where(store: StoreNode) -> object:
+        return store.machine or store.host, store.rack, store.zone
+
+    members = fleet.members
+    known = report.nodes.stores if report.nodes and report.members == members.digest else []
+    return any(where(store) != where(members[store.name]) for store in known if store.name in members)
 
 
 def _out_of_reach(needed: set[str], reports: Iterable[StoreReport | WorkerReport]) -> dict[str, set[str]]:

@@ -11,7 +11,7 @@ from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.writes import Write
-from slicefarm.model.changes import MEMBERS_KEY, Members, Nodes, place_of
+from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Members, Nodes, place_of
 from slicefarm.model.config import ClusterConfig, Node, mistakes_in
 from slicefarm.model.errors import Problem, invalid, unavailable
 
@@ -29,6 +29,16 @@ class Enrolling:
         nodes = Nodes.of(self._config.nodes, self._catalog.changes.joined.relays | self._config.relays)
         return Members(nodes, sorted(self._catalog.changes.left))
 
+    def entries_seen(self, entries: Sequence[Node]) -> None:
+        """In some node's file. By the time of a join, the leader's own may have the new entry already.
+
+        A member of the ledger moves only after `_check_ledgers`, which needs the leader to have its old entry.
+        """
+        known = {place_of(node): node for node in self._catalog.places.all}
+        if new := [node for node in entries if place_of(node) not in known and node.role != "ledger"]:
+            self._catalog.places = Nodes.of([*known.values(), *new])
+            self._catalog.writes.append(Write({PLACES_KEY: msgspec.msgpack.encode(self._catalog.places)}))
+
     def joining_requested(self, new: Nodes, called: RollCall) -> None:
         """A node that is a member already takes the address and rack that are given."""
         present = {node.name: node for node in self._config.nodes}
@@ -40,7 +50,8 @@ class Enrolling:
                 raise _conflict(f"{node.name} would be the first node with TLS. Stop the cluster to turn that on.")
         moved = [old for node in new.all if (old := present.get(node.name)) and place_of(old) != place_of(node)]
         self._check_ledgers(new, [node for node in moved if node.role == "ledger"], called)
-        self._change(moved, new)
+        names = {node.name for node in new.all}
+        self._change([*moved, *(node for node in self._catalog.places.all if node.name in names)], new)
         for node in new.all:
             self._unknown_stores.discard(node.name)
             if node.name not in present and node.name in self._catalog.draining:

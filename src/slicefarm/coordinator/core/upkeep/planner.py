@@ -26,7 +26,7 @@ from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
-from slicefarm.model.segments import outer_id
+from slicefarm.model.segments import is_inner, outer_id
 
 _ALERT_S = 90.0
 """After a store has started. A write that waits for a disk may name a copy that it had before."""
@@ -156,10 +156,10 @@ class Planner:
         )
 
     def belongs_in_archive(self, header: Header) -> bool:
-        """Of a stored scan. The wall clock decides only when."""
+        """Of a stored scan. The wall clock decides only when. A segment goes only with its series."""
         after_s = self._config.archive_after_s
         is_old = after_s is not None and self._unix_s() - (header.accepted_at or 0) > after_s
-        return bool(header.archive) or (header.ended and is_old)
+        return bool(header.archive) or (header.ended and is_old and not is_inner(header.id))
 
     def just_stopped(self, silent: Iterable[str]) -> set[str]:
         """Of these stores, which did not answer. One that goes on reporting but cannot be asked gets no grace."""

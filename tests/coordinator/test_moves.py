@@ -1,0 +1,69 @@
+"""Joining a node that is a member already, whichever files the others have."""
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.model.changes import Nodes
+from slicefarm.model.messages.stores import StoreReport
+from tests.coordinator.stage import Stage, config
+
+
+def file_with(name="", **changed):
+    def entry(node):
+        return replace(node, **changed) if node.name == name else node
+
+    plain = config(racks=3)
+    return replace(plain, **{it: [*map(entry, getattr(plain, it))] for it in ("ledgers", "coordinators", "stores")})
+
+
+def lead_with(stage, file):
+    stage.settle()
+    stage.config = file
+    stage.fail_over()
+    return stage
+
+
+def join(stage, name, file):
+    new = Nodes.of([node for node in file.nodes if node.name == name])
+    stage.farm.enrolling.joining_requested(new, stage.farm.roll_call)
+
+
+def codes(stage):
+    return {alarm.code for alarm in judge(stage.farm, "coordinator").alarms}
+
+
+@pytest.mark.parametrize(
+    ("name", "changed"), [("s0", {"rack": "r1"}), ("s0", {"port": 99}), ("coordinator", {"port": 99})], ids=str
+)
+def test_a_join_replaces_the_old_entry_although_the_leader_has_the_new_file(name, changed):
+    stage = lead_with(lead_with(Stage(), file_with()), file_with(name, **changed))
+    for wanted, other in [(file_with(name, **changed), file_with()), (file_with(), file_with(name, **changed))]:
+        join(stage, name, wanted)
+        other.membership.change(stage.farm.store_orders().members)
+        assert other.nodes == wanted.nodes
+
+
+def test_an_entry_that_only_a_store_has_is_warned_of_until_a_join_replaces_it():
+    stage, members = lead_with(Stage(), file_with()), file_with("s0", rack="r1").membership
+
+    def report():
+        nodes = Nodes.of(members.nodes)
+        stage.farm.store_reported(StoreReport(name="s2", boot="1", free_bytes=1, nodes=nodes, members=members.digest))
+
+    report()
+    assert "racks_differ" in codes(stage)
+    join(stage, "s0", file_with())
+    members.change(stage.farm.store_orders().members)
+    report()
+    assert members.rack_of("s0") == "r0" and "racks_differ" not in codes(stage)
+
+
+def test_a_moved_stores_old_process_is_named_and_does_not_speak_for_it():
+    stage, old = lead_with(Stage(), file_with()), file_with().stores[0]
+    join(stage, "s0", file_with("s0", port=99))
+    stage.wait(1)
+    stage.farm.store_reported(StoreReport(name="s0", boot="old", free_bytes=1, node=old))
+    assert stage.farm.fleet.stores["s0"].report.boot == "1" and "moved_store_runs" in codes(stage)
+    stage.wait(4)
+    assert "moved_store_runs" not in codes(stage)

@@ -183,7 +183,7 @@ class Cluster:
 
     async def _begin_archive(self) -> None:
         async with self.operator() as operator:
-            await operator.begin_archive()
+            await operator.begin_archive(redundant=True)
 
     async def supervise(self, history: History) -> None:
         """Records and restarts nodes that end by themselves."""

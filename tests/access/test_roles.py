@@ -51,7 +51,7 @@ BESIDES_COORDINATORS = {
     **{("store", "POST", f"/{path}"): set() for path in ("scans", "listings", "transfers", "drops", "erasures")},
     **{
         ("store", "POST", f"/archive/identity-0/{path}"): set()
-        for path in ("claims", "writes", "checks", "scans", "listings", "finds", "erasures")
+        for path in ("disks", "claims", "writes", "checks", "scans", "listings", "finds", "erasures")
     },
     ("store", "POST", "/a-later-route"): set(),
     ("coordinator", "GET", "/rpc"): {"store", "worker"},

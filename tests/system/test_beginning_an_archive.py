@@ -1,5 +1,9 @@
 """Nothing tells an empty folder from a mount point that lacks its mount, so the operator has to."""
 
+import os
+import tempfile
+
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -50,6 +54,23 @@ def test_the_command_can_be_repeated_but_begins_no_second_archive_while_the_firs
     with unmounted(folder):
         assert "scans that were archived" in refusal("begin-archive", "--cluster", farm.file)
     says(farm, "begin-archive")
+
+
+def test_stores_on_several_disks_do_not_give_up_their_copies_for_one_disk_without_a_word(start_farm, tmp_path):
+    (folder := tmp_path / "archive").mkdir()
+    if not os.major(folder.stat().st_dev) or not psutil.disk_partitions():
+        pytest.skip("The temporary folder is on no local disk.")
+    farm = start_farm(workers=1, stores=2, archive_dir=folder, begins_archive=False)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as elsewhere:
+
+        def moved(config):
+            return replace(config, stores=[replace(config.stores[0], data_dir=elsewhere), config.stores[1]])
+
+        restart_with(farm, "store-0", moved)
+        assert "--redundant" in refusal("begin-archive", "--cluster", farm.file) and not [*folder.iterdir()]
+        says(farm, "begin-archive", "--redundant")
+        says(farm, "begin-archive")
+        farm.kill("store-0")
 
 
 def test_the_command_needs_an_archive_dir(farm):

@@ -9,6 +9,8 @@ import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
+import psutil
+
 from slicefarm.archive.objects import Archive
 from slicefarm.blobs.format import Bytes
 from slicefarm.ledger.files import sync_directory, write_synced
@@ -134,6 +136,11 @@ class FolderArchive(Archive):
         for name in filter(_DRAFT.fullmatch, self.names(prefix)):
             with contextlib.suppress(OSError):
                 (self._root / prefix / name).unlink()
+
+    def is_on_a_local_disk(self) -> bool:
+        folder = self._root.resolve()
+        above = (Path(each.mountpoint) for each in psutil.disk_partitions() if folder.is_relative_to(each.mountpoint))
+        return any(each.stat().st_dev == self._root.stat().st_dev for each in above)
 
     def is_apart(self, prefix: str) -> bool:
         return exists(folder := self._root / prefix) and folder.stat().st_dev != self._root.stat().st_dev

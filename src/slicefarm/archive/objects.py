@@ -70,6 +70,9 @@ class Archive(Protocol):
     def abort_puts(self, prefix: str) -> None:
         """Clears away what writers that died have left. One that is alive begins again."""
 
+    def is_on_a_local_disk(self) -> bool:
+        return False
+
     def is_apart(self, prefix: str) -> bool:
         """Whether it is on another file system."""
         return False

@@ -16,6 +16,10 @@ class SecondTree:
         self._archive, self._key = identity.archive, _PREFIX + identity.name
         self._note = identity.name.replace("identity", "two-file-systems")
 
+    def shares_a_disk(self) -> bool:
+        """With the first. What lies behind a server cannot be told."""
+        return self._archive.is_on_a_local_disk() and not self._archive.is_apart(_PREFIX)
+
     def claim_if_new(self) -> None:
         """A full archive must still be read and erased from, so a failure is left to the next request."""
         with contextlib.suppress(OSError):

@@ -14,6 +14,7 @@ from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
     ArchiveCheck,
+    ArchiveDisks,
     ArchiveErasure,
     ArchiveProbe,
     ArchiveRequest,
@@ -195,6 +196,9 @@ class Stores:
     async def claim_archive(self, store: str, archived_ids: list[str]) -> None:
         """The store creates the identity file, if most of these scans are in its archive."""
         await self._call_archive(store, "claims", SummaryRequest(archived_ids), type(None))
+
+    async def archive_disks(self, store: str) -> ArchiveDisks:
+        return await self._call_archive(store, "disks", None, ArchiveDisks)
 
     async def probe_archive(self, store: str, request: ArchiveProbe) -> bool:
         return await self._call_archive(store, "probes", request, bool)

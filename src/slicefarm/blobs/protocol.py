@@ -162,6 +162,15 @@ class ArchiveProbe(msgspec.Struct, frozen=True):
     step: Literal["put", "find", "delete"]
 
 
+class ArchiveDisks(msgspec.Struct, frozen=True):
+    """As one store sees them."""
+
+    is_on_one: bool
+    """Both trees are on one file system of its own machine."""
+    own: int
+    """The device of its data."""
+
+
 class ArchiveErasure(msgspec.Struct, frozen=True):
     """It gets a 409 with that code if a copy of this cluster may need the scan."""
 

@@ -78,9 +78,14 @@ async def retire(
 
 
 @functools.partial(connected, timeout_s=10)
-async def begin_archive(client: "AsyncClient") -> None:
+async def begin_archive(
+    client: "AsyncClient",
+    redundant: Annotated[
+        bool, typer.Option("--redundant", help="Its one local file system outlasts the loss of a disk.")
+    ] = False,
+) -> None:
     """Begin a new archive at archive_dir. Run this once, after you have checked that its file system is mounted."""
-    await client.begin_archive()
+    await client.begin_archive(redundant)
     typer.echo("The archive is ready, and every running store of the tier sees it.")
 
 

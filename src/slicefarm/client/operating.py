@@ -15,9 +15,12 @@ from slicefarm.model.versions import Versions
 
 
 class Operating(Calling):
-    async def begin_archive(self) -> ClusterStatus:
-        """Says that the folder at `archive_dir` is the archive, and no mount point that lacks its mount."""
-        return await self._ask(ClusterStatus, "PUT", "/v1/cluster/archive")
+    async def begin_archive(self, redundant: bool = False) -> ClusterStatus:
+        """Says that the folder at `archive_dir` is the archive, and no mount point that lacks its mount.
+
+        One local file system is refused unless it is `redundant`, so that it outlasts the loss of a disk.
+        """
+        return await self._ask(ClusterStatus, "PUT", "/v1/cluster/archive" + "?redundant=true" * redundant)
 
     async def confirm_deletions(self) -> ClusterStatus:
         """Says that the scans which health lists under `unconfirmed_deletions` were truly deleted."""

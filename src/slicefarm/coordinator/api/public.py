@@ -194,7 +194,7 @@ async def change_draining(term: Term, request: web.Request) -> web.Response:
 
 
 async def put_archive(term: Term, request: web.Request) -> web.Response:
-    await begin_archive(term)
+    await begin_archive(term, parse(request.query.get("redundant", "false"), bool, "redundant"))
     return await get_cluster(term, request)
 
 

@@ -15,7 +15,7 @@ from slicefarm.model.errors import Problem, unavailable
 _SCANS_TO_KNOW_IT_BY = 21
 
 
-async def begin_archive(term: Term) -> None:
+async def begin_archive(term: Term, is_redundant: bool) -> None:
     """On the operator's command. It leaves nothing behind unless all running stores see one and the same folder."""
     require_archive(term.farm.config)
     if term.farm.fleet.members.machines(tier := sorted(term.running_tier())) < 2:
@@ -30,7 +30,22 @@ async def begin_archive(term: Term) -> None:
     if apart:
         detail = f"{tier[0]} sees another folder at archive_dir than {', '.join(apart)}. Mount the archive on all."
         raise Problem(409, "conflict", detail)
+    if not (is_redundant or term.farm.catalog.archive_identity or term.farm.catalog.indexes.archived):
+        await _refuse_one_disk(term, tier)
     await claim_archive(term, begun_by=tier[0])
+
+
+async def _refuse_one_disk(term: Term, tier: list[str]) -> None:
+    """Unless the stores share one disk too, as under `up`. They are on one machine if the archive is local to all."""
+    seen = {store: await term.stores.archive_disks(store) for store in tier}
+    hosts = [store for store in tier if seen[store].is_on_one]
+    if hosts and len({*seen.values()}) > 1:
+        detail = (
+            f"Both copies in the archive would be on one file system, on the machine of {hosts[0]}, and the stores "
+            "erase theirs. Mount another at second-copies/ within it. If it outlasts the loss of a disk, as a RAID "
+            "does, say so with --redundant."
+        )
+        raise Problem(409, "conflict", detail)
 
 
 async def claim_archive(term: Term, begun_by: str = "") -> None:

@@ -20,6 +20,7 @@ from slicefarm.archive.second_tree import SecondTree
 from slicefarm.blobs.protocol import (
     NOT_SOLE_OWNER,
     ArchiveCheck,
+    ArchiveDisks,
     ArchiveErasure,
     ArchiveProbe,
     ArchiveRequest,
@@ -51,6 +52,7 @@ class ArchiveService:
     def routes(self) -> list[web.RouteDef]:
         return [
             self._route("probes", ArchiveProbe, self._probe),
+            self._route("disks", type(None), self._disks),
             self._route("claims", SummaryRequest, self._claim),
             self._route("writes", ArchiveRequest, self._write),
             self._route("checks", ArchiveRequest, self._check),
@@ -96,6 +98,10 @@ class ArchiveService:
             elif asked.step == "delete":
                 archive.delete(asked.name)
             return archive.modified_ns(asked.name) is not None
+
+    def _disks(self, name: str, _: None) -> ArchiveDisks:
+        with self._archive.opened() as archive:
+            return ArchiveDisks(SecondTree(Identity(archive, name)).shares_a_disk(), self._disk.folder.stat().st_dev)
 
     def _claim(self, name: str, asked: SummaryRequest) -> None:
         """With no scans to know the archive by, the leader asks only on the operator's command."""

@@ -103,6 +103,7 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "signature": (str, "As in a redirect"),
     "wait": (Annotated[float, Meta(ge=0)], f"Seconds to hold the answer until it is ready. Cut to {MAX_WAIT_S:g}"),
     "dry_run": (bool, "Gives the answer that the scan would get now, with `expected_tail_s`, and creates nothing"),
+    "redundant": (bool, "The operator's word that the archive's one local file system outlasts the loss of a disk"),
     "size": (Annotated[int, Meta(ge=1)], "Reduces the picture to at most this many pixels a side"),
     "key": (str, "Such as `.zattrs`, or a chunk's `0/1/2/3`"),
     **dict.fromkeys("zyx", (str, "A range as in Python, such as `10:50`. The default is all")),
@@ -297,6 +298,7 @@ OPERATIONS = [
         "For the operator: begins a new archive",
         ClusterStatus,
         "no_archive conflict",
+        query="redundant",
     ),
     Operation(
         "confirm_deletions",

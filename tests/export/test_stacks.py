@@ -8,7 +8,7 @@ import zarr
 from ome_zarr_models.v05.image import Image as OmeImage
 
 from slicefarm import Problem
-from slicefarm.export import Stack, export_slices
+from slicefarm.export import Stack, export_slices, overlaps
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.tasks import all_of
 from slicefarm.sources.phantom import Spheroid, line_integrals, seed_pod
@@ -24,7 +24,7 @@ def scanned(client):
     """Scans the rows from `first` of a tall sample, with pixels of 10 µm."""
     random = np.random.default_rng(0)
 
-    def scan(first, rows=40, sample=None, photons=0, **metadata):
+    def scan(first, rows=40, sample=None, photons=0, unlit=(), **metadata):
         heights = ((first + np.arange(rows)) * 2 / TALL - 1).astype("f4")
         shape = {"rows": rows, "columns": SIDE, "angles_deg": ANGLES, "dtype": "float32", "flats": 0, "flat_value": 1}
         settings = ScanSettings(**shape, center=31.5, pixel_size_um=10, metadata=metadata)
@@ -32,6 +32,7 @@ def scanned(client):
         across = np.linspace(-1, 1, SIDE, dtype="f4")
         frames = np.exp([-line_integrals(sample or seed_pod(), angle, heights, across) for angle in ANGLES])
         frames = (random.poisson(frames * photons) / photons if photons else frames).astype("f4")
+        frames[:, list(unlit)] = 1  # A row without beam counts as air.
         client.run(lambda own: all_of(own.put_frame(name, "projections", *each) for each in enumerate(frames)))
         return name
 
@@ -95,3 +96,67 @@ def test_scans_that_do_not_show_how_they_fit_are_joined_only_on_the_users_word(c
         export_slices(client, Stack([upper, lower], offsets=(0, 30)), tmp_path / "rod.npy").request.region.shape[0]
         == 70
     )
+
+
+def grain(row, x=0.3, y=0.1, radius=0.15):
+    return Spheroid(x, y, row * 2 / TALL - 1, radius, radius, 2)
+
+
+def offsets_of(client, stack, out):
+    return {layer.scan: layer.offset for layer in export_slices(client, stack, out).request.stack}
+
+
+@pytest.mark.parametrize(("period", "apart"), [(8, 24), (7.5, 24.5)])
+def test_a_sample_that_repeats_keeps_its_true_offsets_and_corrects_no_other(client, scanned, tmp_path, period, apart):
+    lattice = [grain(row, x, radius=0.1) for row in np.arange(0, 130, period) for x in (-0.4, 0.3)]
+    firsts = [apart * number for number in range(4)]
+    scans = [scanned(first, sample=lattice, photons=20_000) for first in firsts]
+    found = offsets_of(client, Stack(scans, offsets=firsts), tmp_path / "all.npy")
+    np.testing.assert_allclose([*found.values()], [(first, 0, 0) for first in firsts], atol=0.4)
+    with pytest.raises(Problem, match="at no one height"):
+        export_slices(client, Stack(scans[:2], offsets=(0, apart + 4)), tmp_path / "no.npy")
+
+
+def test_an_overlap_of_noise_moves_no_scan(client, scanned, tmp_path):
+    firsts = range(0, 180, 30)
+    scans = [scanned(first, sample=[grain(first + 20)], photons=3000) for first in firsts]
+    found = offsets_of(client, Stack(scans, offsets=firsts), tmp_path / "all.npy")
+    assert [*found.values()] == [(first, 0, 0) for first in firsts]
+
+
+@pytest.mark.parametrize("holder", [[], [Spheroid(-0.5, 0, 0, 0.1, 1000, 1)]], ids=["air", "a rod"])
+def test_only_an_overlap_that_changes_with_height_shows_the_direction(client, scanned, tmp_path, holder):
+    upper, lower, slipped = (
+        scanned(first, sample=[*holder, grain(30, x), grain(40, x, -0.3)], photons=20_000)
+        for first, x in [(0, 0.3), (30, 0.3), (30, 0.6)]
+    )
+    assert [*offsets_of(client, Stack([lower, upper], heights_mm=(0, 0.3)), tmp_path / "all.npy")] == [upper, lower]
+    with pytest.raises(Problem, match="nothing that tells a height"):
+        export_slices(client, Stack([upper, slipped], heights_mm=(0, 0.3)), tmp_path / "no.npy")
+
+
+def test_a_scan_that_turns_out_to_be_the_top_one_keeps_all_its_slices(client, scanned, tmp_path):
+    scans = scanned(30), scanned(26)
+    assert [*offsets_of(client, Stack(scans, offsets=(0, 3)), out := tmp_path / "all.npy")] == [*scans[::-1]]
+    assert error(np.load(out), client.volume(scanned(26, 44))) < 0.01
+
+
+@pytest.mark.parametrize(("given", "as_given"), [(22, False), (25, False), (22, True)])
+def test_unlit_rows_are_neither_compared_nor_blended(client, scanned, tmp_path, given, as_given):
+    scans = scanned(20, unlit=range(34, 40)), scanned(42, unlit=[0, 1, 2, 10])
+    export_slices(client, Stack(scans, offsets=(0, given), as_given=as_given), out := tmp_path / "all.npy")
+    assert error(np.load(out), client.volume(scanned(20, 62))) < 0.01
+
+
+@pytest.mark.parametrize("noise", [1, 3])
+def test_noise_as_large_as_the_contrast_does_not_hide_a_mismatch(noise):
+    random = np.random.default_rng(0)
+    y, x = np.mgrid[-1:1:256j, -1:1:256j]
+    one, other = ((np.hypot(x, y) < 0.7) + 1.0 * (np.hypot(x - at, y) < 0.15) for at in (0.3, -0.3))
+
+    def slices(image, rows):
+        return {row: overlaps.reduced(image + random.normal(0, noise * one.std(), one.shape)) for row in rows}
+
+    for image in one, other:
+        match = overlaps.best_offset(slices(one, range(30, 34)), slices(image, range(8)), 30)
+        assert match.refutes_given == (image is other)

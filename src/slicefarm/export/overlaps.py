@@ -1,24 +1,43 @@
 """Finding where two scans show the same part of a sample.
 
 Two slices *match* if they differ no more than a scan's own neighbouring slices do. That allows for each scan's noise
-and rings, without a number for either.
+and rings, without a number for either. But air matches air, and a tube matches itself at any height. So a match is
+*evidence* of a height only if both scans also change alike from slice to slice.
 """
 
 import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from slicefarm.blobs.strips import Image
+from slicefarm.model.selection import runs_of
 
-_SIDE, _LINES = 256, 64
+_SIDE, _LEAST_SIDE, _LINES = 256, 32, 64
 _MATCH = 2.0
 """Times the mean square by which neighbours differ."""
 _CLEARLY = 0.9
 """A given offset yields only to one that leaves less than this share of its mismatch."""
 _NEGLIGIBLE = 1e-4
 """A share of the slices' variance."""
+_NOISY = 0.05
+"""Slices are binned further while neighbours differ by more than this share of it."""
+_VALLEY = 0.15
+"""Offsets rival the best one up to this share of the way from its mismatch to the usual one."""
+_UNSURE = 0.3
+"""An offset is found to about this fraction of a slice."""
+_CHANCE = 16
+"""Over the side, about six deviations of the correlation of two reduced images of noise."""
+
+
+class Match(NamedTuple):
+    offset: float | None
+    """The upper scan's row at which the lower one fits. None if none does, or several that are not the given one."""
+    refutes_given: bool
+    side: int
+    """Of the slices that were compared."""
 
 
 def reduced(image: Image, side: int = _SIDE) -> Image:
@@ -31,32 +50,63 @@ def reduced(image: Image, side: int = _SIDE) -> Image:
     return np.asarray(blocks, np.float32)
 
 
-def best_offset(upper: Mapping[int, Image], lower: Mapping[int, Image], given: float) -> float | None:
-    """The upper scan's row at which the lower one begins, from some reduced slices of each. None if none matches."""
+def best_offset(upper: Mapping[int, Image], lower: Mapping[int, Image], given: float) -> Match:
+    """From some reduced slices of each scan, by their rows."""
+    side = quiet_side([*upper.values()])
+    upper, lower = ({row: binned(image, side) for row, image in some.items()} for some in (upper, lower))
     pairs: dict[int, list[float]] = {}
     for high, low in itertools.product(upper, lower):
         pairs.setdefault(high - low, []).append(_mismatch(upper[high], lower[low]))
     mismatch = {offset: float(np.mean(some)) for offset, some in pairs.items()}
-    best = min(mismatch, key=mismatch.__getitem__)
-    near = [*itertools.pairwise(upper.values()), *itertools.pairwise(lower[r] for r in lower if r + best in upper)]
     floor = _NEGLIGIBLE * float(np.mean([image.var() for image in upper.values()]))
-    if mismatch[best] > _MATCH * np.mean([_mismatch(*pair) for pair in near]) + floor:
-        return None
-    if max(mismatch.values()) * _CLEARLY <= mismatch[best] + floor:  # The sample is the same at every height.
-        return given
-    if not {best - 1, best + 1} <= mismatch.keys():  # It may be better still further on.
-        return given if best == round(given) else None
-    around = [mismatch[best + step] for step in (-1, 0, 1)]
-    if mismatch.get(round(given), math.inf) * _CLEARLY <= around[1] and max(around) * _CLEARLY <= around[1]:
-        return given
-    return best + _vertex(around)
+
+    def matches(offset: int) -> bool:
+        facing = (image for row, image in lower.items() if row + offset in upper)
+        return mismatch[offset] <= _MATCH * _neighbours_mismatch(upper.values(), facing) + floor
+
+    nearest = {math.floor(given), math.ceil(given)} & mismatch.keys()
+    offset = _lowest(mismatch, given, floor)
+    is_found = offset is not None and round(offset) in mismatch and matches(round(offset))
+    # Where neighbours differ much, any offset matches. So the given one also fails if it lies high between valleys.
+    most = math.inf if offset is not None else 2 * _MATCH * min(mismatch.values()) + floor
+    is_refuted = bool(nearest) and not any(mismatch[each] <= most and matches(each) for each in nearest)
+    return Match(offset if is_found else None, is_refuted, side)
 
 
-def sideways(upper: Image, lower: Image) -> tuple[float, float]:
-    """How far the lower of two whole slices must move to lie on the upper, as (y, x)."""
-    one, other = reduced(upper, 8 * _SIDE), reduced(lower, 8 * _SIDE)
-    (y, x), factor = _shift(one, other), math.ceil(len(upper) / (8 * _SIDE))
-    return y * factor, x * factor
+def quiet_side(neighbours: Sequence[Image]) -> int:
+    """Noise would hide a mismatch. This is the largest side at which it is slight, or else the one with the least."""
+    shares, side = dict[int, float](), len(neighbours[0])
+    while not shares or (side >= _LEAST_SIDE and min(shares.values()) > _NOISY):
+        images = [binned(image, side) for image in neighbours]
+        shares[side] = _neighbours_mismatch(images) / (float(np.mean([image.var() for image in images])) or 1)
+        side //= 2
+    best = min(shares, key=shares.__getitem__)
+    return best if shares[best] < 1 else len(neighbours[0])  # Where all is noise, binning brings nothing out.
+
+
+def binned(image: Image, side: int) -> Image:
+    """For one that is reduced already."""
+    return reduced(image, side) if side < len(image) else image
+
+
+def change_alike(upper: Sequence[Image], lower: Sequence[Image], side: int) -> bool:
+    """Whether two reduced slices of one scan differ as two of the other do. Rings are left out of that."""
+    (top, bottom), (other_top, other_bottom) = ([binned(image, side) for image in some] for some in (upper, lower))
+    if (bottom - top).var() <= _NEGLIGIBLE * top.var():
+        return False
+    other = _moved(_without_rings(other_bottom - other_top), _shift(top + bottom, other_top + other_bottom))
+    return _correlation(_without_rings(bottom - top), other) > _beyond_chance(side, least=0.15)
+
+
+def sideways(upper: Image, lower: Image, quiet: int) -> tuple[float, float]:
+    """How far the lower of two whole slices must move to lie clearly better on the upper, as (y, x)."""
+    for side in 8 * _SIDE, quiet:
+        one, other, factor = reduced(upper, side), reduced(lower, side), math.ceil(len(upper) / side)
+        moved, least = _moved(other, shift := _shift(one, other)), _beyond_chance(len(one), least=0.02)
+        still, shifted = max(_correlation(one, other), 0), _correlation(one, moved)
+        if shifted - still > least * (1 - still):
+            return shift[0] * factor, shift[1] * factor
+    return 0.0, 0.0
 
 
 def between(place: float) -> list[tuple[int, float]]:
@@ -77,13 +127,59 @@ def add_moved(total: Image, image: Image, share: float, by: tuple[float, float])
             target[first : first + _LINES] += np.float32(share * y_share * x_share) * source[first : first + _LINES]
 
 
+def _lowest(mismatch: Mapping[int, float], given: float, floor: float) -> float | None:
+    """The bottom of the one valley, or of the given offset's if the sample repeats."""
+
+    def depth(offset: int) -> float:
+        """A minimum between two whole offsets may be this low."""
+        before, here, after = (mismatch.get(offset + step, mismatch[offset]) for step in (-1, 0, 1))
+        return here - abs(before - after) / 2 * (here < min(before, after))
+
+    least = min(mismatch.values())
+    level = max(least / _CLEARLY, least + _VALLEY * (float(np.median([*mismatch.values()])) - least)) + floor
+    valleys = [range(first, last + 1) for first, last in runs_of(each for each in mismatch if depth(each) <= level)]
+    valley = min(valleys, key=lambda some: min(abs(each - given) for each in some))
+    if len(valleys) > 1 and not valley.start - 1 <= given <= valley.stop:
+        return None
+    best = min(valley, key=mismatch.__getitem__)
+    is_as_good = mismatch.get(round(given), math.inf) * _CLEARLY <= mismatch[best] + floor
+    if not {best - 1, best + 1} <= mismatch.keys():  # It may be better still further on.
+        return given if is_as_good else None
+    around = [mismatch[best + step] for step in (-1, 0, 1)]
+    if is_as_good and (abs(best - given) > 1 or max(around) * _CLEARLY <= around[1] + floor):
+        return given
+    return given if abs((found := best + _vertex(around)) - given) < _UNSURE else found
+
+
+def _neighbours_mismatch(*scans: Iterable[Image]) -> float:
+    return float(np.mean([_mismatch(*pair) for images in scans for pair in itertools.pairwise(images)]))
+
+
 def _mismatch(one: Image, other: Image) -> float:
-    """The mean square of their difference, once they lie on each other. A phase moves one without smoothing it."""
-    y, x = _shift(one, other)
-    phase = np.exp(-2j * np.pi * (y * np.fft.fftfreq(len(one))[:, None] + x * np.fft.rfftfreq(len(one))))
-    return float(
-        np.average((one - np.fft.irfft2(np.fft.rfft2(other) * phase, one.shape)) ** 2, None, _circle(len(one)))
-    )
+    """The mean square of their difference, once they lie on each other."""
+    return float(np.average((one - _moved(other, _shift(one, other))) ** 2, None, _circle(len(one))))
+
+
+def _moved(image: Image, by: tuple[float, float]) -> Image:
+    """A phase moves it without smoothing it."""
+    phase = np.exp(-2j * np.pi * (by[0] * np.fft.fftfreq(len(image))[:, None] + by[1] * np.fft.rfftfreq(len(image))))
+    return np.asarray(np.fft.irfft2(np.fft.rfft2(image) * phase, image.shape), np.float32)
+
+
+def _correlation(one: Image, other: Image) -> float:
+    (first, shared), (_, second) = np.cov(one.ravel(), other.ravel(), aweights=_circle(len(one)).ravel())
+    return float(shared / math.sqrt(first * second)) if first * second > 0 else 0.0
+
+
+def _beyond_chance(side: int, least: float) -> float:
+    return min(max(_CHANCE / side, least), 0.8)
+
+
+def _without_rings(image: Image) -> Image:
+    across = np.arange(len(image)) - (len(image) - 1) / 2
+    _, ring = np.unique(np.round(2 * np.hypot(across, across[:, None])).ravel(), return_inverse=True)
+    means = np.bincount(ring, image.ravel()) / np.bincount(ring)
+    return np.asarray(image - means[ring].reshape(image.shape), np.float32)
 
 
 def _circle(side: int) -> Image:

@@ -1,6 +1,7 @@
 """Joining a *stack*, scans of one sample at several heights, into one volume.
 
 Each scan is a *layer*, with an offset in the joined volume. Where layers overlap, each fades towards its own end.
+A row that had no beam gives a slice of zeros. Such an *unlit* slice is neither compared nor blended.
 """
 
 import asyncio
@@ -8,6 +9,7 @@ import itertools
 import math
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -38,7 +40,7 @@ class Stack:
     """The offsets are neither refined nor checked."""
 
     async def layers(self, client: AsyncClient, recipes: Mapping[str, Recipe]) -> tuple[Layer, ...]:
-        """From the top. Of the ways to read the heights, exactly one must make every overlap match."""
+        """From the top. Of the ways to read the heights, exactly one must match in every overlap, with evidence."""
         if len(self.scans) != len(recipes) or len(recipes) < 2:
             raise invalid("A stack has two scans or more, and each only once.")
         shapes = {
@@ -50,37 +52,43 @@ class Stack:
             raise invalid("A stack joins ordinary scans, whose slices all have one width, binning and pixel size.")
         if self.as_given and not self.offsets:
             raise invalid("Only the overlaps show which way the heights count. With --as-given, give --offsets.")
-        found, failures = list[tuple[Layer, ...]](), list[str]()
+        found, failures = dict[tuple[Layer, ...], bool](), list[str]()
         readings = _readings(recipes, self.heights_mm, self.offsets)
         for scan in recipes:
             while (state := (await client.wait(scan, 1)).state) != "complete":
                 if state == "stalled":
                     raise Problem(409, state, f"Scan {scan} has stalled, so there is no whole stack to export.")
+        lit = {scan: await _lit_rows(client, scan, recipe.settings.slices) for scan, recipe in recipes.items()}
         for firsts in readings:
             planned = [
                 Layer(scan, recipes[scan].id, recipes[scan].settings.slices, (first - min(firsts), 0.0, 0.0))
                 for first, scan in sorted(zip(firsts, recipes, strict=True))
             ]
-            layers = planned[:1]
             try:
-                for upper, lower in itertools.pairwise(planned):
-                    step = await _step(client, upper, lower, self.as_given)
-                    z, y, x = np.round(np.add(layers[-1].offset, step), 2).tolist()
-                    layers.append(Layer(lower.scan, lower.scan_id, lower.slices, (z, y, x)))
+                steps = [await _step(client, *pair, lit, self.as_given) for pair in itertools.pairwise(planned)]
             except Problem as problem:
                 if problem.code != "no_match":
                     raise
                 failures.append(str(problem))
             else:
-                found.append(tuple(layers))
-        if len(set(found)) > 1:
-            raise _no_match(
-                "The overlaps match whichever way the heights count. Give each scan's first slice with --offsets."
-            )
-        if not found:
+                found[_placed(planned, steps)] = len(readings) == 1 or any(step.is_evident for step in steps)
+        if len(evident := [layers for layers, is_evident in found.items() if is_evident]) == 1:
+            return evident[0]
+        advice = "Give each scan's first slice with --offsets."
+        if len(found) > 1:
+            raise _no_match(f"The overlaps match whichever way the heights count. {advice}")
+        if found:
+            advice = f"If the heights count the other way, the overlaps show nothing that tells a height. {advice}"
+        else:
             advice = "Check the heights and the centres. To join them all the same, give --offsets and --as-given."
-            raise _no_match(" ".join([*dict.fromkeys(failures), advice * (not self.as_given)]).strip())
-        return found[0]
+        raise _no_match(" ".join([*dict.fromkeys(failures), advice * (not self.as_given)]).strip())
+
+
+class _Step(NamedTuple):
+    """From one layer's offset to the next one's."""
+
+    by: tuple[float, float, float]
+    is_evident: bool = False
 
 
 def depth_of(layers: Sequence[Layer]) -> int:
@@ -109,26 +117,72 @@ def _readings(
     return [[sign * 1000 * mm / pixel_um / settings[0].bin for mm in some] for some in stages for sign in (1, -1)]
 
 
-async def _step(client: AsyncClient, upper: Layer, lower: Layer, as_given: bool) -> tuple[float, float, float]:
-    """From the upper layer's offset to the lower one's."""
+def _placed(planned: Sequence[Layer], steps: Sequence[_Step]) -> tuple[Layer, ...]:
+    """From the top, which a correction may have given to another scan."""
+    offsets = [np.zeros(3)]
+    for step in steps:
+        offsets.append(np.round(offsets[-1] + step.by, 2))
+    moved = np.round(offsets - min(offsets, key=lambda offset: offset[0]), 2).tolist()
+    layers = (
+        Layer(one.scan, one.scan_id, one.slices, (z, y, x)) for one, (z, y, x) in zip(planned, moved, strict=True)
+    )
+    return tuple(sorted(layers, key=lambda layer: layer.offset[0]))
+
+
+async def _lit_rows(client: AsyncClient, scan: str, slices: int) -> range:
+    """From the first to the last."""
+    first, stop = 0, slices
+    while first < stop and not (await client.slice(scan, first)).any():
+        first += 1
+    while first < stop and not (await client.slice(scan, stop - 1)).any():
+        stop -= 1
+    return range(first, stop)
+
+
+async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[str, range], as_given: bool) -> _Step:
     given, pair = lower.offset[0] - upper.offset[0], f"{lower.scan} below {upper.scan}"
-    if (overlap := min(upper.slices - round(given), lower.slices)) < (0 if as_given else _LEAST_OVERLAP):
+    if min(upper.slices - round(given), lower.slices) < (0 if as_given else _LEAST_OVERLAP):
         raise _no_match(f"With {pair}, they lie {given:.1f} slices apart, and do not overlap.")
     if as_given:
-        return given, 0.0, 0.0
+        return _Step((given, 0.0, 0.0))
+    high, low = lit[upper.scan], lit[lower.scan]
+
+    def overlap(down: int) -> range:
+        return range(max(high.start, low.start + down), min(high.stop, low.stop + down))
 
     async def reduced(layer: Layer, rows: Sequence[int]) -> dict[int, Image]:
-        there = (row for row in rows if 0 <= row < layer.slices)
-        return {row: await asyncio.to_thread(overlaps.reduced, await client.slice(layer.scan, row)) for row in there}
+        there = (row for row in rows if row in lit[layer.scan])
+        images = {row: await asyncio.to_thread(overlaps.reduced, await client.slice(layer.scan, row)) for row in there}
+        return {row: image for row, image in images.items() if image.any()}
 
-    middle = overlap // 2
-    above = await reduced(upper, range(round(given) + middle - 2, round(given) + middle + 2))
-    below = await reduced(lower, range(middle - _REACH - 2, middle + _REACH + 2))
-    if (down := await asyncio.to_thread(overlaps.best_offset, above, below, given)) is None:
-        raise _no_match(f"With {pair}, their slices match nowhere within {_REACH} of an offset of {given:.1f}.")
-    row = next(row for row in above if row - round(down) in below)
-    images = await client.slice(upper.scan, row), await client.slice(lower.scan, row - round(down))
-    return down, *await asyncio.to_thread(overlaps.sideways, *images)
+    async def has_evidence(down: int) -> bool:
+        """In the slices that were compared, or else further apart."""
+        shared = overlap(down)
+        near = [row for row in above if row in shared]
+        for rows in near, near[1:], shared[len(shared) // 4 : -len(shared) // 4], shared:
+            ends = [*rows[:1], *rows[-1:]]
+            ones, others = await reduced(upper, ends), await reduced(lower, [row - down for row in ends])
+            images = [*ones.values()], [*others.values()]
+            if len(ones) == len(others) == 2 and await asyncio.to_thread(overlaps.change_alike, *images, match.side):
+                return True
+        return False
+
+    shared = overlap(round(given))
+    middle = min((shared.start + shared.stop) // 2, high.stop - 1)
+    above = await reduced(upper, range(middle - 2, middle + 2))
+    below = await reduced(lower, range(middle - round(given) - _REACH - 2, middle - round(given) + _REACH + 2))
+    if min(len(above), len(below)) < _LEAST_OVERLAP:
+        return _Step((given, 0.0, 0.0))
+    match = await asyncio.to_thread(overlaps.best_offset, above, below, given)
+    evident = match.offset if match.offset is not None and await has_evidence(round(match.offset)) else None
+    if evident is None and match.refutes_given:
+        where = f"within {_REACH} of an offset of {given:.1f}"
+        raise _no_match(f"With {pair}, their slices match nowhere {where}, or at no one height.")
+    down, aside = given if evident is None else evident, (0.0, 0.0)
+    if facing := [row for row in above if row - round(down) in below]:
+        images = await client.slice(upper.scan, facing[0]), await client.slice(lower.scan, facing[0] - round(down))
+        aside = await asyncio.to_thread(overlaps.sideways, *images, match.side)
+    return _Step((down, *aside), evident is not None)
 
 
 def _no_match(detail: str) -> Problem:
@@ -140,6 +194,7 @@ class StackReader:
 
     def __init__(self, client: AsyncClient, layers: Sequence[Layer], slice_bytes: int) -> None:
         self._readers = {layer: client.slice_reader(layer.scan, slice_bytes) for layer in layers}
+        self._client, self._lit = client, dict[Layer, range]()
         self._room = asyncio.Semaphore(max(1, (1 << 27) // slice_bytes))
 
     def close(self) -> None:
@@ -150,6 +205,7 @@ class StackReader:
         for layer, reader in self._readers.items():
             async for _ in reader.follow(range(layer.slices), check):
                 pass
+            self._lit[layer] = await _lit_rows(self._client, layer.scan, layer.slices)
         yield list(rows)
 
     async def read(self, images: Mapping[int, Image]) -> None:
@@ -157,17 +213,22 @@ class StackReader:
             async with self._room:
                 shares, part = self._shares(row), np.empty_like(image)
                 image.fill(0)
+                unlit = list[float]()
                 for (layer, own), share in shares.items():
                     await self._readers[layer].read({own: part})
                     weight = share / sum(shares.values())
                     await asyncio.to_thread(overlaps.add_moved, image, part, weight, layer.offset[1:])
+                    if len(shares) > 1 and not await asyncio.to_thread(part.any):
+                        unlit.append(weight)
+                if 0 < len(unlit) < len(shares):
+                    image /= 1 - sum(unlit)
 
     def _shares(self, row: int) -> dict[tuple[Layer, int], float]:
-        """Of the layers' own slices in this one. A layer counts by how far its nearer end is."""
+        """Of the layers' own slices in this one. A layer counts by how far its nearer lit end is."""
         places = {layer: row - layer.offset[0] for layer in self._readers}
         return {
-            (layer, own): share * min(z + 1, layer.slices - z)
+            (layer, own): share * min(z + 1 - self._lit[layer].start, self._lit[layer].stop - z)
             for layer, z in places.items()
             for own, share in overlaps.between(z)
-            if 0 <= own < layer.slices
+            if own in self._lit[layer]
         }

@@ -1,4 +1,4 @@
-"""The two kinds of row in the table of open bugs."""
+"""The kinds of row in the table of open bugs."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -19,3 +19,14 @@ class Plain:
     """A test in this folder with an xfail mark of its own, named as "test_answers.py::test_name"."""
 
     name: str
+
+
+@dataclass(frozen=True)
+class Shared:
+    """A script like those above, in `bugs/` beside the sample data."""
+
+    name: str
+
+
+def shared(names):
+    return map(Shared, names.split())

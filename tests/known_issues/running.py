@@ -46,7 +46,7 @@ def run(script, *flags, limit_s=LIMIT_S):
     """Returns if the script passes."""
     command = [sys.executable, HERE / "keeper.py", str(limit_s), sys.executable, script, *flags]
     with tempfile.TemporaryDirectory(prefix="bug", ignore_cleanup_errors=True) as folder:
-        settings = {"TMPDIR": folder, "PYTHONPATH": str(SCRIPTS), "PYTHONUNBUFFERED": "1"}
+        settings = {"TMPDIR": folder, "PYTHONPATH": f"{SCRIPTS}:{SHARED}", "PYTHONUNBUFFERED": "1"}
         with tempfile.TemporaryFile("w+", errors="replace") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             with subprocess.Popen(command, cwd=folder, env=os.environ | settings, **streams) as keeper:

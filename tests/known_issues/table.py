@@ -3,19 +3,178 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain
+from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
+    "A lost or reverted ledger can strand frames": [
+        *shared(
+            """
+            suspected/lost_ledger_drops_unfinished_scans suspected/ledger_snapshot_serves_the_past
+            """
+        ),
+    ],
+    "Missing copies can wait": [
+        *shared(
+            """
+            history/running_series_lacks_third_copies series/running_series_leaves_the_stores
+            outside/rotten_slices_never_recomputed suspected/upgrade_leaves_lost_slices_lost
+            """
+        ),
+    ],
+    "A bridge can lose or strand frames": [
+        *shared(
+            """
+            detectors/killed_pva_bridge_loses_frames detectors/damaged_state_strands_spool
+            detectors/unreachable_lender_blocks_later_scans detectors/series_stopped_early_never_sent
+            detectors/series_stopped_early_awaits_closing_flats detectors/series_after_many_turns_never_sent
+            detectors/pva_early_edit_drops_darks detectors/unfitting_darks_taken_as_zero
+            """
+        ),
+    ],
+    "Two senders can mix one scan": [
+        *shared(
+            """
+            detectors/two_senders_mix_one_scan
+            """
+        ),
+    ],
+    "A followed scan can wait at its end": [
+        *shared(
+            """
+            unattended/follow_waits_a_minute_without_theta
+            """
+        ),
+    ],
+    "A series' volumes can be misdescribed": [
+        *shared(
+            """
+            inputs/series_recipe_forgets_spoilt_volumes commands/series_export_drops_warnings
+            series/exported_frames_give_other_volumes unattended/exported_series_forgets_first_projection
+            commands/simulated_file_forgets_its_windows
+            """
+        ),
+    ],
+    "Slices and previews can be wrong": [
+        *shared(
+            """
+            suspected/damaged_scratch_gives_wrong_slices inputs/late_rings_ignore_filled_pixels
+            commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
+            commands/sweep_mixes_pictures_of_other_settings
+            """
+        ),
+    ],
+    "A restore can leave a false state": [
+        *shared(
+            """
+            recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk
+            suspected/restore_reorders_publications suspected/restored_series_called_unreachable
+            recovery/upgrade_rewrites_who_made_a_scan recovery/serve_without_forgets_the_first
+            """
+        ),
+    ],
+    "A scan or a node can stop": [
+        *shared(
+            """
+            leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
+            sectors/departed_store_fails_the_scan history/losing_a_vote_stalls_the_ledger
+            sectors/forks_outgrow_the_container sectors/spilled_scan_thrashes_in_exact_pass
+            sectors/scratch_disk_errors_kill_the_worker
+            """
+        ),
+    ],
+    "A series can get stuck": [
+        *shared(
+            """
+            series/ended_series_cannot_be_exported unattended/ended_series_cannot_be_exported
+            series/one_lost_frame_stops_export_of_frames suspected/eight_failed_volumes_end_a_series
+            suspected/volume_lacking_a_frame_cannot_be_made series/rerun_of_short_series_refused
+            series/sweep_of_series_rerun_fails series/preview_keeps_series_from_stalling
+            detectors/client_volumes_never_returns
+            """
+        ),
+    ],
+    "Views can stall or fail": [
+        *shared(
+            """
+            viewers/hung_archive_stalls_other_views viewers/hung_disk_stalls_sound_stores_views
+            viewers/cut_off_home_keeps_its_chunks viewers/silent_store_stalls_zarr
+            viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
+            viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
+            outside/conda_python_pins_view_cache sectors/center_guess_stops_small_previews
+            commands/measured_angles_give_no_running_report commands/one_missing_frame_freezes_report
+            """
+        ),
+    ],
+    "A drain may never end": [
+        *shared(
+            """
+            copies/hung_disk_drain_waits_for_scan copies/detached_disk_never_drains
+            copies/refused_frame_blocks_drain series/refused_frame_blocks_a_drain sectors/drafts_hold_up_a_drain
+            recovery/dead_store_can_never_leave limits/wide_slice_never_drains recovery/refused_leave_drains_a_store
+            """
+        ),
+    ],
+    "Some buckets stop the archive": [
+        *shared(
+            """
+            outside/versioned_bucket_stops_archiving outside/full_bucket_cannot_be_emptied
+            outside/throttled_bucket_grows_for_ever outside/quoted_etag_spins_for_ever
+            outside/begin_archive_never_checks_listing outside/newer_python_cannot_read_bucket
+            outside/hung_bucket_keeps_store_from_stopping
+            """
+        ),
+    ],
+    "Sound files can be refused": [
+        *shared(
+            """
+            inputs/four_axes_only_in_plain_dxchange inputs/series_with_both_end_points_refused
+            inputs/picked_height_is_called_helical inputs/short_scan_of_a_pin_refused
+            inputs/rounded_angles_through_zero_refused
+            """
+        ),
+    ],
+    "Answers can be untrue": [
+        *shared(
+            """
+            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers series/archived_event_comes_too_early
+            history/archived_event_of_series_is_early series/rerun_counts_frames_never_sent
+            history/rerun_of_series_miscounts_frames series/late_finish_counts_as_missed_deadline
+            history/late_finish_counts_as_missed_deadline history/takeover_gives_series_a_false_tail
+            viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
+            history/finish_beside_delete_hits_assertion copies/deletion_logs_a_false_restore
+            commands/rerun_names_replaced_sources commands/volume_commands_give_no_reason
+            commands/openapi_lacks_parts_of_interface
+            """
+        ),
+    ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Accepted scans can be late": [
+        *shared(
+            """
+            admission/fast_series_delays_others admission/reader_of_later_scan_takes_the_link
+            admission/sectors_take_the_link_unforeseen admission/second_pass_delays_others
+            sectors/second_pass_misses_the_deadline admission/frames_of_zeros_delay_others
+            admission/slow_cold_scan_delays_others admission/series_with_gaps_delays_others
+            admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
+            admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
+            outside/slowest_archive_counts_as_instant admission/takeover_restarts_a_series
+            admission/series_backlog_is_backed_up
+            """
+        ),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
     ],
     "Scans that would fit can be refused": [
+        *shared(
+            """
+            admission/rerun_of_stalled_series_blocks_scans admission/unfinished_series_blocks_other_groups
+            overload/slow_worker_never_backed_up
+            """
+        ),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
     "Memory can leak": [

@@ -57,6 +57,8 @@ class Guard(contextlib.ExitStack):
             listing, reached, began_s = own_stamps(path), Stamps(), time.monotonic()
         with refusing_open_files(choices.stopped_early), stamping(reached):
             self.source = source = self.enter_context(open_scan(path, choices))
+        self._settings = source.settings
+        """As the files gave them. The source's own get the centre that is found."""
         source.files |= {Path(name) for name, stamp in reached.items() if stamp}
         self.stamps = reached | listing
         self.stamps |= {name: stamp_of(name) for name in set(map(str, source.files)).difference(self.stamps)}
@@ -88,7 +90,7 @@ class Guard(contextlib.ExitStack):
         self.close()  # HDF5 answers from its cache about a file that is open already.
         try:
             self.source = self.enter_context(open_scan(self._path, self._choices))
-            words = differences(earlier.settings, self._digests, self.source)
+            words = differences(self._settings, self._digests, self.source)
         except Problem as problem:
             raise self._changed(str(problem)) from problem
         if words:

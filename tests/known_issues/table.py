@@ -85,6 +85,7 @@ OPEN_BUGS = {
     "A series can get stuck": [
         *shared(
             """
+            series/late_frame_deadlocks_the_workers
             series/ended_series_cannot_be_exported unattended/ended_series_cannot_be_exported
             series/one_lost_frame_stops_export_of_frames suspected/eight_failed_volumes_end_a_series
             suspected/volume_lacking_a_frame_cannot_be_made series/rerun_of_short_series_refused

@@ -26,4 +26,4 @@ very long warnings whole, and the status of such a scan needs its manifest to be
 **Tests.** `test_a_header_stays_small_and_the_scans_own_status_whole` and
 `test_headers_with_long_notes_are_read_in_pages_that_come_in_time` in `tests/coordinator/test_large_scans.py`.
 
-**Still open.** At a load of 70, the script missed its minute once on b07df7b3. Each of those scans has a manifest to repair, and a survey queues the newest first, which is the likely cause. Repairs could take turns by group.
+**Later.** At a load of 70, the script missed its minute once on b07df7b3. Repairs now [take turns by group](bug-copies-wait-for-other-work.md).

@@ -1,5 +1,6 @@
 from slicefarm.coordinator.core.upkeep.audits import Audits, Outcome
 from tests.coordinator.stage import Stage, settings
+from tests.coordinator.world import in_no_time, world_of
 
 
 def test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy():
@@ -33,6 +34,23 @@ def test_a_known_repair_overtakes_a_survey_in_every_round():
         turns.append(audits.begin_next(0))
         audits.finished(turns[-1], outcome, 0)
     assert turns == ["damaged", "damaged", "new", "old"]
+
+
+@in_no_time
+async def test_one_groups_many_scans_do_not_keep_anothers_older_one_on_one_copy():
+    world = await world_of()
+    accept = world.accept
+    world.accept = lambda _, settings: accept("other/old", settings)
+    old = world.open()
+    world.accept, world.ids, world.blobs = accept, {old.name: old.id}, {old.name: set()}
+    await world.send(old)
+    newer = [await world.send(world.open(angles=2)) for _ in range(30)]
+    await world.come_to_rest()
+    world.disks.copy_s = 1
+    world.start("s0", empty=True)
+    assert 1 in world.copies(old.name)
+    await world.until(lambda: world.copies(old.name) == {2})
+    assert sum(1 in world.copies(name) for name in newer) > 15
 
 
 def test_a_frame_that_is_committed_after_its_holder_was_drained_gets_an_audit():

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.model.changes import Nodes
+from slicefarm.model.records import Record
 from tests.coordinator.stage import config
+from tests.coordinator.test_series_admission import series
 from tests.coordinator.world import in_no_time, world_of
 
 
@@ -110,6 +112,30 @@ async def test_third_copies_all_but_stop_while_frames_queue_and_go_on_straight_a
         await asyncio.sleep(22)
         assert 2 <= world.disks.calls["copy"] <= 3
         await world.until(lambda: world.copies() == {3}, within_s=6)
+
+
+@in_no_time
+async def test_third_copies_go_on_after_ten_minutes_although_frames_still_queue():
+    world = await world_of(stores=3, ended_copies=3, stall_after_s=2000)
+    await world.send(world.open(angles=200))
+    world.open(angles=20)
+    with patch("slicefarm.coordinator.core.upkeep.pacing._BATCH_BLOBS", 1):
+        for store in world.farm.fleet.stores.values():
+            store.queued_at_s = world.farm.fleet.now_s + 2000
+        await asyncio.sleep(590)
+        assert 2 in world.copies()
+        await world.until(lambda: world.copies() == {3})
+
+
+@in_no_time
+async def test_the_flats_of_a_running_series_get_their_third_copies():
+    world = await world_of(stores=6, stall_after_s=1000)
+    await world.come_to_rest()
+    scan = world.accept("g/a", series(1, rows=2, columns=16, fps=20, window=10))
+    world.ids[scan.name], world.blobs[scan.name] = scan.id, set()
+    world.farm.frames.seen(scan, {"flats/0": Record("d1", world.write(scan, "flats/0"))})
+    await world.until(lambda: not world.farm.audits.pending)
+    assert world.copies() == {3} and len(scan.records["flats/0"].holders) == 3
 
 
 @in_no_time

@@ -52,6 +52,8 @@ class Frames:
             self._audits.add(scan.id, repair=True, not_before_s=self._fleet.now_s + _GATHER_REPAIRS_S)
         if not self._fleet.draining.isdisjoint(holders):  # Their copies may have moved before they were committed.
             self._audits.add(scan.id)
+        if isinstance(scan, Series) and self._fleet.members.copies(ended=True) > 2:
+            self._audits.add(scan.id, not_before_s=self._fleet.now_s + _GATHER_REPAIRS_S)
         self._fleet.meters.records.count(frames=len(new))
         scan.last_frame.heard_at = self._clocks.own_at(self._unix_s())
         if scan.header.phase == "stalled":

@@ -207,9 +207,8 @@ class Auditor:
         async with self._planning:
             for others in self._planned.values():
                 targets.planned.update(others)
-            repairs = await asyncio.to_thread(
-                plan_repairs, records, listings, targets, knows_all, draining, awaited, running, balancing, is_in_use
-            )
+            state = knows_all, draining, awaited, running, balancing, is_in_use, began.is_series
+            repairs = await asyncio.to_thread(plan_repairs, records, listings, targets, *state)
             self._planned[scan.id] = Counter(copy.target for copy in repairs.copies)
         if repairs.at_risk:
             self._farm.audits.found_at_risk(scan.id)

@@ -117,16 +117,18 @@ class Copier:
             if copied == len(batch) and not copy.is_damaged:
                 slices = ((it.target, it.blob) for it in batch if it.blob.startswith("slices."))
                 self.slices_copied.setdefault(scan_id, set()).update(slices)
-            await self._rest(copy, time.monotonic() - began)
+            await self._rest(scan_id, copy, time.monotonic() - began)
             return copied
         finally:
             self._under_way.subtract(ends)
             self._ended.ring()
 
-    async def _rest(self, copy: Copy, took_s: float) -> None:
+    async def _rest(self, scan_id: str, copy: Copy, took_s: float) -> None:
         farm, rested_s = self._farm, 0.0
 
         def is_urgent() -> bool:
+            if farm.audits.is_overdue(scan_id, farm.fleet.now_s) and not farm.balancing.is_moving(scan_id):
+                return True
             return bool(farm.audits.repairs_pending) or any(it.scans_to_move for it in farm.fleet.stores.values())
 
         while (due_s := rest_s(copy, took_s, farm.fleet, farm.placing.closing, is_urgent())) > rested_s:

@@ -2,6 +2,7 @@
 
 A survey may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn
 goes to a less urgent kind, or repairs that find no room would keep out the deletion that makes some.
+Groups take turns within a survey, so that one's many scans do not keep another's on one copy.
 
 Tiny scans can end faster than those few turns get through them. Their audits mostly wait, so they have further turns.
 
@@ -9,13 +10,16 @@ Work in the archive has a queue of its own, since that may hang. Erasing goes fi
 """
 
 import itertools
+import math
 from collections import OrderedDict
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 RETRY_S = 1.0
 _KINDS = list(itertools.product((True, False), (False, True)))
 """Whether it is a repair, and whether it is routine. The most urgent comes first."""
 _TINY_BYTES = 8e6
+_OVERDUE_S = 600.0
 
 
 @dataclass(frozen=True)
@@ -31,6 +35,9 @@ class _Turn:
     not_before_s: float = 0
     routine: bool = False
     """Only a survey asked for it."""
+    group: str = ""
+    began_s: float = math.inf
+    """Its first round."""
     is_tiny: bool = False
     was_passed: bool = False
     """Its scan was busy when this came up. The archive now waits for it."""
@@ -38,6 +45,27 @@ class _Turn:
     @property
     def kind(self) -> tuple[bool, bool]:
         return self.repair, self.routine
+
+
+class _Queue:
+    """First in, first out within a group, and round robin among groups."""
+
+    def __init__(self) -> None:
+        self._groups: OrderedDict[str, OrderedDict[str, _Turn]] = OrderedDict()
+
+    def __len__(self) -> int:
+        return sum(map(len, self._groups.values()))
+
+    def items(self) -> Iterator[tuple[str, _Turn]]:
+        return itertools.chain.from_iterable(turns.items() for turns in self._groups.values())
+
+    def add(self, scan_id: str, turn: _Turn) -> None:
+        self._groups.setdefault(turn.group, OrderedDict())[scan_id] = turn
+
+    def take(self, scan_id: str, turn: _Turn) -> None:
+        del (turns := self._groups.pop(turn.group))[scan_id]
+        if turns:
+            self._groups[turn.group] = turns
 
 
 class Audits:
@@ -53,7 +81,7 @@ class Audits:
         """
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
-        self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}
+        self._queues = {kind: _Queue() for kind in _KINDS}
         self._running: dict[str, _Turn] = {}
         self._tiny: OrderedDict[str, _Turn] = OrderedDict()
         """Some of those that wait."""
@@ -84,15 +112,17 @@ class Audits:
     def awaits_repair(self, scan_id: str) -> bool:
         return any(turn and turn.repair for turn in (self._waiting.get(scan_id), self._running.get(scan_id)))
 
-    def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False) -> None:
+    def add(
+        self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False, group: str = ""
+    ) -> None:
         """A scan that is waiting keeps its place, or moves up a kind. One that is being audited gets another turn."""
-        turn = self._waiting.setdefault(scan_id, _Turn(repair, not_before_s, routine))
+        turn = self._waiting.setdefault(scan_id, _Turn(repair, not_before_s, routine, group))
         before = turn.kind
         turn.repair |= repair
         turn.routine &= routine
         if turn.kind != before:
-            del self._queues[before][scan_id]
-        self._queues[turn.kind][scan_id] = turn
+            self._queues[before].take(scan_id, turn)
+        self._queues[turn.kind].add(scan_id, turn)
 
     def add_in_archive(self, scan_id: str, erasing: bool = False) -> None:
         if erasing or not self.waits_for_archive(scan_id):
@@ -127,7 +157,7 @@ class Audits:
             for scan_id, turn in self._queues[kind].items():
                 if self._may_begin(scan_id, turn, now_s):
                     self._turns_taken += 1
-                    return self._begin(scan_id)
+                    return self._begin(scan_id, now_s)
         return None
 
     def scan_left(self, scan_id: str, size_bytes: float) -> None:
@@ -141,21 +171,26 @@ class Audits:
 
     def begin_tiny(self, now_s: float) -> str | None:
         due = (each for each, turn in self._tiny.items() if self._may_begin(each, turn, now_s))
-        return self._begin(scan_id) if (scan_id := next(due, None)) else None
+        return self._begin(scan_id, now_s) if (scan_id := next(due, None)) else None
 
     def _add_tiny(self, scan_id: str) -> None:
         self._tiny[scan_id] = turn = self._waiting[scan_id]
         turn.is_tiny = True
 
-    def _begin(self, scan_id: str) -> str:
+    def _begin(self, scan_id: str, now_s: float) -> str:
         self._running[scan_id] = turn = self._waiting.pop(scan_id)
-        del self._queues[turn.kind][scan_id]
+        turn.began_s = min(turn.began_s, now_s)
+        self._queues[turn.kind].take(scan_id, turn)
         self._tiny.pop(scan_id, None)
         return scan_id
 
     def is_repair(self, scan_id: str) -> bool:
         """Of the turn that is running."""
         return self._running[scan_id].repair
+
+    def is_overdue(self, scan_id: str, now_s: float) -> bool:
+        """Whether the running turn's rounds have gone on for so long that it must stop giving way."""
+        return (turn := self._running.get(scan_id)) is not None and now_s - turn.began_s > _OVERDUE_S
 
     def found_at_risk(self, scan_id: str) -> None:
         """Whatever the running turn began as, it is a repair now."""
@@ -171,5 +206,6 @@ class Audits:
         turn = self._running.pop(scan_id)
         if outcome.again_in_s is not None:
             self.add(scan_id, turn.repair if outcome.at_risk is None else outcome.at_risk, now_s + outcome.again_in_s)
+            self._waiting[scan_id].began_s = turn.began_s
             if turn.is_tiny and not outcome.again_in_s:
                 self._add_tiny(scan_id)

@@ -40,7 +40,7 @@ def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str], is_
     """After a request. It takes longer the less time scans leave, so this goes by what is spare.
 
     A mere move also gives way at the stores of scans that are `closing`, since it would lengthen their tails. While
-    frames or slices queue, it all but stops, unless a repair or a drain is pending, which `is_urgent` says.
+    frames or slices queue, it all but stops, unless it `is_urgent`: overdue, or a repair or a drain is pending.
     """
 
     def has_a_queue(store: str) -> bool:

@@ -26,6 +26,7 @@ from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
+from slicefarm.model.scan import group_of
 from slicefarm.model.segments import is_inner, outer_id
 
 _ALERT_S = 90.0
@@ -103,7 +104,9 @@ class Planner:
                 is_news = bool(header.layout) and name in differing and name not in self._losses
                 is_news &= header.id != self._balancing.scan_id
                 is_routine = outer_id(header.id) not in self._catalog.open
-                self._audits.add(header.id, repair=self._audits.surveying or is_news, routine=is_routine)
+                self._audits.add(
+                    header.id, repair=self._audits.surveying or is_news, routine=is_routine, group=group_of(name)
+                )
             elif header.ended and not header.archive:
                 whole.append(header.id)
             if self.belongs_in_archive(header):
@@ -116,6 +119,8 @@ class Planner:
         falls_short = lacking - self.just_stopped(silent) or not self._fleet.are_spread(scan.records.values())
         if (falls_short or scan.name in self._losses) and scan.id in self._catalog.running:
             self._audits.add(scan.id, repair=scan.name not in self._losses)
+        elif scan.name in self._findings.only_twice:
+            self._audits.add(scan.id)
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:
         """`headers` are of all the scans that the ledger has among these folders."""

@@ -109,6 +109,7 @@ def plan_repairs(
     running: bool = False,
     balancing: bool = False,
     in_use: bool = False,
+    is_series: bool = False,
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
@@ -116,8 +117,9 @@ def plan_repairs(
     the silent stores that are `awaited` are not made again, unless that leaves just one of a scan that is `in_use`.
     A scan that is `running` may pass the high-water mark. For those two, a segment goes by its series.
     With `balancing`, copies are also made on emptier stores, and the next plan drops those on the fuller ones.
+    A series itself holds just the flats and darks that all its volumes need. They get their third copies at once.
     """
-    plan = _Plan(listings, targets, ended, draining, awaited, running, balancing, in_use)
+    plan = _Plan(listings, targets, ended, draining, awaited, running, balancing, in_use, is_series)
     recorded = {blob_name(slot, record.digest): slot for slot, record in records.items()}
     odd = plan.blobs_out_of_order(zip(recorded, records.values(), strict=True))
     contested = set(map(blob_slot, odd.difference(recorded)))
@@ -166,11 +168,12 @@ class _Plan:
     running: bool
     balancing: bool
     in_use: bool
+    is_series: bool
 
     def __post_init__(self) -> None:
         self.repairs, self.moves, self.members = Repairs(), list[Copy](), self.targets.members
         self._silent, self._tier = self.members.keys() - self.listings.keys(), set(self.members.in_zone("tier"))
-        self._wanted = self.members.copies(self.ended)
+        self._wanted = self.members.copies(self.ended or self.is_series)
         self._machines_in_use = self.members.machines(self.targets.spaces.keys() & self.listings)
         self._racks = self.members.racks(self._tier.intersection(self.listings).difference(self.draining))
 

@@ -13,7 +13,7 @@ from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.records import Record
-from slicefarm.model.segments import Kind, inner_id
+from slicefarm.model.segments import SEGMENT_RECORDS, Kind, inner_id
 from slicefarm.net.server import GROUP
 from tests.coordinator.stage import HOLDERS, Stage, record_frames
 from tests.coordinator.terms import next_term
@@ -83,6 +83,15 @@ async def test_a_reader_who_waits_for_a_volume_beyond_the_end_is_refused_once_th
         await term.series.finish(await term.scan("g/a"), 2 * WINDOW)
         with pytest.raises(Problem, match="7 is out of range"):
             await asyncio.wait_for(waiting, 5)
+
+
+def test_a_whole_segment_does_not_go_to_the_archive_by_its_own_age():
+    scan = acquiring(stage := Stage(archive_dir="/archive", archive_after_s=1), range(SEGMENT_RECORDS))
+    stage.wait(2)
+    segment = stage.farm.catalog.in_memory(inner_id(scan.id, Kind.FRAMES, 0))
+    assert segment.header.ended and not stage.farm.planner.belongs_in_archive(segment.header)
+    stage.farm.lifecycle.scan_cancelled(scan)
+    assert stage.farm.planner.belongs_in_archive(scan.header)
 
 
 def test_a_frame_that_comes_with_its_loaded_segment_opens_its_volumes_also_in_a_rerun():

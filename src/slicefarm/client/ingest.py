@@ -113,7 +113,7 @@ class Ingest:
         if (size_bytes := len(pixels)) <= _PACKED_TOGETHER_BYTES:
             await self._put(urls, f"{scan_path}/{slot}", encoded, AS_STORED, size_bytes)
         else:
-            packed = await self._packers.run_briefly(encoded, size_bytes / PACKED_BYTES_PER_S)
+            packed = await self._packers.run_briefly(encoded, size_bytes / PACKED_BYTES_PER_S, to_its_end=True)
             await self.put(urls, f"{scan_path}/{slot}", *packed, size_bytes)
 
     async def put(

@@ -95,11 +95,11 @@ class Threads:
                     await asyncio.shield(outcome)
             del outcome  # Its exception would form a cycle that holds the work's bytes.
 
-    async def run_briefly(self, work: Callable[[], T], took_s: float) -> T:
+    async def run_briefly(self, work: Callable[[], T], took_s: float, to_its_end: bool = False) -> T:
         """For work that only computes, for about so long."""
         if took_s < _HANDOVER_S or (took_s < _BRIEF_S and is_calm()):
             return work()
-        return await self.run(work)
+        return await self.run(work, to_its_end=to_its_end)
 
     def _serve(self, inbox: _Inbox) -> None:
         while job := inbox.get():

@@ -246,9 +246,8 @@ class GrowingScan:
             kind: self._planned(look, kind) for kind in self._kinds if kind != "projections"
         }
         references = {kind: awaited(kind, number) for kind, number in numbers.items() if number}
-        return assemble(
-            look.contents, awaited("projections", count), choices, look.opening.angles(choices), references, []
-        )
+        angles, part = look.opening.angles(choices), self._selection.part(len(stored))
+        return assemble(look.contents, awaited("projections", count), choices, angles, references, [], part)
 
     def whole_frames(self, scan: FileScan, wanted: Collection[Slot]) -> Generator[tuple[Slot, Pixels], None, None]:
         """Those of the planned `scan` that are wanted, and wholly written by now."""

@@ -184,3 +184,14 @@ def test_a_kill_in_the_middle_of_a_starts_first_draft_leaves_the_last_one(tmp_pa
     monkeypatch.setattr("slicefarm.bridges.state.write_sealed", lambda file, *_: file.write_bytes(b"torn"))
     draft(drafts, 6, 99)
     assert StateDrafts(tmp_path).latest(State(generation=5)).next_serial == 10 * written
+
+
+async def test_a_draft_stands_in_for_a_damaged_state(farm, bridges):
+    await keep(farm, bridges, [scan := new_scan()])
+    with open_spool(bridges.spool, 10**6) as opened:
+        await opened.draft_now(60)
+    state = bytearray((bridges.spool / "state").read_bytes())
+    state[len(state) // 2] ^= 1
+    (bridges.spool / "state").write_bytes(state)
+    assert await run(farm, bridges) == 0
+    farm.check(scan)

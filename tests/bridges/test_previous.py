@@ -103,11 +103,12 @@ async def test_darks_of_another_size_are_passed_over_and_flats_are_not(farm, bri
     scans = [
         first := new_scan(),
         wide := new_scan(darks=0, columns=32),
-        new_scan(columns=32),
+        later := new_scan(columns=32),
         last := new_scan(darks=0),
     ]
-    assert await run(farm, bridges, scans, **PREVIOUS) == 0
-    farm.check(wide)
+    assert await run(farm, bridges, scans, **PREVIOUS) == 4
+    assert await run(farm, bridges, darks_from=later.name) == 0
+    await asyncio.to_thread(check, farm, wide, later, ["darks"])
     last.frames["darks"], last.settings["darks"] = first.frames["darks"], 2
     farm.check(last)
     assert await run(farm, bridges, [bare_scan(columns=32)], **PREVIOUS) == 4
@@ -216,3 +217,15 @@ def test_the_lender_that_an_old_spool_knows_is_named_but_not_used(key):
     lenders.upgrade({key: "g/old"})
     (lender,) = lenders.before(scan, "darks", [])
     assert lender.name == "g/old" and may_be_stale(lender, scan)
+
+
+def test_scans_in_an_old_spool_know_of_the_darks_before_them_although_they_have_one_number():
+    assembly, lenders = Assembly(stem="g/s"), Lenders()
+    first = begin(assembly, "1")
+    assembly.place("darks", assembly.expect("darks", 1), Frame(1, 0, first.shape))
+    second = begin(assembly, "2")
+    first.number = second.number = 0
+    assert [lenders.before(scan, "darks", [first, second]) for scan in (first, second)] == [[], [first]]
+    first.settings = ScanSettings(rows=2, columns=4, angles_deg=(0.0,), flats=1, center=2.0)
+    lenders.add(first, False, [second])
+    assert [lender.name for lender in lenders.before(second, "darks", [second])] == [first.name]

@@ -149,3 +149,13 @@ def test_a_scan_is_the_same_after_a_long_loss_if_its_start_was_not_written_meanw
     timeline.resume("Acquire")
     timeline.hear("StartScan", "Acquire", at(30), stamp_s=710)
     assert timeline.is_running and (after := plan(timeline, 31)).run == before.run and not after.refusal
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "new"), [("DarkFieldMode", "Start", "None"), ("NumFlatFields", 4, 0), ("DarkFieldValue", 9.0, 0.0)]
+)
+def test_an_early_edit_of_the_flats_or_darks_puts_the_scan_in_doubt(timeline, name, old, new):
+    timeline.hear(name, old, at(0))
+    plan(timeline, 9)
+    timeline.hear(name, new, at(12))
+    assert f"{name} was changed between" in plan(timeline, 14).refusal

@@ -1,12 +1,17 @@
 """Series of volumes through both bridges."""
 
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
-from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.assembly import Assembly, Frame, Geometry
+from slicefarm.bridges.choices import Choices
 from slicefarm.bridges.dectris.memory import Memory, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Start
 from slicefarm.bridges.dectris.series import Sorter
+from slicefarm.bridges.uploader import Uploader
+from slicefarm.client import Problem, ScanSettings
 from tests.bridges.rig import CENTER, START_DEG, new_scan
 from tests.bridges.test_dectris_bridge import send, series
 from tests.bridges.test_pva_bridge import PLAN, Shooter, connect, searches_only_loopback
@@ -67,3 +72,22 @@ def test_a_long_series_keeps_a_small_state_and_knows_its_gaps_and_whether_it_saw
     sorter.ended()
     assert scan.lost == {"never came": [("projections", 7000), ("projections", 7001)]}
     assert (scan.counts["projections"], scan.may_lack_its_last) == (20_000, was_away)
+
+
+def test_a_series_after_many_turns_begins_at_the_same_angle_without_them():
+    rotation = Choices(recipe={}, window=12)._rotation(Geometry(turning=(108_030.0, 15.0, 48)))
+    assert ScanSettings(rows=2, columns=4, flats=1, **rotation).angle_deg(1) == 45
+
+
+async def test_a_series_that_finds_no_room_is_declared_with_the_length_at_which_it_ended():
+    async def open_if_short(name, settings):
+        if settings.angles > 100:
+            raise Problem(429, "no_room", "It is too long.")
+
+    assembly, choices = Assembly("g/s"), Choices(recipe={}, window=12)
+    assembly.begin("1", "", SHAPE, geometry := Geometry(turning=(0, 15, 10**8)), {})
+    assembly.place("projections", 29, Frame(1, 29, SHAPE))
+    assembly.end()
+    uploader = Uploader(Mock(open=open_if_short), choices, "g", Mock(), Mock(), Mock())
+    settings = ScanSettings(rows=2, columns=4, flats=1, **choices._rotation(geometry))
+    assert (await uploader._declare(assembly.scans[0], settings))[1].angles == 30

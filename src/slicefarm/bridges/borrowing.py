@@ -33,8 +33,10 @@ async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds
     if isinstance(latest, Lender) and not may_be_stale(latest, scan):
         previous.names["center"] = latest.name
     for kind in (kind for kind in kinds if not scan.counts[kind]):
+        has_misfit = False
         for lender in lenders.before(scan, kind, spooled):
             if kind == "darks" and lender.shape not in (None, scan.shape):
+                has_misfit = True
                 continue
             try:
                 refusal = await _lend(client, spool, lender, scan, kind, previous)
@@ -47,6 +49,9 @@ async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds
             if refusal:
                 raise invalid(refusal)
             break
+        else:
+            if has_misfit and scan.geometry.dark_value is None:
+                raise invalid(f"It has no darks, and none of the earlier ones are {scan.shape}. Give --darks-from.")
     return previous
 
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -19,6 +20,9 @@ from slicefarm.model.processing import merged
 from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_NOTES, MAX_SIDE, FrameKind
 
 log = logging.getLogger(__name__)
+
+_MOST_START_DEG = 1e5
+"""A series may begin no further from zero, so beyond it the stage's whole turns are left out."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,7 +64,9 @@ class Choices:
     def _rotation(self, geometry: Geometry) -> dict[str, Any]:
         if not geometry.turning:
             return {"angles_deg": geometry.angles_deg}
-        turning = dict(zip(("angle_start_deg", "angle_step_deg", "max_projections"), geometry.turning, strict=True))
+        start_deg, step_deg, most = geometry.turning
+        start_deg = start_deg if abs(start_deg) <= _MOST_START_DEG else math.fmod(start_deg, 360)
+        turning = {"angle_start_deg": start_deg, "angle_step_deg": step_deg, "max_projections": most}
         return {**turning, "window": self.window, "stride": self.stride or self.window}
 
     @property

@@ -1,5 +1,6 @@
 """Which scan is another's `previous`. That goes by when they were taken, not by when they were delivered. Pure."""
 
+import itertools
 import math
 
 import msgspec
@@ -32,9 +33,11 @@ class Lenders(msgspec.Struct):
 
     def before(self, scan: LiveScan, what: str, spooled: list[LiveScan]) -> list[Lender | LiveScan]:
         """Latest first. One whose frames are still in the spool is given as it is there."""
-        waiting = (_while_spooled(other, what) for other in spooled if other.group == scan.group)
+        earlier = itertools.takewhile(lambda other: other is not scan, spooled)
+        waiting = (_while_spooled(other, what) for other in earlier if other.group == scan.group)
         every = [*self.delivered.get(f"{scan.group}/{what}", ()), *filter(None, waiting)]
-        return sorted((each for each in every if each.number < scan.number), key=lambda each: -each.number)
+        # Up to 0.7.0, all scans had the same number.
+        return sorted((each for each in every if each.number <= scan.number), key=lambda each: each.number)[::-1]
 
     def add(self, scan: LiveScan, is_abandoned: bool, spooled: list[LiveScan]) -> None:
         """Each scan in the spool keeps its own spare lenders, however many later scans go ahead of it."""

@@ -16,7 +16,7 @@ from slicefarm.bridges.buffer import FrameBuffer, require_room
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.state import State, StateDrafts
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import read_file, sync_directory, write_file
+from slicefarm.ledger.files import sync_directory, write_file
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, locked
 from slicefarm.sources.output import whole_file
@@ -172,7 +172,7 @@ def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
                     raise invalid(f"{folder} has a folder named frames, but is no spool. Give another --spool.")
                 write_file(folder / "state", State(generation=1))
                 sync_directory(folder.parent)
-            spool = Spool(folder, read_file(folder / "state", State), memory_bytes)
+            spool = Spool(folder, StateDrafts(folder).read_synced(folder / "state"), memory_bytes)
         except (OSError, DamagedError, UnusableError, msgspec.DecodeError) as error:
             raise invalid(f"Cannot use {folder} as a spool: {error}. Give another --spool.") from error
         yield spool

@@ -5,6 +5,7 @@ synced. Two drafts take turns, so that one is whole whenever the process ends.
 """
 
 import contextlib
+import logging
 import os
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from slicefarm.bridges.frame_files import write_sealed
 from slicefarm.bridges.lenders import Lenders
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file
+
+log = logging.getLogger(__name__)
 
 
 class State(msgspec.Struct):
@@ -52,6 +55,16 @@ class StateDrafts:
         self._files = [folder / f"state.{turn}.draft" for turn in range(2)]
         """The next to be overwritten comes first."""
         self._count = 0
+
+    def read_synced(self, file: Path) -> State:
+        """If it is damaged, the latest sound draft stands in for it."""
+        try:
+            return read_file(file, State)
+        except DamagedError as error:
+            if (state := self.latest(empty := State(generation=1))) is empty:
+                raise
+            log.warning("Carrying on from a draft of the spool's state. %s", error)
+            return state
 
     def latest(self, synced: State) -> State:
         """The state to start from, with a generation above all that are on disk."""

@@ -202,7 +202,7 @@ class Uploader:
                 tried, previous = previous, await self._find_previous(scan, choices)
                 if previous == tried:
                     raise
-        scan.name, settings = await self._declare(scan.name, settings)
+        scan.name, settings = await self._declare(scan, settings)
         scan.settings, scan.lenders, scan.lent_parts = settings, choices.reuse(previous).lenders, previous.parts
         # Before any frame, so that a restart finds the scan that they went to. But a stalled disk must not stop them.
         with contextlib.suppress(TimeoutError):
@@ -221,15 +221,19 @@ class Uploader:
         waited_s = time.monotonic() - self._unreadable_since_s.setdefault(id(scan), time.monotonic())
         return _NotNowError(why, _READ_AGAIN_S, is_worth_waiting=waited_s < _READ_PATIENCE_S)
 
-    async def _declare(self, wanted_name: str, settings: ScanSettings) -> tuple[str, ScanSettings]:
+    async def _declare(self, scan: LiveScan, settings: ScanSettings) -> tuple[str, ScanSettings]:
         """A scan's notes name its source, so its settings never equal another's, and it never joins one."""
-        names = itertools.chain([wanted_name], (f"{wanted_name}.{number}" for number in itertools.count(2)))
+        names = itertools.chain([scan.name], (f"{scan.name}.{number}" for number in itertools.count(2)))
         name = next(names)
         while True:
             try:
                 await self._ask_for_room(name, settings)
                 return name, settings
             except _NotNowError as reason:
+                taken = max(scan.counts["projections"] + scan.may_lack_its_last, settings.window or 0)
+                if taken < settings.angles:  # A series that has ended needs no room for the rest.
+                    settings = replace(settings, max_projections=taken)
+                    continue
                 if settings.deadline_s >= MAX_DEADLINE_S:
                     raise
                 # Late slices on the cluster beat frames in one folder.

@@ -83,6 +83,7 @@ VARIABLES: tuple[str, ...] = (*NEEDED_VARIABLES, *_Optional.__struct_encode_fiel
 RESOLUTION = "RotationResolution"
 """Degrees for each step of the motor. It is a field of the motor's own record, which `RotationPVName` names."""
 ANGLE_VARIABLES = tuple(name for name in VARIABLES if name.startswith(("Rotation", "Interlaced", "NumAngles")))
+REFERENCE_VARIABLES = tuple(name for name in VARIABLES if "Dark" in name or "Flat" in name)
 
 
 @dataclass(frozen=True, kw_only=True)

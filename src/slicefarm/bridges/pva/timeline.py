@@ -10,7 +10,14 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from slicefarm.bridges.pixels import UnusableError
-from slicefarm.bridges.pva.plan import ANGLE_VARIABLES, Plan, advice_on_edit, is_rounded_step, plan_from
+from slicefarm.bridges.pva.plan import (
+    ANGLE_VARIABLES,
+    REFERENCE_VARIABLES,
+    Plan,
+    advice_on_edit,
+    is_rounded_step,
+    plan_from,
+)
 
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
@@ -72,7 +79,7 @@ class _Run:
     start: Span
     end: Span | None = None
     edited: str | None = None
-    """A variable of the angles that was changed after the start. Nothing shows whether tomoscan had read it by then."""
+    """A variable of the scan that was changed after the start. Nothing shows whether tomoscan had read it by then."""
     unseen_delay_s: float = 0
     """How much earlier than they seem its frames may have been taken, if they were the first to show the clock."""
 
@@ -219,7 +226,7 @@ class Timeline:
             if span.until_s <= before_s:
                 self._settled |= {name: value for _, name, value in self._edits[applied:count]}
                 doubt, applied, self._plan = None, count, None
-                if run and is_edit and name in ANGLE_VARIABLES:
+                if run and is_edit and name in (*ANGLE_VARIABLES, *REFERENCE_VARIABLES):
                     run.edited = name
             elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
                 matters = has_angle or name not in ANGLE_VARIABLES

@@ -3,7 +3,7 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, shared
+from tests.known_issues.rows import Plain, Script, shared
 
 OPEN_BUGS = {
     "A lost or reverted ledger can strand frames": [
@@ -16,7 +16,6 @@ OPEN_BUGS = {
     "Missing copies can wait": [
         *shared(
             """
-            history/running_series_lacks_third_copies series/running_series_leaves_the_stores
             outside/rotten_slices_never_recomputed suspected/upgrade_leaves_lost_slices_lost
             """
         ),
@@ -24,10 +23,9 @@ OPEN_BUGS = {
     "A bridge can lose or strand frames": [
         *shared(
             """
-            detectors/killed_pva_bridge_loses_frames detectors/damaged_state_strands_spool
-            detectors/unreachable_lender_blocks_later_scans detectors/series_stopped_early_never_sent
-            detectors/series_stopped_early_awaits_closing_flats detectors/series_after_many_turns_never_sent
-            detectors/pva_early_edit_drops_darks detectors/unfitting_darks_taken_as_zero
+            detectors/killed_pva_bridge_loses_frames
+            detectors/unreachable_lender_blocks_later_scans
+            detectors/series_stopped_early_awaits_closing_flats
             """
         ),
     ],
@@ -64,6 +62,9 @@ OPEN_BUGS = {
         ),
     ],
     "A restore can leave a false state": [
+        Script("restore_revives_revoked_token", timed=True, needs=["etcd"]),
+        Script("restore_shuts_out_rejoined_stores", timed=True),
+        Script("restore_hides_missed_events", timed=True),
         *shared(
             """
             recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk
@@ -73,6 +74,7 @@ OPEN_BUGS = {
         ),
     ],
     "A scan or a node can stop": [
+        Script("five_members_stop_with_one_down", timed=True, needs=["etcd"]),
         *shared(
             """
             leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader

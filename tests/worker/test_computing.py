@@ -4,6 +4,7 @@ import itertools
 import threading
 import time
 import types
+from types import SimpleNamespace
 
 import numpy as np
 
@@ -30,6 +31,13 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
         for _ in range(4):
             await computer.add(ComputeChunk(job, "projections", [BAND]))
     assert computer.speed.updates_per_s < before / 2
+
+
+async def test_a_probe_that_the_clock_does_not_see_is_no_error(monkeypatch):
+    monkeypatch.setattr("slicefarm.worker.computing.time", SimpleNamespace(**vars(time) | {"monotonic": lambda: 1.0}))
+    with contextlib.ExitStack() as stack:
+        computer = Computer(1, gups=None, usage=Usage(), stack=stack)
+        assert 0 < computer._probe_samples_per_s() < float("inf")
 
 
 async def test_adding_does_not_wait_for_the_reserve(monkeypatch):

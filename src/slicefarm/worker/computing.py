@@ -251,7 +251,7 @@ class Computer:
                 running.add("projections", frames)
                 yield time.monotonic() - began
 
-        return frames.size / min(timings())
+        return frames.size / max(min(timings()), time.get_clock_info("monotonic").resolution)
 
 
 def _task_of(job: Job[Pixels], piece: _Piece) -> Task:

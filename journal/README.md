@@ -152,6 +152,7 @@ showed, its cause, its fix and its test.
 
 ## Checking
 
+- [bugs-of-0.9](bugs-of-0.9.md): The state of every bug that is known in 0.9.0.
 - [checker](checker.md): The outside checker, and what it found.
 - [steady-tests](steady-tests.md): Virtual time, stated capacities and the quick tier.
 - [fault-runs](fault-runs.md): Results of fault runs.

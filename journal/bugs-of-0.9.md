@@ -2,6 +2,39 @@
 
 This is the state of every bug that is known in a298c45c.
 
+## What the fixes cost
+
+[The quarter scan](../docs/performance.md#a-quarter-scan-on-one-machine) ran three times in turn with a298c45c, on 32 virtual cores. Every slice was right. The runs differ more than the versions do.
+
+| | Tail, s | The nodes' core-seconds |
+|---|---|---|
+| a298c45c | 7.75, 3.01, 2.16 | 264, 200, 174 |
+| 12033b91 | 4.23, 2.16, 3.36 | 210, 179, 208 |
+
+A followed scan's tail rose from about 1 s to between 4.0 and 6.6 s, which was not timed in turn. Each entry has its other costs.
+
+## New bugs
+
+Models found these while testing a298c45c from outside. Their records of requests under faults showed no lost frame and no wrong slice.
+
+| Bug | State |
+|---|---|
+| `restore_revives_revoked_token`: if a member had no vote at the backup, the others serve before `accept-loss`. A revoked token then deleted a scan | Open |
+| `restore_shuts_out_rejoined_stores`: stores that rejoined after the backup stay out, and their frames are called lost | Open |
+| `restore_hides_missed_events`: events' numbers are used again | Open |
+| `five_members_stop_with_one_down`, if two others restart | Open |
+| A spool of 0.7.0 drops borrowed darks | [Fixed](bug-old-spool-drops-previous-darks.md) |
+| A cancelled `put_frame` still reads its pixels | [Fixed](bug-cancelled-frame-is-still-read.md) |
+
+## Leads
+
+These come from reading, or were seen once.
+
+- Direct writes do not fall back on `EINVAL`, as on a disk with 8 kB sectors.
+- During a change of the secret, the leader believes the key for links that a standby names.
+- `--select` does not look for gaps in the frames' ids. A ledger member's move needs a leader that has its old entry.
+- One scan that cannot be loaded may hold up the events. A leader that dies while `rebuild` has halted scans may leave them stalled. `rebuild` does not notice an unmounted second tree.
+
 ## The known bugs
 
 Each linked entry names its tests. Each script that is not fixed is an expected failure in `tests/known_issues/table.py`. A and P are rows of the lists of admitted faults and of the page's.
@@ -16,17 +49,17 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Keep, first | `copies/join_does_not_spread_new_rack` | fixed | [join-misses-older-files](bug-join-misses-older-files.md) |
 | Keep, first | `recovery/join_misses_a_move` | fixed | [join-misses-older-files](bug-join-misses-older-files.md) |
 | Keep, first | `copies/moved_stores_old_self_takes_frames` | fixed | [moved-stores-old-self](bug-moved-stores-old-self.md) |
-| Keep, first | `series/backup_at_series_end_loses_volumes` | fixed |  |
-| Keep, first | `recovery/series_backup_lacks_manifests` | fixed |  |
-| Keep, first | `suspected/rebuild_misses_a_just_ended_series` | fixed |  |
-| Keep, first | `outside/second_copies_go_to_bare_mount_point` | fixed |  |
+| Keep, first | `series/backup_at_series_end_loses_volumes` | fixed | [backup-at-a-series-end](bug-backup-at-a-series-end.md) |
+| Keep, first | `recovery/series_backup_lacks_manifests` | fixed | [backup-at-a-series-end](bug-backup-at-a-series-end.md) |
+| Keep, first | `suspected/rebuild_misses_a_just_ended_series` | fixed | [backup-at-a-series-end](bug-backup-at-a-series-end.md) |
+| Keep, first | `outside/second_copies_go_to_bare_mount_point` | fixed | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
 | Keep, first | `copies/drained_rack_costs_third_copies` | fixed | [drained-rack-costs-third-copies](bug-drained-rack-costs-third-copies.md) |
 | Keep | `suspected/lost_ledger_drops_unfinished_scans` | not reached |  |
-| Keep | `recovery/rebuild_gives_up_on_a_slow_scan` | fixed |  |
+| Keep | `recovery/rebuild_gives_up_on_a_slow_scan` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
 | Keep | `suspected/ledger_snapshot_serves_the_past` | not reached |  |
 | Keep | `copies/missing_copy_waits_for_grace` | fixed | [missing-copy-waits-for-grace](bug-missing-copy-waits-for-grace.md) |
 | Keep | `history/running_series_lacks_third_copies` | fixed | [running-series-lacks-third-copies](bug-running-series-lacks-third-copies.md) |
-| Keep | `outside/failed_mend_waits_for_next_scrub` | fixed |  |
+| Keep | `outside/failed_mend_waits_for_next_scrub` | fixed, with only its script for a test | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
 | Keep | A5, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | fixed | |
 | Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | partly fixed | |
 | Keep | `series/running_series_leaves_the_stores` | fixed | [running-series-leaves-the-stores](bug-running-series-leaves-the-stores.md) |
@@ -41,21 +74,21 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Compute, first | `inputs/selected_time_step_gets_first_angles` | fixed | [selected-time-step-gets-first-angles](bug-selected-time-step-gets-first-angles.md) |
 | Compute, first | `inputs/long_file_misplaces_closing_flats` | fixed | [long-file-misplaces-closing-flats](bug-long-file-misplaces-closing-flats.md) |
 | Compute, first | `inputs/lost_frame_at_the_end_of_a_time_step` | fixed | [lost-frame-at-the-end-of-a-time-step](bug-lost-frame-at-the-end-of-a-time-step.md) |
-| Compute, first | `unattended/stack_joins_in_the_wrong_order` | fixed |  |
-| Compute, first | `unattended/stack_moves_a_true_offset_by_a_period` | fixed |  |
-| Compute, first | `unattended/stack_shifts_scan_by_noise` | fixed |  |
-| Compute, first | `unattended/stack_drops_slices_above_the_top` | fixed |  |
+| Compute, first | `unattended/stack_joins_in_the_wrong_order` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
+| Compute, first | `unattended/stack_moves_a_true_offset_by_a_period` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
+| Compute, first | `unattended/stack_shifts_scan_by_noise` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
+| Compute, first | `unattended/stack_drops_slices_above_the_top` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
 | Compute, first | `inputs/stack_blends_unlit_rows` | fixed | [stack-blends-unlit-rows](bug-stack-blends-unlit-rows.md) |
 | Compute, first | A28, of the kind: `export --stack` swaps, shifts, darkens or drops slices | partly fixed | |
 | Compute, first | `sectors/sweep_drops_closing_flats` | fixed | [sweep-drops-closing-flats](bug-sweep-drops-closing-flats.md) |
 | Compute, first | `viewers/restored_ledger_gives_zeros` | fixed | [restored-ledger-gives-zeros](bug-restored-ledger-gives-zeros.md) |
-| Compute | `series/volume_forgets_measured_angles` | fixed |  |
-| Compute | `series/volume_forgets_blank_frames` | fixed |  |
-| Compute | `suspected/failed_volume_forgets_its_reason` | fixed |  |
+| Compute | `series/volume_forgets_measured_angles` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
+| Compute | `series/volume_forgets_blank_frames` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
+| Compute | `suspected/failed_volume_forgets_its_reason` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
 | Compute | `inputs/series_recipe_forgets_spoilt_volumes` | not reached |  |
 | Compute | `commands/series_export_drops_warnings` | not reached |  |
 | Compute | P2, of the kind: A volume forgets its measured angles, its skipped frames and why it failed. Exports and the page drop its warnings | not reached | |
-| Compute | `series/missing_volume_called_complete` | fixed |  |
+| Compute | `series/missing_volume_called_complete` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
 | Compute | `series/exported_frames_give_other_volumes` | not reached |  |
 | Compute | `unattended/exported_series_forgets_first_projection` | not reached |  |
 | Compute | `commands/simulated_file_forgets_its_windows` | not reached |  |
@@ -113,7 +146,7 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Finish, first | `series/late_frame_deadlocks_the_workers` | not reached |  |
 | Finish, first | `sectors/closing_flats_jam_staging` | fixed | [closing-flats-jam-staging](bug-closing-flats-jam-staging.md) |
 | Finish, first | `leader/queued_reruns_keep_cluster_leaderless` | not reached |  |
-| Finish, first | `leader/reruns_of_two_groups_depose_leader` | not reached |  |
+| Finish, first | `leader/reruns_of_two_groups_depose_leader` | open, although its script has passed |  |
 | Finish, first | `viewers/viewing_keeps_what_it_served` | fixed | [viewing-keeps-what-it-served](bug-viewing-keeps-what-it-served.md) |
 | Finish, first | `series/late_frame_leaves_series_unfinished` | fixed | [late-frame-leaves-series-unfinished](bug-late-frame-leaves-series-unfinished.md) |
 | Finish | `copies/left_store_stops_scan` | fixed | [left-store-stops-scan](bug-left-store-stops-scan.md) |
@@ -149,19 +182,19 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Finish | P7, of the kind: A running scan gets no preview, cuts or report | not reached | |
 | Finish | A35, A39, A42, A44, of the kind: Requests time out after a loss of power. An upgrade fails a half published scan. A member's recovery is untried, and repairs can take a stalled scan's room | not reached | |
 | Operate, first | `recovery/rebuild_invents_volumes` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
-| Operate, first | `suspected/takeover_in_rebuild_invents_volumes` | fixed |  |
-| Operate, first | `recovery/one_unreadable_folder_stops_rebuild` | fixed |  |
-| Operate, first | `outside/rotten_bundle_stops_rebuild` | fixed |  |
-| Operate, first | `recovery/rebuild_skips_the_archive` | fixed |  |
+| Operate, first | `suspected/takeover_in_rebuild_invents_volumes` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
+| Operate, first | `recovery/one_unreadable_folder_stops_rebuild` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
+| Operate, first | `outside/rotten_bundle_stops_rebuild` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
+| Operate, first | `recovery/rebuild_skips_the_archive` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
 | Operate | `recovery/rebuild_forgets_deletions` | not reached |  |
 | Operate | `suspected/deleted_scan_stays_on_an_old_disk` | not reached |  |
-| Operate | `suspected/restore_reorders_publications` | not reached |  |
+| Operate | `suspected/restore_reorders_publications` | open, although its script has passed |  |
 | Operate | A90, of the kind: A restore reorders publications, so a reader misses slices | not reached | |
-| Operate | `recovery/restore_unarchives_a_series` | fixed |  |
-| Operate | `suspected/restored_series_called_unreachable` | not reached |  |
-| Operate | `recovery/rebuild_announces_deleted_scans` | fixed |  |
+| Operate | `recovery/restore_unarchives_a_series` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
+| Operate | `suspected/restored_series_called_unreachable` | open, although its script has passed |  |
+| Operate | `recovery/rebuild_announces_deleted_scans` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
 | Operate | `recovery/upgrade_rewrites_who_made_a_scan` | not reached |  |
-| Operate | `recovery/manual_cannot_restore_a_series` | fixed |  |
+| Operate | `recovery/manual_cannot_restore_a_series` | fixed | [backup-at-a-series-end](bug-backup-at-a-series-end.md) |
 | Operate | `recovery/serve_without_forgets_the_first` | not reached |  |
 | Operate | `copies/hung_disk_drain_waits_for_scan` | not reached |  |
 | Operate | `copies/detached_disk_never_drains` | not reached |  |
@@ -193,7 +226,7 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Admit | `admission/phase_sweep_misses_deadline` | not reached |  |
 | Admit | A55, of the kind: Series and sweeps are forecast wrongly | not reached | |
 | Admit | `outside/series_rerun_ignores_slow_archive` | not reached |  |
-| Admit | `outside/slowest_archive_counts_as_instant` | not reached |  |
+| Admit | `outside/slowest_archive_counts_as_instant` | open, although its script has passed |  |
 | Admit | `admission/rerun_of_stalled_series_blocks_scans` | not reached |  |
 | Admit | `admission/unfinished_series_blocks_other_groups` | not reached |  |
 | Admit | `admission/takeover_restarts_a_series` | not reached |  |
@@ -228,14 +261,9 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 
 - [a-step-that-took-no-time](bug-a-step-that-took-no-time.md): A step that took no time failed its task.
 - [archive-on-one-disk](bug-archive-on-one-disk.md): The stores gave up their copies for an archive on one disk.
-- [backup-at-a-series-end](bug-backup-at-a-series-end.md): A series was called ended before its segments had manifests.
 - [cancelled-frame-is-still-read](bug-cancelled-frame-is-still-read.md): A cancelled `put_frame` still read its pixels.
 - [copies-wait-for-other-work](bug-copies-wait-for-other-work.md): Missing copies waited for other work, with no bound.
 - [fresh-file-called-changed](bug-fresh-file-called-changed.md): A fresh file was said to have changed.
 - [link-to-a-volume-opens-the-series](bug-link-to-a-volume-opens-the-series.md): The page's link to one volume opened the whole series.
 - [old-spool-drops-previous-darks](bug-old-spool-drops-previous-darks.md): A scan in a spool of 0.7.0 got a dark level of zero.
-- [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md): One bad folder stopped `rebuild`, and a missing archive did not.
 - [probe-divides-by-zero](bug-probe-divides-by-zero.md): A worker's probe could divide by zero.
-- [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md): The archive's second copies went to a bare mount point.
-- [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md): `export --stack` took air, noise and repeats for evidence.
-- [volumes-forget-their-frames](bug-volumes-forget-their-frames.md): A volume forgot its angles, its skipped frames and why it failed.

@@ -5,7 +5,7 @@ import re
 import pytest
 
 from tests.known_issues import running
-from tests.known_issues.rows import Script
+from tests.known_issues.rows import Script, Shared
 from tests.known_issues.table import OPEN_BUGS
 
 
@@ -21,8 +21,28 @@ def case(issue, script):
 def test_bug(script):
     if lacking := [need for need in script.needs if not running.has(need)]:
         pytest.skip(f"{script.name} needs {' and '.join(lacking)}")
+    judge(script, running.SCRIPTS)
+
+
+def beside_the_data(row):
+    """Those of `inputs` start no cluster. Many of the others need root."""
+    return Script(row.name) if row.name.startswith("inputs/") else Script(row.name, timed=True)
+
+
+@pytest.mark.timeout(running.LIMIT_S + 120)
+@pytest.mark.parametrize(
+    "script",
+    [case(issue, beside_the_data(row)) for issue, rows in OPEN_BUGS.items() for row in rows if isinstance(row, Shared)],
+)
+def test_shared_bug(script, shared, monkeypatch, request):
+    monkeypatch.setenv("PATH", str(request.config.rootpath / ".tools/bin"), prepend=":")
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    judge(script, shared / "bugs")
+
+
+def judge(script, folder):
     try:
-        running.run(running.SCRIPTS / f"{script.name}.py", *script.flags)
+        running.run(folder / f"{script.name}.py", *script.flags)
     except running.ScriptBroke as error:
         if not script.timed or re.search("(Import|ModuleNotFound|Name|Syntax)Error", str(error)):
             raise

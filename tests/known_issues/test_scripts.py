@@ -25,7 +25,7 @@ def test_bug(script):
 
 
 def beside_the_data(row):
-    """Those of `inputs` start no cluster. Many of the others need root."""
+    """Those of `inputs` start no cluster."""
     return Script(row.name) if row.name.startswith("inputs/") else Script(row.name, timed=True)
 
 

@@ -1,6 +1,6 @@
 """After a restore, event numbers are used again, so a reader skips events with no 410. Control: no restore."""
 
-from rig import CONTROL, Scan, farm_in, folder, operate, put_back, say, verdict
+from restore_rig import CONTROL, Scan, farm_in, folder, operate, put_back, say, verdict
 
 with folder() as root, farm_in(root) as farm:
     farm.start()

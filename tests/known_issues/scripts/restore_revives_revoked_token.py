@@ -2,7 +2,7 @@
 
 import json
 
-from rig import CONTROL, Api, Scan, farm_in, folder, operate, put_back, say, until, verdict
+from restore_rig import CONTROL, Api, Scan, farm_in, folder, operate, put_back, say, until, verdict
 
 with folder() as root, farm_in(root, ledgers=3, ledger_dead_after_s=5) as farm:
     farm.start()

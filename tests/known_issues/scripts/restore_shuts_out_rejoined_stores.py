@@ -1,6 +1,6 @@
 """Stores that had left at the backup, and joined since, stay out after a restore. Control: an earlier backup."""
 
-from rig import CONTROL, Scan, farm_in, folder, operate, put_back, say, verdict
+from restore_rig import CONTROL, Scan, farm_in, folder, operate, put_back, say, verdict
 
 with folder() as root, farm_in(root, stores=4) as farm:
     farm.start()

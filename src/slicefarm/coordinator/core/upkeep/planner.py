@@ -26,7 +26,8 @@ from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
-from slicefarm.model.segments import outer_id
+from slicefarm.model.scan import group_of
+from slicefarm.model.segments import is_inner, outer_id
 
 _ALERT_S = 90.0
 """After a store has started. A write that waits for a disk may name a copy that it had before."""
@@ -103,7 +104,9 @@ class Planner:
                 is_news = bool(header.layout) and name in differing and name not in self._losses
                 is_news &= header.id != self._balancing.scan_id
                 is_routine = outer_id(header.id) not in self._catalog.open
-                self._audits.add(header.id, repair=self._audits.surveying or is_news, routine=is_routine)
+                self._audits.add(
+                    header.id, repair=self._audits.surveying or is_news, routine=is_routine, group=group_of(name)
+                )
             elif header.ended and not header.archive:
                 whole.append(header.id)
             if self.belongs_in_archive(header):
@@ -116,6 +119,8 @@ class Planner:
         falls_short = lacking - self.just_stopped(silent) or not self._fleet.are_spread(scan.records.values())
         if (falls_short or scan.name in self._losses) and scan.id in self._catalog.running:
             self._audits.add(scan.id, repair=scan.name not in self._losses)
+        elif scan.name in self._findings.only_twice:
+            self._audits.add(scan.id)
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:
         """`headers` are of all the scans that the ledger has among these folders."""
@@ -156,10 +161,10 @@ class Planner:
         )
 
     def belongs_in_archive(self, header: Header) -> bool:
-        """Of a stored scan. The wall clock decides only when."""
+        """Of a stored scan. The wall clock decides only when. A segment goes only with its series."""
         after_s = self._config.archive_after_s
         is_old = after_s is not None and self._unix_s() - (header.accepted_at or 0) > after_s
-        return bool(header.archive) or (header.ended and is_old)
+        return bool(header.archive) or (header.ended and is_old and not is_inner(header.id))
 
     def just_stopped(self, silent: Iterable[str]) -> set[str]:
         """Of these stores, which did not answer. One that goes on reporting but cannot be asked gets no grace."""

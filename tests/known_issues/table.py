@@ -61,6 +61,42 @@ OPEN_BUGS = {
             """
         ),
     ],
+    "Faulty input can go unnoticed": [
+        Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
+        Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
+        Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
+        Plain("test_guesses.py::test_the_fill_value_of_an_unwritten_angle_is_not_used"),
+        Plain("test_guesses.py::test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused"),
+        Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
+        Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
+        Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
+        Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
+        Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
+        Plain(
+            "test_spoilt_scans.py::test_flats_among_the_projections_do_not_spoil_a_sample_that_was_out_of_view_earlier"
+        ),
+        Plain("test_spoilt_scans.py::test_a_scans_only_flat_is_doubted_if_it_is_the_first_projection"),
+        Plain("test_spoilt_scans.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
+        Plain("test_spoilt_scans.py::test_wrong_angles_are_a_finding_behind_a_wide_dense_sample"),
+    ],
+    "The page can mislead about a series": [
+        Plain("test_page.py::test_a_volumes_warning_is_shown"),
+        Plain("test_page.py::test_the_rerun_that_is_advised_for_a_stalled_series_awaits_no_more_frames"),
+        Plain("test_page.py::test_what_is_offered_for_a_volume_that_lacks_a_frame_is_accepted"),
+        Plain("test_page.py::test_a_volume_that_is_out_of_reach_says_so_in_the_status_that_colours_its_rows"),
+        Plain("test_page.py::test_a_sweep_is_of_the_volume_on_show"),
+        Plain("test_page.py::test_a_long_narrow_scan_without_a_centre_gets_cuts_while_it_runs"),
+        Plain("test_page.py::test_a_series_that_ended_before_its_first_volume_has_a_page"),
+        Plain("test_page.py::test_a_rerun_from_a_sweep_keeps_the_rows_of_the_rerun_that_was_swept"),
+        Plain("test_page.py::test_an_address_beyond_the_last_volume_gives_the_number_of_the_one_on_show"),
+        Plain("test_page.py::test_a_volumes_own_name_opens_it"),
+    ],
+    "An upgrade can fail a scan": [
+        Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
+    ],
+    "Advice can fail": [
+        Plain("test_operating.py::test_a_scan_that_has_lost_its_manifest_advises_no_rerun_that_is_refused"),
+    ],
     "A restore can leave a false state": [
         Script("restore_revives_revoked_token", timed=True, needs=["etcd"]),
         Script("restore_shuts_out_rejoined_stores", timed=True),

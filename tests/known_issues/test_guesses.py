@@ -1,0 +1,88 @@
+"""Angles and heights are guessed, where the input should be followed or refused."""
+
+import contextlib
+
+import numpy as np
+import pytest
+import tifffile
+
+from slicefarm.export import overlaps
+from slicefarm.model.errors import Problem
+from tests.bridges.beamline import Beamline
+from tests.bridges.test_order import fly
+from tests.engine.test_bad_frames import scan
+from tests.known_issues.expecting import open_bug, the_bug
+from tests.sources.scan_files import ANGLES, PROJECTIONS, Read, dxchange
+from tests.system.commands import slicefarm
+
+
+@open_bug
+def test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early(tmp_path):
+    settings, frames = scan(rows=4, radius=1.2)
+    tifffile.imwrite(stack := tmp_path / "rock.tif", frames["projections"][:190], photometric="minisblack")
+    flags = "--angle-range", 0, settings.angles_deg[-1], "--flat-value", 20_000, "--center", settings.center
+    ran = slicefarm("reconstruct", stack, "--out", tmp_path / "rock.npy", *flags)
+    assert ran.returncode == 0 or "--planned" in ran.stderr or "--trust-angles" in ran.stderr
+    with the_bug():
+        assert ran.returncode == 1
+
+
+@open_bug
+@pytest.mark.parametrize(("first_deg", "unwritten"), [(15, 0), (-85, 6)], ids=["the first", "one near zero"])
+def test_the_fill_value_of_an_unwritten_angle_is_not_used(tmp_path, first_deg, unwritten):
+    stored = ANGLES + first_deg
+    stored[unwritten] = 0
+    try:
+        angles = Read(dxchange(tmp_path / "a.h5", theta=(stored, "degrees"))).settings.angles_deg
+    except Problem as problem:
+        assert "never written" in str(problem)
+    else:
+        with the_bug():
+            assert angles == pytest.approx(ANGLES + first_deg, abs=0.1)
+
+
+@open_bug
+def test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused(tmp_path):
+    true = np.arange(36) * 15.0
+    true[15:20] += 2.5
+    path = dxchange(tmp_path / "a.h5", data=np.tile(PROJECTIONS, (3, 1, 1)), theta=(true, "degrees"))
+    with contextlib.suppress(Problem):
+        angles = Read(path, window=12).settings.volume(1).angles_deg
+        with the_bug():
+            assert angles == pytest.approx(true[12:24], abs=0.1)
+
+
+def without_tomoscan():
+    beamline = Beamline("End", "None", tomoscan=False, variables={"NumAngles": 100})
+    beamline.scan(steps_s=[0.02] * 50 + [0.04] + [0.02] * 49)
+    return beamline
+
+
+def with_scattered_stamps():
+    return fly(np.random.default_rng(0).uniform(0, 0.5, 100), ignored=[50])
+
+
+@open_bug
+@pytest.mark.parametrize("flown", [without_tomoscan, with_scattered_stamps])
+def test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored(flown):
+    (beamline := flown()).stop()
+    slots = {index for scan in beamline.assembly.scans for kind, index, _ in scan.unsaved() if kind == "projections"}
+    assert slots >= set(range(50))
+    with the_bug():
+        assert 50 not in slots
+
+
+@open_bug
+def test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ():
+    random = np.random.default_rng(0)
+    y, x = np.mgrid[-1:1:256j, -1:1:256j]
+    one, other = ((np.hypot(x, y) < 0.7) + 1.0 * (np.hypot(x - at, y) < 0.15) for at in (0.3, -0.3))
+
+    def slices(image, rows):
+        return {row: overlaps.reduced(image + random.normal(0, 6 * one.std(), one.shape)) for row in rows}
+
+    upper = slices(one, range(30, 34))
+    assert not overlaps.best_offset(upper, slices(one, range(8)), 30).refutes_given
+    match = overlaps.best_offset(upper, slices(other, range(8)), 30)
+    with the_bug():
+        assert match.refutes_given

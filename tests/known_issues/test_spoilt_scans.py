@@ -1,0 +1,81 @@
+"""Mislabelled frames, bad frames, a tilt and wrong angles can spoil slices."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from experiments.centers.periodic import Rods
+from experiments.checks.awkward import porous
+from experiments.checks.mixups import Case
+from experiments.checks.scans import FAULTY, GOOD, random_scan
+from slicefarm.model.recipe import warnings_about
+from tests.engine.test_bad_frames import dimmed, scan, spoil
+from tests.engine.test_bad_pixels import distance, result
+from tests.engine.test_check import codes, report
+from tests.engine.test_mixups import leading, shaded
+from tests.known_issues.expecting import open_bug, the_bug
+
+
+def harm(case, kind, numbers):
+    """How far the slices are from those without these frames, as a share of their size."""
+    without = replace(case.settings, **{f"skip_{kind}": tuple(numbers)})
+    return distance(result(case.settings, case.frames)[0], result(without, case.frames)[0])
+
+
+@open_bug
+def test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice():
+    error = harm(shaded(), "flats", [7, 8, 9])
+    with the_bug():
+        assert error < 0.1
+
+
+@open_bug
+def test_many_flats_among_the_first_projections_do_not_spoil_the_slice():
+    error = harm(leading(36), "projections", range(36))
+    with the_bug():
+        assert error < 0.1
+
+
+@open_bug
+def test_partly_blocked_views_do_not_spoil_the_slice():
+    settings, frames = scan()
+    blocked = frames["projections"][100:110, :, :60]
+    blocked[:] = dimmed(blocked, 0.02)
+    error = harm(Case(settings, frames), "projections", range(100, 110))
+    with the_bug():
+        assert error < 0.1
+
+
+@open_bug
+def test_flats_among_the_projections_do_not_spoil_a_sample_that_was_out_of_view_earlier():
+    rod = Rods([(130, 30, 30, 0.02)], np.arange(240) * 0.75, columns=160, center=79.5, rows=1)
+    spoil(rod.frames, "projections", in_full_view := list(range(118, 124)), "flat")
+    error = harm(Case(replace(rod.settings, center=rod.center), rod.frames), "projections", in_full_view)
+    with the_bug():
+        assert error < 0.1
+
+
+@open_bug
+def test_a_scans_only_flat_is_doubted_if_it_is_the_first_projection():
+    settings, frames = scan(rows=4)
+    case = Case(replace(settings, flats=1), frames | {"flats": frames["projections"][:1]})
+    _, flaws = result(case.settings, case.frames)
+    doubts = [*warnings_about(case.settings, None, flaws[0], 1), *codes(report(case))]
+    with the_bug():
+        assert doubts
+
+
+@open_bug
+def test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding():
+    found = report(porous(random_scan(1), tilt_deg=3.14, size=1.5))
+    with the_bug():
+        assert codes(found)
+
+
+@open_bug
+@pytest.mark.parametrize(("fault", "attenuation"), [("a full turn declared as half", 7), ("sorted by name", 9)])
+def test_wrong_angles_are_a_finding_behind_a_wide_dense_sample(fault, attenuation):
+    dense = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=attenuation)
+    found = report(FAULTY[fault][0](dense))
+    with the_bug():
+        assert codes(found)

@@ -55,7 +55,7 @@ OPEN_BUGS = {
     "Slices and previews can be wrong": [
         *shared(
             """
-            suspected/damaged_scratch_gives_wrong_slices inputs/late_rings_ignore_filled_pixels
+            inputs/late_rings_ignore_filled_pixels
             commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
             commands/sweep_mixes_pictures_of_other_settings
             """
@@ -115,8 +115,7 @@ OPEN_BUGS = {
             """
             leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
             sectors/departed_store_fails_the_scan history/losing_a_vote_stalls_the_ledger
-            sectors/forks_outgrow_the_container sectors/spilled_scan_thrashes_in_exact_pass
-            sectors/scratch_disk_errors_kill_the_worker
+            sectors/forks_outgrow_the_container
             """
         ),
     ],

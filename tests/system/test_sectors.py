@@ -1,10 +1,14 @@
 """Scans that are summed in sectors compute while they run, and have the bytes of `reconstruct`."""
 
+import contextlib
 import functools
 import io
+import os
+from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
 import pytest
 
 from benchmarks.phantoms import Phantom
@@ -91,6 +95,18 @@ def short_of_memory(start_farm, scan):
     return start_farm(workers=1, worker_settings=WorkerSettings(memory_mb=2.9 * row_mb))
 
 
+def empty_the_nameless_files(folder):
+    """Those that this test's processes have open there. Returns how many bytes they lose."""
+    lost_bytes = 0
+    for process in psutil.Process().children(recursive=True):
+        for link in Path(f"/proc/{process.pid}/fd").glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if link.readlink().parent == folder:
+                    lost_bytes += link.stat().st_size
+                    os.truncate(link, 0)
+    return lost_bytes
+
+
 def test_a_disk_that_fails_the_sums_costs_their_scan_only_time(start_farm, tmp_path, monkeypatch):
     (folder := tmp_path / "scratch").mkdir()
     monkeypatch.setenv("TMPDIR", str(folder))
@@ -98,7 +114,7 @@ def test_a_disk_that_fails_the_sums_costs_their_scan_only_time(start_farm, tmp_p
     farm.open(scan)
     farm.send(scan, scan.slots[:-1])
     eventually(lambda: farm.total("updates") >= 0.9 * scan.updates)
-    folder.rename(tmp_path / "gone")
+    assert empty_the_nameless_files(folder)
     farm.send(scan, scan.slots[-1:])
     farm.check(scan)
     eventually(lambda: farm.total("updates") > 1.5 * scan.updates)

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from benchmarks.phantoms import Phantom
-from slicefarm import engine
+from slicefarm import Client, engine
 from slicefarm.engine.footprint import Footprint
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.scan import ScanSettings
@@ -141,3 +141,34 @@ def test_a_half_acquisition_gets_its_centre_and_is_summed_before_its_last_third(
     eventually(lambda: farm.total("updates") >= 5 * 200 * 880**2)
     farm.send(scan, last)
     farm.check(Searched(scan.name, scan.settings | {"skip_projections": [280, 281]}, scan.frames))
+
+
+def preview_from(farm, scan, projections, query=""):
+    def fresh():
+        reply = farm.ask("GET", f"{scan_path(scan.name)}/previews/2{query}")
+        return reply.ok and int(reply.headers["Slicefarm-Projections"]) >= projections and reply
+
+    return np.load(io.BytesIO(eventually(fresh).content)).ravel()
+
+
+@pytest.mark.parametrize(("steps_back_at", "cores"), [(3, 1), (100, 2)])
+def test_previews_show_the_projections_that_sums_with_measured_angles_lack(start_farm, steps_back_at, cores):
+    farm, scan = start_farm(workers=1, worker_cores=cores), scan_of(fps=10)
+    angles = list(scan.settings["angles_deg"])
+    planned = {"angles_deg": [angle + 90 for angle in angles], "measured_angles": True}
+    angles[steps_back_at] -= 0.7
+    farm.open(Scan(scan.name, scan.settings | planned, scan.frames))
+    with Client.from_file(farm.file) as client:
+        client.open(scan.name, msgspec.convert(scan.settings | planned, ScanSettings))
+        for kind, index in scan.slots[:-1]:
+            is_projection = kind == "projections"
+            client.put_frame(scan.name, kind, index, scan.frames[kind][index], angles[index] if is_projection else None)
+            if is_projection and index == 49:
+                assert preview_from(farm, scan, 50).any()
+    assert np.corrcoef(preview_from(farm, scan, 120), scan.reference[2].ravel())[0, 1] > 0.6
+
+
+def test_a_scan_with_a_guessed_centre_has_small_previews_before_its_flats(farm):
+    farm.open(scan := scan_of(center=None, center_guess=260.5, flats_last=True))
+    farm.send(scan, [("projections", index) for index in range(100)])
+    assert preview_from(farm, scan, 50, "?size=128").any()

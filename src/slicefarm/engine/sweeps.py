@@ -136,6 +136,11 @@ class Sums:
         """The measured angles could not be followed. All slices need new sums, with those angles declared."""
         return any(isinstance(part, SectorSum) and part.has_strayed for part in self._parts)
 
+    @property
+    def shown(self) -> int:
+        """So many projections are in every preview."""
+        return min(part.shown if isinstance(part, SectorSum) else part.projections for part in self._parts)
+
     def take_center(self, center: float) -> None:
         """For sums in sectors that were begun without one."""
         for part in self._parts:

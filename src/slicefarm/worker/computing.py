@@ -27,7 +27,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk
 from slicefarm.worker.fetching import Pixels
-from slicefarm.worker.forks import ROOM_BYTES, Fork, ForkedSums
+from slicefarm.worker.forks import ROOM_BYTES, Fork, ForkedSums, take_memory_back
 from slicefarm.worker.job import LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.pieces import Finished, LocalSums, Order
 from slicefarm.worker.spilling import FiledMemory, Scratch, SectorFile
@@ -151,6 +151,10 @@ class Computer:
         sums, index = self._place(job, row)
         return sums.flaws(index)
 
+    def shown(self, job: Job[Pixels], row: int) -> int:
+        """How many projections its preview would have. Sums hold back or drop those whose angles they cannot place."""
+        return self._place(job, row)[0].shown if job.projections and row in job.summed_rows else 0
+
     def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
         """Any thread may call this. It waits for a chunk that is being added to this sum."""
         (sums, index), center, stand_ins = self._place(job, row), job.scan.settings.center, job.scan.stand_ins
@@ -206,6 +210,7 @@ class Computer:
         folder = self._scratch.folder if scan.spills and self._scratch else None
         if piece.fork:
             return ForkedSums(order, piece.fork, folder, early=not (scan.is_brief or scan.origin))
+        take_memory_back(self._forks)
         threads = Threads(1) if piece.is_bundle else copy.copy(self._threads)
         threads.memory = FiledMemory(SectorFile.new(folder), folder, memory) if folder else memory
         sums = LocalSums(order, threads)

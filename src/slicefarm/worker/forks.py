@@ -66,11 +66,20 @@ class Fork:
         self.room, self.outlet = (memoryview(mmap.mmap(-1, ROOM_BYTES)) for _ in range(2))
         """For frames, and for the slice that it has closed last."""
         self.closing, self.cpu_s = threading.Lock(), 0.0
+        self.has_worked = False
+        """Since it last gave its memory back."""
         self.channel, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.pid = os.fork()
         if not self.pid:
             _run(far, self, reserve_bytes)
         far.close()
+
+    def give_back(self) -> Connection:
+        """Has it give up the memory that it has freed. The answer ends when that is done."""
+        self.has_worked, (answer, far) = False, Pipe()
+        with far, contextlib.suppress(ConnectionError):
+            socket.send_fds(self.channel, [b"."], [far.fileno()])
+        return answer
 
     def share_its_end(self) -> NoReturn:
         ended = os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT)
@@ -78,6 +87,13 @@ class Fork:
         log.critical("A summing process has ended: %s.", signal.strsignal(number), extra={"event": "crashed"})
         signal.raise_signal(number)
         os._exit(1)
+
+
+def take_memory_back(forks: Sequence[Fork]) -> None:
+    """Each keeps what it has freed for its next sums, but the worker's budget counts that memory only once."""
+    for answer in [fork.give_back() for fork in forks if fork.has_worked]:
+        with answer:
+            wait([answer])
 
 
 @contextlib.contextmanager
@@ -101,7 +117,7 @@ class ForkedSums:
     """
 
     def __init__(self, order: Order, fork: Fork, spills_to: str | None, early: bool = True) -> None:
-        self.room, self.has_strayed = fork.room, False
+        self.room, self.has_strayed, self.shown = fork.room, False, 0
         self._fork, self._file = fork, SectorFile.new(spills_to)
         self._sectors: list[_Places] = [[] for _ in order.slices]
         self._flaws: dict[int, Flaws] = {}
@@ -111,7 +127,8 @@ class ForkedSums:
         self._call("begin", order, spills_to, early or bool(spills_to))
 
     def add(self, kind: FrameKind, frames: np.ndarray, measured_deg: Sequence[float] | None) -> None:
-        self._sectors = self._call("add", kind, frames.shape, frames.dtype.str, measured_deg) or self._sectors
+        self.shown, sectors = self._call("add", kind, frames.shape, frames.dtype.str, measured_deg)
+        self._sectors = sectors or self._sectors
 
     def sectors(self, index: int) -> list[KeptSector]:
         return list(map(self._file.read, self._sectors[index]))
@@ -139,7 +156,7 @@ class ForkedSums:
                 answer, cpu_s, self._fork.cpu_s = self._connection.recv()
         except (EOFError, ConnectionError):
             self._fork.share_its_end()
-        _lent.cpu_s += cpu_s
+        _lent.cpu_s, self._fork.has_worked = _lent.cpu_s + cpu_s, True
         if isinstance(answer, Exception):
             raise answer
         return answer
@@ -158,14 +175,14 @@ class _Served:
         self._sums, self._count = LocalSums(order, threads), len(order.slices)
         self.preview = self._sums.preview
 
-    def add(self, kind: FrameKind, shape: tuple[int, ...], dtype: str, *more: Any) -> list[_Places] | None:
-        """Returns each row's sectors, if they have changed."""
+    def add(self, kind: FrameKind, shape: tuple[int, ...], dtype: str, *more: Any) -> tuple[int, list[_Places] | None]:
+        """Returns `shown`, and each row's sectors if they have changed."""
         self._sums.add(kind, np.ndarray(shape, dtype, self._fork.room), *more)
         if not self._is_filed:
-            return None
+            return self._sums.shown, None
         before = self._told
         self._told = [list(map(self._file.place_of, self._sums.sectors(index))) for index in range(self._count)]
-        return None if self._told == before else self._told
+        return self._sums.shown, None if self._told == before else self._told
 
     def close(self, index: int, center: float) -> tuple[bool, Flaws, _Places | list[range] | None, str]:
         self._latest.clear()
@@ -225,14 +242,18 @@ def _serve(channel: socket.socket, fork: Fork, reserve_bytes: int) -> None:
         if not ready:
             malloc_trim(reserve_bytes // 2)
             ready += wait([channel, *served])
-        for each in ready:
+        for each in sorted(ready, key=lambda each: each is channel):  # Sums that have ended go first.
             if each in served:
                 try:
                     served[each].answer(each)
                 except (EOFError, ConnectionError):
                     latest.clear()
                     del served[each]
-            elif descriptors := socket.recv_fds(channel, 1, 2)[1]:
+            elif len(descriptors := socket.recv_fds(channel, 1, 2)[1]) == 2:
                 served[Connection(descriptors[0])] = _Served(SectorFile(descriptors[1]), fork, memory, latest)
+            elif descriptors:
+                memory.lend()
+                malloc_trim(reserve_bytes // 2)
+                os.close(descriptors[0])
             else:
                 return

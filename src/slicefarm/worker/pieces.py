@@ -47,6 +47,8 @@ class LocalSums:
 
     def __init__(self, order: Order, threads: Threads) -> None:
         self._sums = Sums(order.settings, order.slices, threads, order.sweep, order.centers_by_value, order.exact)
+        self.shown = 0
+        """So many projections are in a preview."""
 
     @property
     def has_strayed(self) -> bool:
@@ -56,6 +58,7 @@ class LocalSums:
         if measured_deg is not None:
             self._sums.take_angles(measured_deg)
         self._sums.add(kind, frames)
+        self.shown = self._sums.shown
 
     def sectors(self, index: int) -> list[KeptSector]:
         return self._sums.sectors(index)

@@ -28,6 +28,7 @@ from slicefarm.engine.check.sinogram import binned
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import unavailable
+from slicefarm.model.measured import less_many_turns
 from slicefarm.model.messages.work import Preview, Task
 from slicefarm.model.messages.workers import StandIns
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
@@ -70,6 +71,8 @@ class _Order:
     size: int
     job: Job[Pixels] | None
     saved: dict[FrameKind, list[int]]
+    added: int
+    """So many projections are in the job's sum of this row."""
     assumed: list[str] = field(default_factory=list)
     """What it makes do with."""
     columns: int | None = None
@@ -92,7 +95,7 @@ class _Order:
     def summed(self) -> Job[Pixels] | None:
         """The job, if its sums can show this row about the centre that a preview should have."""
         job, settings, stand_ins = self.job, self.scan.settings, self.scan.stand_ins
-        if not job or not job.projections or self.row not in (job.exact_rows or job.task.rows):
+        if not (job and self.added and job.projections and self.row in job.summed_rows):
             return None
         if settings.center is None:
             return job if stand_ins and in_sectors(with_found_center(settings, stand_ins.center)) else None
@@ -102,7 +105,7 @@ class _Order:
     def lags(self) -> bool:
         count, fps = len(self.saved["projections"]), self.scan.settings.fps
         least = max(1, count - max(_USUAL_LAG_S * fps, _LAGGING_SHARE * count)) if self.scan.stand_ins else 1
-        return not self.summed or self.summed.projections < least
+        return not self.summed or self.added < least
 
     def picture_bytes(self, settings: ScanSettings) -> int:
         side = min(self.size, settings.slice_columns)
@@ -171,7 +174,8 @@ class Previewer:
 
     async def _answer(self, scan: KnownScan, row: int, size: int, job: Job[Pixels] | None) -> None:
         with self._complaints.noting("Cannot make a preview", Exception):
-            await self._preview(_Order(scan, row, size, job, {kind: _saved(scan, kind) for kind in FRAME_KINDS}))
+            saved = {kind: _saved(scan, kind) for kind in FRAME_KINDS}
+            await self._preview(_Order(scan, row, size, job, saved, self._computer.shown(job, row) if job else 0))
         scan.to_preview.pop(row, None)  # Orders that came meanwhile still asked for it.
 
     async def _preview(self, order: _Order) -> None:
@@ -231,7 +235,7 @@ class Previewer:
         for count in (most, min(most, _MOST_FETCHED_ANGLES)):
             planned = _spread(come, count)
             wanted = planned[
-                bisect_left(planned, settings.position("projections", summed.projections if summed else 0)) :
+                bisect_left(planned, settings.position("projections", order.added if summed else 0)) :
             ]
             if len(lacking := [position for position in wanted if position not in staged]) <= _MOST_FETCHED_ANGLES:
                 break
@@ -264,7 +268,7 @@ class Previewer:
             parts = (staged, range(skipped_rows, skipped_rows + len(band))), (fetched, range(len(band)))
             pixels = np.concatenate([unpack_bands(list(bands.values()), rows, settings) for bands, rows in parts])
             frames["projections"] = pixels[np.argsort(positions)[-len(later) :]]
-            angles_deg = tuple(settings.angles_deg[position - first] for position in later + earlier)
+            angles_deg = _angles_deg(scan, later + earlier)
             image = reduced(_sketched(settings, angles_deg, frames, scan.whole_slices(order.task).start, size), size)
             if so_far is not None:
                 image = image + reduced(so_far, size) * (bisect_left(come, first + added) / len(come))
@@ -329,6 +333,7 @@ def _for_a_sketch(
         remove_rings=False,
         ring_strength=None,
         closing_flats=None,
+        center_guess=None,
         tolerance=0,
     )
     # A small picture needs only coarse columns. If it can be, it is still made twice as fine.
@@ -339,6 +344,15 @@ def _for_a_sketch(
     columns, center = few.columns // joined, max(0, (few.known_center + 0.5) / joined - 0.5)
     width = min(few.slice_columns // joined, 2 * columns)
     return replace(few, columns=columns, center=min(center, columns - 1), slice_width=width, dtype="float32"), joined
+
+
+def _angles_deg(scan: KnownScan, positions: list[int]) -> tuple[float, ...]:
+    """Of projections that have come. The settings have the measured ones only once all have."""
+    if scan.settings.measured_angles:
+        measured = {position: scan.frames[position].angle_deg or 0.0 for position in positions}
+        return tuple(map(less_many_turns, measured.values(), itertools.repeat(measured[min(positions)])))
+    first = scan.settings.position("projections", 0)
+    return tuple(scan.settings.angles_deg[position - first] for position in positions)
 
 
 def _about_center(stand_ins: StandIns) -> str:

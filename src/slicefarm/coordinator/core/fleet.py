@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
-from slicefarm.model.changes import Changes
+from slicefarm.model.changes import Changes, digest_of_places
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.membership import Membership
 from slicefarm.model.messages import HEARTBEAT_S
@@ -21,7 +21,8 @@ from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Windows, WorkerReport
-from slicefarm.model.placement import rack_to_spare, room_for_pairs
+from slicefarm.model.placement import is_spread, rack_to_spare, room_for_pairs
+from slicefarm.model.records import Record
 from slicefarm.model.segments import outer_id
 
 LEASE_S = 2.5
@@ -181,7 +182,9 @@ class Fleet:
         self.workers: dict[str, Worker] = {}
         """By boot."""
         self.members = config.membership
-        self.stores = _Stores(self.members)
+        self.stores, self.places = _Stores(self.members), ""
+        self.old_selves: dict[StoreNode, float] = {}
+        """When a process last reported from where its store was before a move."""
         self.homes: dict[str, list[str]] = {}
         """By running scan or series. `Placing` keeps this. A scan with none uses all stores."""
         self.written_to: dict[str, set[str]] = {}
@@ -201,6 +204,7 @@ class Fleet:
     def members_changed(self, changes: Changes) -> None:
         """A store that joins is asked for nothing until it has reported."""
         self.members.change(changes)
+        self.places = digest_of_places(self.members.nodes)
         for name in self.stores.keys() - self.members.keys():
             del self.stores[name]
         for name, node in self.members.items():
@@ -325,6 +329,14 @@ class Fleet:
     def tier_in_use(self) -> list[Store]:
         stores = (store for name, store in self.stores.items() if name not in self.draining)
         return [store for store in stores if store.report and not store.lost and store.node.zone == "tier"]
+
+    def racks_in_use(self) -> int:
+        return self.members.racks(store.node.name for store in self.tier_in_use())
+
+    def are_spread(self, records: Iterable[Record]) -> bool:
+        """As far as the stores in use allow. When another comes into use, a survey looks at every scan."""
+        racks = self.racks_in_use()
+        return all(is_spread(self.members, holders, racks) for holders in {record.holders for record in records})
 
     def running_tier(self) -> list[str]:
         """Those that are up, whether or not they are draining."""

@@ -98,6 +98,16 @@ class Series(Scan):
         kind, number = kind_and_number(segment_id)
         return self.tally_of(kind).has_begun(number)
 
+    def is_ahead_of(self, segment: Segment) -> bool:
+        """A rebuild has brought the series back, and this segment is still as the ledger's backup had it."""
+        tally, number = self.tally_of(segment.kind), segment.number
+        if not (self.is_wound_up and tally.has_begun(number)):
+            return False
+        has_less = (
+            1 in segment.lacking if tally.is_whole(number) else len(segment.records) < tally.partial[number].records
+        )
+        return has_less or not segment.header.ended
+
     def missing_from(self, volume: Volume) -> dict[FrameKind, list[int]]:
         """Its projections have their numbers in the series."""
         gaps = (self.source or self).course.projections.gaps(volume.projections)
@@ -117,6 +127,10 @@ class Series(Scan):
     @property
     def most_records(self) -> int:
         return len(self.records) + _RECENT_RECORDS
+
+    def look_again_from(self, projection: int) -> None:
+        """Volumes with this one or later ones may have become ready."""
+        self.look_from = min(self.look_from, self.declared.windowing.volumes_with(projection).start)
 
     def end_at(self, projections: int) -> None:
         course = self._course

@@ -1,5 +1,6 @@
 """Which of a series' projections are saved, or which of its volumes are final. Only the gaps take memory."""
 
+import itertools
 from bisect import bisect_right
 from collections.abc import Iterator
 
@@ -48,6 +49,10 @@ class Tally(msgspec.Struct, dict=True):
         return segment
 
     @property
+    def begun(self) -> list[int]:
+        return [*itertools.chain(*map(range, self.edges[::2], self.edges[1::2])), *self.partial]
+
+    @property
     def unseen(self) -> list[int]:
         return sorted(self.partial.keys() - self.masks.keys()) if len(self.masks) < len(self.partial) else []
 
@@ -55,6 +60,9 @@ class Tally(msgspec.Struct, dict=True):
     def done(self) -> int:
         ends = [min(self.limit, edge * self.size) for edge in self.edges]
         return sum(ends[1::2]) - sum(ends[::2]) + sum(each.done for each in self.partial.values())
+
+    def done_in(self, segment: int) -> int:
+        return len(self.extent(segment)) if self.is_whole(segment) else self.partial.get(segment, Partial()).done
 
     @property
     def stop(self) -> int:

@@ -140,6 +140,13 @@ class LiveScan(msgspec.Struct, kw_only=True):
         self.placed[kind][index] = None
         self.lost.setdefault(cause, []).append((kind, index))
 
+    def find(self, kind: FrameKind, index: int) -> None:
+        """The cluster has this frame, although an earlier start did not write down that it came."""
+        if not self.knows(kind, index):
+            self.placed[kind][index] = None
+            self.counts[kind] = max(self.counts[kind], index + 1)  # A series may have been ended too early.
+            self.ended |= self.is_full
+
     def leave_out(self, kind: FrameKind, gone: int) -> None:
         """Takes away the slot of a leading flat or dark, before the scan is declared."""
 

@@ -77,7 +77,8 @@ class Report:
         self._kept = True
         log.warning("%s: %d frames are kept in the spool.", scan.name, len(scan.unsaved()))
         for cause, slots in scan.lost.items():
-            self.remark(Remark(f"{scan.name}: These {cause}: {_listed(slots)}.", is_loss=True))
+            if slots:
+                self.remark(Remark(f"{scan.name}: These {cause}: {_listed(slots)}.", is_loss=True))
         if absent := scan.absent():
             log.warning("%s: These had not come when the bridge stopped: %s.", scan.name, _listed(absent))
 

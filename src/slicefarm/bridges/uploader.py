@@ -62,6 +62,8 @@ class Uploader:
         self._hopeless: set[int] = set()
         """They are tried in every round, but nobody waits for them."""
         self._checked: set[int] = set()
+        self._unreconciled = {id(scan) for scan in self._scans if scan.may_lack_its_last}
+        """An earlier start may have taken and sent more of them than it wrote down."""
         self._unreadable_since_s: dict[int, float] = {}
         self._asked_again: set[str] = set()
         self._next_warning_s = self._next_look_up_s = 0.0
@@ -70,7 +72,10 @@ class Uploader:
     def is_busy(self) -> bool:
         """Whether waiting can deliver more."""
         scans = (scan for scan in self._scans if id(scan) not in self._refused | self._hopeless)
-        return any(scan.ended or (scan.unsaved() and not scan.uncounted) for scan in scans)
+        return any(scan.ended or (not scan.uncounted and self._has_work(scan)) for scan in scans)
+
+    def _has_work(self, scan: LiveScan) -> bool:
+        return id(scan) in self._unreconciled or bool(scan.unsaved())
 
     async def run(self) -> None:
         """One scan at a time, oldest first, as the cluster itself serves them. One that must wait blocks no other."""
@@ -119,6 +124,7 @@ class Uploader:
             self._report.delivered(scan)
         self._hopeless.discard(id(scan))
         self._checked.discard(id(scan))
+        self._unreconciled.discard(id(scan))
         self._unreadable_since_s.pop(id(scan), None)
         self._scans[:] = [other for other in self._scans if other is not scan]
         self._spool.state.lenders.add(scan, is_unwanted, self._scans)
@@ -207,6 +213,7 @@ class Uploader:
         # Before any frame, so that a restart finds the scan that they went to. But a stalled disk must not stop them.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_SAVE_WAIT_S):
+                await self._spool.draft_now(_SAVE_WAIT_S)  # A slow sync does not hold this up.
                 await self._spool.save()
         log.info("%s: Began, with %d projections of %s.", scan.name, settings.angles, scan.shape)
         return settings
@@ -265,6 +272,8 @@ class Uploader:
             for kind in scan.lenders:
                 senders.create_task(self._copy(scan, kind, settings))
             senders.create_task(self._send_dark_value(scan, settings))
+            if id(scan) in self._unreconciled:
+                senders.create_task(self._reconcile(scan, settings))
             while await self._changed.until(lambda: scan.queue or scan.ended or errors or None) and scan.queue:
                 batch, scan.queue = scan.queue, []
                 for kind, index in batch:
@@ -302,7 +311,7 @@ class Uploader:
 
     async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int, errors: list[OSError]) -> None:
         serial, buffer = scan.placed[kind][index], self._spool.buffer
-        assert serial is not None
+        assert serial is not None and scan.settings
         if kind in scan.lenders:
             scan.placed[kind][index] = None
             self._spool.state.assembly.aside.append(Aside(f"{scan.name}/unused-{kind}", index, serial))
@@ -315,10 +324,10 @@ class Uploader:
             self._changed.ring()
             return
         try:
-            if packed is None:
-                scan.lose(NOT_HELD, kind, index)
-            else:
+            if packed is not None:
                 await self._put(scan, kind, index, packed)
+            elif not (scan.is_unsure and await self._is_saved(scan, kind, index, scan.settings)):
+                scan.lose(NOT_HELD, kind, index)
         except UnusableError as error:
             self._report.refused(str(error))
             scan.lose(DAMAGED, kind, index)
@@ -344,9 +353,24 @@ class Uploader:
         pixels = await _unpack(packed)
         await self._saving(scan, lambda: self._client.put_frame(scan.name, kind, index, pixels))
 
+    async def _reconcile(self, scan: LiveScan, settings: ScanSettings) -> None:
+        """Finds the frames that came, were saved and were erased after an earlier start's last state."""
+        so_far = scan.projections_so_far
+        for kind, index in scan.absent():
+            may_be_ours = index < so_far if kind == "projections" else kind not in scan.lenders
+            if may_be_ours and await self._is_saved(scan, kind, index, settings):
+                scan.find(kind, index)
+        for index in range(so_far, settings.angles):
+            if scan.knows("projections", index) or not await self._is_saved(scan, "projections", index, settings):
+                break
+            scan.find("projections", index)
+        await self._strike_saved_from_lost(scan, settings)
+        self._unreconciled.discard(id(scan))
+        self._changed.ring()
+
     async def _strike_saved_from_lost(self, scan: LiveScan, settings: ScanSettings) -> None:
         """The cluster may have acknowledged frames after the state was last written."""
-        for cause, slots in scan.lost.items():
+        for cause, slots in list(scan.lost.items()):
             for kind, index in list(slots) if cause != _DIFFERS else ():
                 if await self._is_saved(scan, kind, index, settings):
                     slots.remove((kind, index))

@@ -88,6 +88,6 @@ async def test_a_series_that_finds_no_room_is_declared_with_the_length_at_which_
     assembly.begin("1", "", SHAPE, geometry := Geometry(turning=(0, 15, 10**8)), {})
     assembly.place("projections", 29, Frame(1, 29, SHAPE))
     assembly.end()
-    uploader = Uploader(Mock(open=open_if_short), choices, "g", Mock(), Mock(), Mock())
+    uploader = Uploader(Mock(open=open_if_short), choices, "g", Mock(state=Mock(assembly=assembly)), Mock(), Mock())
     settings = ScanSettings(rows=2, columns=4, flats=1, **choices._rotation(geometry))
     assert (await uploader._declare(assembly.scans[0], settings))[1].angles == 30

@@ -83,6 +83,11 @@ class SectorSum(Summing):
         return self._course.has_strayed
 
     @property
+    def shown(self) -> int:
+        """The projections in a preview. Others may wait for later angles."""
+        return self.projections - len(self._waiting) if self._summed else 0
+
+    @property
     def _plan(self) -> Plan:
         return self._course.plan
 
@@ -131,7 +136,7 @@ class SectorSum(Summing):
             return np.zeros((self._settings.slice_columns,) * 2, np.float32), self.projections
         with (bundle := self._bundle_of(row)).closing, self._changing:
             closing, own = self._closings.get(row) or self._closing(bundle, row, None), row - bundle.sums.start
-            sectors, projections = loaded(bundle.sectors[own]), self.projections - len(self._waiting)
+            sectors, projections = loaded(bundle.sectors[own]), self.shown
             closing = (
                 closing if center is None or row in self._closings else replace(closing, shift=self._shift_to(center))
             )

@@ -234,9 +234,7 @@ class Previewer:
         staged, fetched = job.staged if job else {}, dict[int, Pixels]()
         for count in (most, min(most, _MOST_FETCHED_ANGLES)):
             planned = _spread(come, count)
-            wanted = planned[
-                bisect_left(planned, settings.position("projections", order.added if summed else 0)) :
-            ]
+            wanted = planned[bisect_left(planned, settings.position("projections", order.added if summed else 0)) :]
             if len(lacking := [position for position in wanted if position not in staged]) <= _MOST_FETCHED_ANGLES:
                 break
         staged = {position: staged[position] for position in wanted if position in staged}

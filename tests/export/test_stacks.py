@@ -160,3 +160,18 @@ def test_noise_as_large_as_the_contrast_does_not_hide_a_mismatch(noise):
     for image in one, other:
         match = overlaps.best_offset(slices(one, range(30, 34)), slices(image, range(8)), 30)
         assert match.refutes_given == (image is other)
+
+
+@pytest.mark.parametrize(
+    ("above", "below"), [(range(28, 40), range(12)), (range(34, 40), range(6)), (range(32, 38), ())], ids=str
+)
+def test_unlit_rows_let_no_wrong_offset_pass(client, scanned, tmp_path, above, below):
+    scans = scanned(20, unlit=above), scanned(22, unlit=below)
+    with pytest.raises(Problem, match="--as-given"):
+        export_slices(client, Stack(scans, offsets=(0, 30)), tmp_path / "all.npy")
+
+
+def test_an_overlap_is_compared_beside_a_gap_in_its_middle(client, scanned, tmp_path):
+    scans = scanned(20, unlit=range(27, 35)), scanned(40)
+    layers = export_slices(client, Stack(scans, offsets=(0, 22)), tmp_path / "all.npy").request.stack
+    assert layers[1].offset[0] == pytest.approx(20, abs=0.2)

@@ -12,7 +12,7 @@ from tests.bridges.beamline import Beamline
 from tests.bridges.test_order import fly
 from tests.engine.test_bad_frames import scan
 from tests.known_issues.expecting import open_bug, the_bug
-from tests.sources.scan_files import ANGLES, PROJECTIONS, Read, dxchange
+from tests.sources.scan_files import PROJECTIONS, Read, dxchange
 from tests.system.commands import slicefarm
 
 
@@ -25,20 +25,6 @@ def test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early(tmp_p
     assert ran.returncode == 0 or "--planned" in ran.stderr or "--trust-angles" in ran.stderr
     with the_bug():
         assert ran.returncode == 1
-
-
-@open_bug
-@pytest.mark.parametrize(("first_deg", "unwritten"), [(15, 0), (-85, 6)], ids=["the first", "one near zero"])
-def test_the_fill_value_of_an_unwritten_angle_is_not_used(tmp_path, first_deg, unwritten):
-    stored = ANGLES + first_deg
-    stored[unwritten] = 0
-    try:
-        angles = Read(dxchange(tmp_path / "a.h5", theta=(stored, "degrees"))).settings.angles_deg
-    except Problem as problem:
-        assert "never written" in str(problem)
-    else:
-        with the_bug():
-            assert angles == pytest.approx(ANGLES + first_deg, abs=0.1)
 
 
 @open_bug

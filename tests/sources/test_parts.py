@@ -7,21 +7,22 @@ import tifffile
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.selection import numbers_in
-from tests.sources.scan_files import Read, dxchange
+from tests.sources.scan_files import Read, dxchange, nxtomo, write_hdf5
+from tests.sources.test_readings import views
 from tests.sources.test_series import STEPS, assert_windows, numbered, volumes
 
 FRAMES = numbered(60).reshape(5, 12, 5, 7)
 GOING_ON, AGAIN = STEPS * 15.0, STEPS % 12 * 15.0
 
 
-def rotating(path, frames, count):
-    rotation = {"start": 0.0, "step": 15.0, "num_angles": count}
+def rotating(path, frames, count, step=15.0, **changes):
+    rotation = {"start": 0.0, "step": step, "num_angles": count}
     return dxchange(
-        path, {f"process/acquisition/rotation/{k}": v for k, v in rotation.items()}, data=frames, theta=None
+        path, {f"process/acquisition/rotation/{k}": v for k, v in rotation.items()}, data=frames, theta=None, **changes
     )
 
 
-@pytest.mark.parametrize(("count", "angles"), [(12, AGAIN), (60, GOING_ON), (96, GOING_ON)])
+@pytest.mark.parametrize(("count", "angles"), [(60, GOING_ON), (96, GOING_ON)])
 def test_a_rotation_is_for_one_time_step_or_for_all(h5, count, angles):
     path = rotating(h5, FRAMES, count)
     assert_windows(volumes(path, window=12), STEPS.reshape(5, 12), angles)
@@ -45,9 +46,92 @@ def test_a_flat_list_is_cut_like_the_frames(h5, tmp_path, listed):
     assert_windows(volumes(stack, select="time=1", angles=str(h5), flat_value=99), [range(12, 24)], GOING_ON)
 
 
-def test_a_flat_list_is_cut_along_an_inner_axis_too(h5):
-    dxchange(h5, data=numbered(60).reshape(20, 3, 5, 7), theta=(STEPS * 3.0, "deg"))
-    assert_windows(volumes(h5, select="axis1=2"), [range(2, 60, 3)], STEPS * 3.0)
+def pictured(path, degrees, plan, as_a_list):
+    """A file whose frames were taken at these angles. Its plan has so many in steps of 1.5."""
+    frames, bare = views(degrees.ravel()).reshape(*degrees.shape, 4, 96), {"data_white": None, "data_dark": None}
+    if as_a_list:
+        return dxchange(path, data=frames, theta=(np.arange(plan) * 1.5, "deg"), **bare)
+    return rotating(path, frames, plan, 1.5, **bare)
+
+
+@pytest.mark.parametrize("as_a_list", [True, False])
+@pytest.mark.parametrize("turns_on", [True, False])
+def test_the_plan_of_one_time_step_is_repeated_only_if_the_frames_agree(h5, as_a_list, turns_on):
+    degrees = np.arange(120) * 1.5 + 180 * turns_on * np.arange(4)[:, None]
+    pictured(h5, degrees, 120, as_a_list)
+    if as_a_list and turns_on:
+        with pytest.raises(Problem, match="the stage turned on"):
+            Read(h5, window=120, flat_value=9000)
+    else:
+        settings = Read(h5, window=120, flat_value=9000).settings
+        np.testing.assert_allclose(np.mod([settings.volume(k).angles_deg for k in range(4)], 360), degrees % 360)
+
+
+@pytest.mark.parametrize("as_a_list", [True, False])
+@pytest.mark.parametrize(
+    "degrees",
+    [np.arange(240).reshape(120, 2) * 1.5, np.arange(240).reshape(120, 2) // 2 * 1.5],
+    ids=["flown", "stopped"],
+)
+def test_the_frames_show_whether_the_stage_turned_along_an_inner_axis(h5, degrees, as_a_list):
+    scan = Read(pictured(h5, degrees, 240, as_a_list), select="axis1=1", flat_value=9000)
+    np.testing.assert_allclose(scan.settings.angles_deg, degrees[:, 1])
+
+
+def test_an_inner_axis_is_refused_if_the_frames_do_not_show_that(h5):
+    with pytest.raises(Problem, match="their angles are not known"):
+        Read(dxchange(h5, data=numbered(60).reshape(20, 3, 5, 7), theta=(STEPS * 3.0, "deg")), select="axis1=2")
+
+
+@pytest.mark.parametrize("as_a_list", [True, False])
+def test_flats_in_each_time_step_use_up_no_angles(h5, as_a_list):
+    def read(count):
+        dxchange(h5, data=FRAMES, theta=(np.arange(count) * 15.0, "deg")) if as_a_list else rotating(h5, FRAMES, count)
+        return Read(h5, select="axis0=3", flats="0:2", stopped_early=True).settings.angles_deg
+
+    assert read(50) == tuple(GOING_ON[30:40])
+    with pytest.raises(Problem, match="their angles are not known"):
+        read(70)
+
+
+def four_axes(path, layout):
+    if layout == "nxtomo":
+        frames = np.concatenate([np.full((5, 2, 5, 7), 99, "u2"), FRAMES], axis=1)
+        keys, angles = np.tile([1, 1] + [0] * 12, (5, 1)), np.c_[np.zeros((5, 2)), GOING_ON.reshape(5, 12)]
+        return nxtomo(path, data=frames, image_key=keys, angles=(angles, "degree"))
+    if layout == "nxtomo with flat lists":
+        return nxtomo(path, data=FRAMES, image_key=np.zeros(60, int), angles=(GOING_ON, "degree"))
+    ids = {"defaults/NDArrayUniqueId": 1 + STEPS.reshape(5, 12)}
+    return dxchange(path, ids, data=FRAMES, theta=(GOING_ON, "deg"), data_white=np.full((5, 2, 5, 7), 99, "u2"))
+
+
+@pytest.mark.parametrize("layout", ["nxtomo", "nxtomo with flat lists", "dxchange"])
+def test_time_steps_are_joined_or_selected_in_every_stack_and_list(h5, layout):
+    path, beam = four_axes(h5, layout), {"flat_value": 99} if "lists" in layout else {}
+    assert_windows(volumes(path, window=12, **beam), STEPS.reshape(5, 12), GOING_ON)
+    assert_windows(volumes(path, select="axis0=3", **beam), [range(36, 48)], GOING_ON)
+
+
+def test_a_selected_time_step_goes_by_its_own_frame_ids(h5):
+    ids = np.delete(np.arange(65).reshape(5, 13), 4, axis=1)
+    write_hdf5(rotating(h5, FRAMES, 13), {"defaults/NDArrayUniqueId": 1 + ids.ravel()}, "a")
+    assert Read(h5, select="axis0=2").settings.angles_deg == tuple(ids[0] * 15.0)
+
+
+@pytest.mark.parametrize("angles", [STEPS % 12 * 360 / 11, (STEPS - STEPS // 12) * 180 / 11], ids=["turns", "halves"])
+def test_each_time_step_may_have_both_its_end_points(h5, angles):
+    assert_windows(volumes(dxchange(h5, data=FRAMES, theta=(angles, "deg")), window=12), STEPS.reshape(5, 12), angles)
+
+
+@pytest.mark.parametrize("choice", [{"turn": 4}, {"pick_projections": tuple(range(48, 60))}])
+def test_one_height_of_several_is_a_scan_of_its_own(h5, choice):
+    nxtomo(h5, data=numbered(60), image_key=np.zeros(60, int), angles=(AGAIN, "degree"))
+    write_hdf5(h5, {"entry0000/sample/z_translation": (STEPS // 12 * 1.0, "mm")}, "a")
+    scan = Read(h5, flat_value=99, pixel_size_um=2, **choice)
+    assert (scan.projections[:, 0, 0] - 1).tolist() == list(range(48, 60))
+    assert scan.settings.metadata["stage_z_mm"] == 4
+    with pytest.raises(Problem, match="Helical"):
+        Read(h5, flat_value=99, pixel_size_um=2, pick_projections=tuple(range(40, 52)))
 
 
 def lacking(path, lost, angles):

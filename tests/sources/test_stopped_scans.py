@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.sources.files.fills import unlikely_fills
 from tests.sources.scan_files import (
     ANGLES,
     KEYS,
@@ -106,7 +107,9 @@ def test_a_lost_file_before_picked_flats_shifts_no_angle(tmp_path):
 
 
 @pytest.mark.parametrize("fill", [0, -1, -9999])
-@pytest.mark.parametrize("angles", [ANGLES, ANGLES - 90, ANGLES - 82, ANGLES + 15, ANGLES[::-1], ANGLES * 7 % 180])
+@pytest.mark.parametrize(
+    "angles", [ANGLES, ANGLES - 90, ANGLES - 82, ANGLES - 85, ANGLES + 15, ANGLES[::-1], ANGLES * 7 % 180]
+)
 def test_an_angle_that_was_never_written_is_not_used(h5, angles, fill):
     for gap in np.s_[:0], np.s_[:1], np.s_[:3], np.s_[3:4], np.s_[5:8], np.s_[7:], np.s_[11:]:
         (stored := angles.copy())[gap] = fill
@@ -116,7 +119,7 @@ def test_an_angle_that_was_never_written_is_not_used(h5, angles, fill):
         except Problem as problem:
             assert "never written" in str(problem) and not np.array_equal(stored, angles)
             found = Read(h5, **text_list(h5, angles)).settings.angles_deg
-        assert np.abs(found - angles).max() <= (16 if gap == np.s_[:1] else 1)
+        assert np.abs(found - angles).max() <= 1
 
 
 @pytest.mark.parametrize(
@@ -142,6 +145,15 @@ def test_an_angle_that_was_never_written_is_not_used(h5, angles, fill):
 )
 def test_zeros_that_the_other_angles_lead_to_are_believed(h5, angles):
     assert Read(dxchange(h5, theta=(angles, "degrees"))).settings.angles_deg == tuple(angles)
+
+
+@pytest.mark.parametrize("count", [1500, 2000, 2500, 3001, 4000, 7000])
+@pytest.mark.parametrize("jitter", [0, 0.003])
+def test_rounded_or_measured_angles_may_pass_through_zero(count, jitter):
+    angles = np.arange(count) * 180 / count - 90
+    angles = angles + np.random.default_rng(count).normal(0, jitter, count) if jitter else angles.round(1)
+    angles -= angles[count // 2]
+    assert unlikely_fills(angles, np.arange(count), [0.0]) == []
 
 
 def test_a_last_view_at_zero_is_used_if_the_user_says_so(h5):

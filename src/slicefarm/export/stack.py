@@ -168,13 +168,19 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
         return False
 
     shared = overlap(round(given))
-    middle = min((shared.start + shared.stop) // 2, high.stop - 1)
-    above = await reduced(upper, range(middle - 2, middle + 2))
-    below = await reduced(lower, range(middle - round(given) - _REACH - 2, middle - round(given) + _REACH + 2))
+    unlit = _no_match(f"With {pair}, they lie {given:.1f} slices apart, and their rows with beam do not overlap.")
+    halfway = min((shared.start + shared.stop) // 2, high.stop - 1)
+    for middle in sorted({halfway, *shared[::4]}, key=lambda row: abs(row - halfway)):  # A detector may have gaps.
+        above = await reduced(upper, range(middle - 2, middle + 2))
+        below = await reduced(lower, range(middle - round(given) - _REACH - 2, middle - round(given) + _REACH + 2))
+        if is_checked := sum(row - round(given) in below for row in above) >= _LEAST_OVERLAP:
+            break
     if min(len(above), len(below)) < _LEAST_OVERLAP:
-        return _Step((given, 0.0, 0.0))
+        raise unlit
     match = await asyncio.to_thread(overlaps.best_offset, above, below, given)
     evident = match.offset if match.offset is not None and await has_evidence(round(match.offset)) else None
+    if evident is None and not is_checked:
+        raise unlit
     if evident is None and match.refutes_given:
         where = f"within {_REACH} of an offset of {given:.1f}"
         raise _no_match(f"With {pair}, their slices match nowhere {where}, or at no one height.")

@@ -20,7 +20,7 @@ from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
 from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
 from slicefarm.sources.files.fills import unlikely_fills
-from slicefarm.sources.files.further_axes import WHOLE, Part
+from slicefarm.sources.files.further_axes import WAYS, WHOLE, Part
 from slicefarm.sources.files.names import may_restart_at
 from slicefarm.sources.files.places import lost_at_the_start, places_in_range, places_of
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
@@ -58,7 +58,7 @@ class Angles:
         if (ends := self._choices.angle_range) is not None:
             return self._around_jump(functools.partial(self._over_range, ends))
         if (angles := self._given or self._contents.angles()) is not None:
-            return those_that_fit([functools.partial(self._of_column, one) for one in (angles, *angles.rivals)])
+            return those_that_fit([functools.partial(self._of_part, one) for one in (angles, *angles.rivals)])
         if rotation := self._contents.rotation():
             return self._from_rotation(rotation)
         raise invalid(f"{self._contents.name} has no angles. {_ADVICE}")
@@ -110,19 +110,61 @@ class Angles:
 
         if part.numbers and not count and not _are_whole_turns(step * (np.array(part.numbers[:2]) - (0, 1))):
             raise part.in_doubt("The file's rotation has no number of angles")
-        if len(steps := part.angles_in(steps, "The file's rotation")) <= places[-1]:
+        if len(plans := self._plans_in(steps, "The file's rotation")) > 1:
+            return self._either_way([[read(plan)] for plan in plans], f"The file's rotation has {count} angles")
+        if len(steps := plans[0]) <= places[-1] or (count == part.total and self._stored < len(part.numbers)):
             raise part.in_doubt(f"The file's rotation has {count} angles")
         if not count or len(steps) <= count + 1 or _are_whole_turns(np.array([step * count])):
             return [read(steps)]
         going_on = read(steps).taken("going on past the rotation's number of angles")
         again = read(steps % count).taken(f"beginning again after every {count}")
-        if part.step_length == count:
-            return [again.noting(f"Each time step has the same {count} angles.")]
         doubt = (
             f"The file's rotation has {count} angles for {len(steps)} projections, so the stage may have turned on or "
             "begun again. If it turned on, give the first and last angle with --angle-range. If not, give --angles."
         )
         return [going_on.taken("", doubt * (len(steps) >= 2 * count)), again]
+
+    def _plans_in(self, values: Degrees, name: str) -> list[Degrees]:
+        places = places_of(self._ids, self._stored, len(values))
+        is_its_own = places is not None and places[-1] + 1 == len(values) != self._part.total
+        return [values] if is_its_own else self._part.plans_in(values, name, self._stored)
+
+    def _either_way(self, ways: list[list[Reading]], fact: str) -> list[Reading]:
+        doubt = str(self._part.in_doubt(fact))
+        return [one.taken(way, doubt) for way, some in zip(WAYS, ways, strict=True) for one in some]
+
+    def _of_part(self, angles: AngleList) -> list[Reading]:
+        """The list is cut to one time step, or repeated for all, like the frames."""
+        part, values = self._part, angles.values
+        if (steps := self._steps) > 1 and len(values) in (part.step_length, self._stored / steps):
+            return self._for_each_step(angles, steps)
+        plans = [part.of(values)] if angles.axes else self._plans_in(values, angles.name)
+        if len(plans) == 1:
+            return self._of_column(replace(angles, values=plans[0]))
+        most = None if self._choices.stopped_early else len(part.numbers)
+        ways = [self._of_column(replace(angles, values=plan[:most])) for plan in plans]
+        return self._either_way(ways, f"{angles.name} has {len(values)} angles")
+
+    @property
+    def _steps(self) -> int:
+        """How many time steps were joined for a series."""
+        labels = self._contents.labels()
+        return (
+            self._part.step_length and len(self._is_projection if labels is None else labels) // self._part.step_length
+        )
+
+    def _for_each_step(self, angles: AngleList, steps: int) -> list[Reading]:
+        """One step's list serves all, unless the frames show that the stage turned on."""
+        note = f"Each of the {steps} time steps has the same {len(angles.values)} angles."
+        every = replace(angles, values=np.tile(angles.values, steps), fills=frozenset())
+        again = [one.noting(note) for one in self._of_column(every)]
+        objection = (
+            f"{angles.name} has the angles of one time step, but the frames show that the stage turned on. Give "
+            "those of all projections with --angles, or the first and last with --angle-range."
+        )
+        length = self._stored // steps
+        half_turns = [replace(one, degrees=one.degrees + 180 * (one.places // length % 2)) for one in again]
+        return [*again, *(replace(one, objection=objection) for one in half_turns)]
 
     def _of_column(self, column: AngleList) -> list[Reading]:
         angles, may_be_a_log = self._for_projections(column)

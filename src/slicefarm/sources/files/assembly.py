@@ -29,6 +29,7 @@ from slicefarm.model.scan import (
 )
 from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
+from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frame, Frames, Stack, listed
@@ -39,7 +40,7 @@ from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
 from slicefarm.sources.files.pixels import are_unsigned, pixel_type
 from slicefarm.sources.files.readings import choose
-from slicefarm.sources.files.series import LONG_FILE, as_series, in_places, one_volume
+from slicefarm.sources.files.series import LONG_FILE, as_series, chosen_projections, in_places, one_volume
 from slicefarm.sources.files.views import on_other_darks, viewed
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
@@ -79,7 +80,8 @@ def assemble(
     pairing = Angles(contents, angles, np.array(written), is_projection, choices, references, part)
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
-    if not choices.as_stored:
+    is_picking = not choices.window and bool(choices.pick_projections or choices.turn is not None)
+    if not choices.as_stored and not is_picking:
         contents.refuse_motion(pixel_size_um)
 
     found = {kind: _own_or_given(kind, contents, choices, borrowed) for kind in _REFERENCES}
@@ -131,10 +133,15 @@ def assemble(
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
     series: dict[str, Any] = {}
+    chosen = None
     if choices.window:
         series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), reading.planned, choices, notes)
-    elif len(as_taken) > LONG_FILE and (choices.pick_projections or choices.turn is not None):
-        as_taken = as_taken[one_volume(reading.degrees[as_taken], frames, recipe, notes)]
+    elif is_picking:
+        in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
+        chosen = in_the_file[as_taken[chosen_projections(reading.degrees[as_taken], recipe)]]
+        moves = not choices.as_stored and _moves_beside(chosen, contents, pixel_size_um, notes)
+        if moves or len(as_taken) > LONG_FILE:
+            as_taken = as_taken[one_volume(reading.degrees[as_taken], frames, recipe, notes)]
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
@@ -146,7 +153,7 @@ def assemble(
         **(series or {"angles_deg": tuple(reading.degrees[as_taken].tolist())}),
         lost_frames=own.lost_frames + len(lost),
         keep_blanks=own.keep_blanks,
-        metadata=joined(_source(contents), contents.metadata(), own.metadata, choices.metadata),
+        metadata=joined(_source(contents), contents.metadata(chosen), own.metadata, choices.metadata),
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
@@ -163,6 +170,18 @@ def assemble(
     if recorded and own.blank_projections is UNSET and "skip_projections" not in recipe:
         settings = settings.as_wide_as_in_0_7()
     return FileScan(skipping_blanks(settings, blanks), frames)
+
+
+def _moves_beside(chosen: Indexes, contents: Contents, pixel_um: float | None, notes: list[str]) -> bool:
+    """Whether the sample is elsewhere in other projections, which no re-run may then mix with the chosen ones."""
+    noted = len(contents.notes)
+    contents.refuse_motion(pixel_um, chosen)
+    notes += contents.notes[noted:]
+    try:
+        contents.refuse_motion(pixel_um)
+    except Problem:
+        return True
+    return False
 
 
 def _present(name: str, stored: Frames, choices: Choices) -> list[int]:

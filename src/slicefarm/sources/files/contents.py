@@ -16,6 +16,7 @@ from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.dxchange import MAX_STORED_FRAMES as MAX_STORED_FRAMES
 from slicefarm.sources.dxchange import Recorded
+from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.source import Pixels
 
 READERS = min(8, len(os.sched_getaffinity(0)))
@@ -208,8 +209,8 @@ class Contents:
         """Whether it says what they are, even if that is none."""
         return False
 
-    def refuse_motion(self, pixel_um: float | None) -> None:
-        """If the file says that the sample moved, and did not only turn."""
+    def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
+        """If the file says that the sample moved, and did not only turn, during the `chosen` projections or all."""
 
     def level(self, kind: FrameKind) -> float | None:
         """The constant that stands in for absent flats or darks."""
@@ -230,7 +231,7 @@ class Contents:
         """A centre that another program recorded, from an origin that the file does not state."""
         return None
 
-    def metadata(self) -> ScanMetadata:
+    def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
         return {}
 
     def recorded(self) -> Recorded | None:

@@ -13,8 +13,10 @@ from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Recorded
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists
+from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
-from slicefarm.sources.files.hdf5_frames import frames_of, without_spare_places
+from slicefarm.sources.files.further_axes import WHOLE
+from slicefarm.sources.files.hdf5_frames import count_frames, frames_of, without_spare_places
 from slicefarm.sources.files.hdf5_metadata import DXCHANGE, read_metadata
 from slicefarm.sources.files.places import places_of
 
@@ -108,21 +110,31 @@ class Dxchange(Contents):
 
     @functools.cached_property
     def _ids(self) -> FrameIds | None:
+        """Of the chosen part of the stack."""
+        if (data := hdf5.find(self._file, FRAMES["projections"])) is None or (ids := self._all_ids(data)) is None:
+            return None
+        part = self._files.selection.part(count_frames(data, self._files)) if data.ndim > 3 else WHOLE
+        if not part.numbers or len(ids.projections) != part.total:
+            return ids
+        own = part.of(np.array(ids.projections)).tolist()
+        return FrameIds(own, [*ids.others, *sorted({*ids.projections} - {*own})], True)
+
+    def _all_ids(self, data: h5py.Dataset) -> FrameIds | None:
         if not isinstance(dataset := hdf5.get(self._file, _IDS), h5py.Dataset) or dataset.dtype.kind not in "uif":
             return None
         with np.errstate(invalid="ignore"):
-            ids = hdf5_lists.values(dataset).astype(np.int64)
+            ids = hdf5_lists.values(dataset, data).astype(np.int64)
         for name in _DESTINATIONS:
             if isinstance(destinations := hdf5.get(self._file, name), h5py.Dataset) and destinations.size == len(ids):
                 is_projection = np.array(
-                    [hdf5.text(to) == FRAMES["projections"] for to in hdf5_lists.values(destinations)], bool
+                    [hdf5.text(to) == FRAMES["projections"] for to in hdf5_lists.values(destinations, data)], bool
                 )
                 return FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True)
         if len(came := np.trim_zeros(ids, "b")) > 1 and _have_gaps(own := FrameIds(came.tolist(), [], True)):
             return own
         return None if (np.diff(ids) == 1).all() else FrameIds(ids.tolist(), [], True)
 
-    def refuse_motion(self, pixel_um: float | None) -> None:
+    def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         if hdf5.text(hdf5.get(self._file, _SCAN_TYPE)).lower() == "helical":
             raise invalid(f"{_SCAN_TYPE} says that the scan is helical, which cannot be reconstructed. {AS_STORED}")
 
@@ -143,7 +155,7 @@ class Dxchange(Contents):
     def magnification(self) -> float:
         return hdf5.magnification(hdf5.distance_mm(self._file, _SOURCE), hdf5.distance_mm(self._file, *_DISTANCES))
 
-    def metadata(self) -> ScanMetadata:
+    def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
         return read_metadata([self._file], DXCHANGE)
 
     def recorded(self) -> Recorded | None:

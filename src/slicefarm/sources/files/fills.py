@@ -24,20 +24,31 @@ def unlikely_fills(values: Degrees, places: Indexes, fills: Collection[float]) -
     turn = 360 if np.abs(others).max(initial=0) > TURN_RAD else 2 * np.pi
     ascending = [(value, [rank]) for rank, value in enumerate(sorted(values.tolist()))]
 
+    plain = [not {value for value, _ in runs[k : k + 3]} & set(fills) for k in range(len(runs) - 2)]
+    jitter = max((_miss(runs[k : k + 3], turn) for k, is_plain in enumerate(plain) if is_plain), default=np.inf)
+
     def is_likely(k: int) -> bool:
         value, some = runs[k]
-        if (k == 0 and _may_begin(runs)) or len(some) <= _led_from_both_sides(runs, k, turn):
+        if (k == 0 and _may_begin(runs)) or len(some) <= _led_from_both_sides(runs, k, turn, jitter):
+            return True
+        if _lies_between(runs[max(0, k - 2) : k + 3], turn, jitter):
             return True
         rank = int((values < value).sum())  # Shuffled angles lead to it once they are sorted.
-        return bool((values == value).sum() == 1) and _led_from_both_sides(ascending, rank, turn) == 2
+        return bool((values == value).sum() == 1) and _led_from_both_sides(ascending, rank, turn, jitter) == 2
 
     return [place for k, (value, some) in enumerate(runs) if value in fills and not is_likely(k) for place in some]
 
 
-def _led_from_both_sides(runs: list[_Run], k: int, turn: float) -> int:
-    return _led_to(runs[max(0, k - 4) : k + 1], turn) + _led_to(
-        [(v, at[::-1]) for v, at in runs[k : k + 5]][::-1], turn
-    )
+def _led_from_both_sides(runs: list[_Run], k: int, turn: float, jitter: float) -> int:
+    before, after = runs[max(0, k - 4) : k + 1], [(value, at[::-1]) for value, at in runs[k : k + 5]][::-1]
+    return _led_to(before, turn, jitter) + _led_to(after, turn, jitter)
+
+
+def _lies_between(five: list[_Run], turn: float, jitter: float) -> bool:
+    """Whether the middle one is no more out of step than others are. Rounded angles come a varying number of times."""
+    if len(five) < 5 or len(set(np.sign(np.diff([value for value, _ in five])))) > 1:
+        return False
+    return bool(np.ptp([len(some) for _, some in five]) <= 1 and _miss(five[:3], turn) <= 1.5 * jitter < np.inf)
 
 
 def _may_begin(runs: list[_Run]) -> bool:
@@ -46,18 +57,22 @@ def _may_begin(runs: list[_Run]) -> bool:
     if len(others) < 2:
         return first == 0 and len(at_first) == 1
     steps = [abs(after - value) / (at[0] - some[-1]) for (value, some), (after, at) in itertools.pairwise(runs)]
-    return bool(steps[0] < (4 * max(steps[1:]) if len(at_first) == 1 else 1.5 * np.median(steps[1:])))
+    return bool(steps[0] < 1.5 * (max(steps[1:]) if len(at_first) == 1 else np.median(steps[1:])))
 
 
-def _led_to(runs: list[_Run], turn: float) -> int:
+def _led_to(runs: list[_Run], turn: float, jitter: float) -> int:
     """How many projections at the last angle the earlier ones account for: as many as at the one before, or none.
 
-    Even steps need only point to within half a step of it. Others could do that by chance, so they must hit it.
+    Even steps may miss it about as they miss other angles, which is by `jitter` at most. Others must hit it.
     """
     if len(runs) < 3:
         return 0
-    (first, at_first), (second, at_second), (value, at) = runs[-3:]
-    step = second - first
-    miss = abs(second + step * (at[0] - at_second[0]) / (at_second[0] - at_first[0]) - value)
-    are_even = is_even(np.array([angle for angle, _ in runs[:-1]]))
-    return len(at_second) * (min(miss, abs(miss - turn)) < abs(step) / (2 if are_even else 20))
+    step, are_even = abs(runs[-2][0] - runs[-3][0]), is_even(np.array([angle for angle, _ in runs[:-1]]))
+    return len(runs[-2][1]) * (_miss(runs[-3:], turn) < max(step / 20, are_even * min(step / 2, 2 * jitter)))
+
+
+def _miss(three: list[_Run], turn: float) -> float:
+    """How far the third is from where the others lead."""
+    (first, at_first), (second, at_second), (value, at) = three
+    miss = abs(second + (second - first) * (at[0] - at_second[0]) / (at_second[0] - at_first[0]) - value)
+    return min(miss, abs(miss - turn))

@@ -3,14 +3,18 @@
 import math
 import re
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files.angle_steps import Degrees, while_moving
 
 _SELECTION = re.compile(r"\s*(\w+)\s*=\s*([0-9]{1,9})\s*")
+_Value = TypeVar("_Value", bound=np.generic)
+WAYS = "as the plan of the chosen frames alone", "with an angle for every image of the stack"
+"""Those of `Part.plans_in`."""
 
 
 class Part(NamedTuple):
@@ -22,13 +26,26 @@ class Part(NamedTuple):
     step_length: int = 0
     """How many frames each time step has, if they were joined for a series."""
 
-    def angles_in(self, values: Degrees, name: str) -> Degrees:
-        """Its own, of a plan that is either for any one part or for the whole stack."""
-        own, moving = self.numbers, len(while_moving(values))
-        if not own or (len(values) != self.total and moving <= len(own)):
-            return values
-        if len(values) == self.total or (own.step == 1 and moving == len(values) > own.start):
-            return values[own.start : own.stop : own.step]
+    def of(self, values: NDArray[_Value]) -> NDArray[_Value]:
+        """Its own, if the list has a value for each frame of the whole stack."""
+        return values[list(self.numbers)] if self.numbers and len(values) == self.total else values
+
+    def plans_in(self, values: Degrees, name: str, projections: int) -> list[Degrees]:
+        """Its own angles, in a plan that is for any one part or for the whole stack. A plan may fit in both ways.
+
+        So many of its frames are `projections`, and the others are flats or darks.
+        """
+        if not (own := self.numbers) or len(values) <= len(own):
+            return [values]
+        if (moving := len(while_moving(values))) <= len(own) and len(values) != self.total:
+            return [values]
+        if own.step > 1 and moving == len(values):  # The stage turned between its images, or the scan was stopped.
+            return [values, values[own.start :: own.step]][: 1 + (len(values) >= self.total)]
+        if len(values) == self.total:
+            return [self.of(values)]
+        first, is_exact = own.start // len(own) * projections, len(values) * len(own) == self.total * projections
+        if own.step == 1 and (is_exact or (projections == len(own) and moving == len(values) > first)):
+            return [values[first : first + projections]]
         raise self.in_doubt(f"{name} has {len(values)} angles")
 
     def in_doubt(self, fact: str) -> Problem:
@@ -45,7 +62,7 @@ class Selection:
     """What --select says. It holds for every stack of a scan that has those axes."""
 
     def __init__(self, text: str | None = None, window: int | None = None) -> None:
-        self._window, self._step_length = window, 0
+        self._window, self._steps, self._step_length = window, 0, 0
         self._parts: dict[int, Part] = {}
         matches = [_SELECTION.fullmatch(part) for part in text.split(",")] if text else []
         if not all(matches):
@@ -57,13 +74,16 @@ class Selection:
         return axis in self._indexes
 
     def are_time_steps(self, sizes: Mapping[str, int]) -> bool:
-        """Whether a series is wanted, and the outer of these two axes has at least a window at each place."""
+        """Whether a series is wanted, and the outer of these two axes has at least a window at each place.
+
+        Once the projections have shown how many steps there are, flats and darks may have as many.
+        """
         if not self._window or len(sizes) != 2 or any(axis in self or axis == "channel" for axis in sizes):
             return False
         outer, inner = sizes.values()
         if is_so := outer > 1 and (inner == self._window or inner > self._window != outer):
-            self._step_length = self._step_length or inner
-        return is_so
+            self._steps, self._step_length = self._steps or outer, self._step_length or inner
+        return is_so or outer == self._steps
 
     def of(self, name: object, sizes: Mapping[str, int], may_join: bool = False) -> dict[str, int]:
         """The index on each axis but the frames' own, for a stack with these axes beside its rows and columns."""

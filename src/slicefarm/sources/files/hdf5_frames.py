@@ -128,6 +128,14 @@ def read_together(frames: Sequence[Frame], rows: range) -> Pixels | None:
         return np.ascontiguousarray(stack._select(range(first, first + len(frames)), rows))
 
 
+def count_frames(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> int:
+    return len(frames_of(dataset, files)) if _has_time_steps(dataset, files) else DatasetStack(dataset, files).count
+
+
+def _has_time_steps(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> bool:
+    return dataset.ndim == 4 and files.selection.are_time_steps({"axis0": len(dataset), "axis1": dataset.shape[1]})
+
+
 def frames_of(
     dataset: h5py.Dataset,
     files: hdf5.Hdf5Files,
@@ -139,11 +147,7 @@ def frames_of(
     missing_end(dataset)
     if not dataset.size:
         return [None] * len(wanted or ())
-    if (
-        not axes
-        and dataset.ndim == 4
-        and files.selection.are_time_steps({"axis0": len(dataset), "axis1": dataset.shape[1]})
-    ):
+    if not axes and _has_time_steps(dataset, files):
         if math.prod(dataset.shape[:2]) > MAX_STORED_FRAMES:
             raise invalid(f"{dataset.name} has over {MAX_STORED_FRAMES} frames. Choose a time with --select axis0=N.")
         steps = (frames_of(dataset, files, None, Axes(1, (2, 3), ((0, time),))) for time in range(len(dataset)))

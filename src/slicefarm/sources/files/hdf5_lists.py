@@ -14,39 +14,36 @@ from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
 from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
 
 
-def values(dataset: h5py.Dataset) -> np.ndarray:
-    return _read(dataset, set())[0]
+def values(dataset: h5py.Dataset, frames: h5py.HLObject | None = None) -> np.ndarray:
+    """It may be a table, if the `frames` lie along the same axes. Its rows are then joined, as time steps are."""
+    return _read(dataset, set(), frames)[0]
 
 
 def floats(dataset: h5py.Dataset) -> np.ndarray:
     return angle_list(dataset).values
 
 
-def angle_list(dataset: h5py.Dataset) -> AngleList:
+def angle_list(dataset: h5py.Dataset, frames: h5py.HLObject | None = None) -> AngleList:
     """With NaN wherever the file shows that nothing was written. HDF5 would answer with its fill value."""
-    if dataset.ndim == 2 and min(dataset.shape) > 1 and _has_time_steps(dataset):
-        return AngleList(
-            np.ravel(dataset[()]).astype(np.float64),
-            hdf5.units(dataset),
-            dataset.name,
-            fills=frozenset([float(dataset.fillvalue)]),
-            axes=dataset.shape,
-        )
-    found, written = _read(dataset, fills := set[float]())
+    frames = hdf5.get(dataset.parent, "data") if frames is None else frames
+    found, written = _read(dataset, fills := set[float](), frames)
     angles = np.where(written, found.astype(np.float64), np.nan)
-    return AngleList(angles, hdf5.units(dataset), dataset.name, fills=frozenset(fills))
+    axes = dataset.shape if _is_table(dataset) else ()
+    return AngleList(angles, hdf5.units(dataset), dataset.name, fills=frozenset(fills), axes=axes)
 
 
-def _has_time_steps(angles: h5py.Dataset) -> bool:
-    """As its frames have."""
-    frames = getattr(hdf5.get(angles.parent, "data"), "shape", None) or ()
-    return bool(angles.size <= hdf5.MAX_LIST and frames[:-2] == angles.shape)
+def _is_table(dataset: h5py.Dataset) -> bool:
+    return sum(side > 1 for side in dataset.shape) > 1
 
 
-def _read(dataset: h5py.Dataset, fills: set[float]) -> tuple[np.ndarray, np.ndarray]:
-    if dataset.size > hdf5.MAX_LIST or sum(side > 1 for side in dataset.shape) > 1:
+def _read(dataset: h5py.Dataset, fills: set[float], frames: h5py.HLObject | None) -> tuple[np.ndarray, np.ndarray]:
+    axes = (getattr(frames, "shape", None) or ())[:-2]
+    if dataset.size > hdf5.MAX_LIST or (_is_table(dataset) and dataset.shape != axes):
         raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
     hdf5.require_whole(dataset)
+    if _is_table(dataset):
+        fills.add(float(dataset.fillvalue) if hdf5.is_numbers(dataset) else 0)
+        return np.ravel(dataset[()]), np.ones(dataset.size, bool)
     written, count = _written(dataset, fills), dataset.size - spare_places(dataset)
     return np.ravel(dataset[:count] if dataset.ndim == 1 else dataset[()])[:count], written[:count]
 

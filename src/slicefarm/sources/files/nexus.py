@@ -13,9 +13,11 @@ from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.scan import FrameKind
 from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists, nexus_geometry
+from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames, reach
-from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
+from slicefarm.sources.files.further_axes import Part
+from slicefarm.sources.files.hdf5_frames import count_frames, frames_of
 from slicefarm.sources.files.hdf5_metadata import NXTOMO, read_metadata
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
@@ -69,7 +71,7 @@ class KeyedFrames(Contents):
 
     def angles(self) -> AngleList | None:
         dataset = self._dataset(None, "sample/rotation_angle", "data/rotation_angle")
-        return None if dataset is None else hdf5_lists.angle_list(dataset)
+        return None if dataset is None else hdf5_lists.angle_list(dataset, self._data)
 
     def labels(self) -> NDArray[np.bool_] | None:
         return np.asarray(self._keys == _KEYS["projections"])
@@ -85,9 +87,11 @@ class KeyedFrames(Contents):
             doubt = f"Frames {runs(among)} are marked invalid, and it is not known whether they were taken again."
             return FrameIds((), (), doubt=doubt)
         counter = hdf5.get(self._entry, f"{_DETECTOR}/sequence_number")
-        if not hdf5.is_numbers(counter) or counter.dtype.kind == "f" or counter.size != len(self._keys):
+        if not hdf5.is_numbers(counter) or counter.dtype.kind == "f" or not counter.size:
             return None
-        numbers = hdf5_lists.values(counter).astype(np.int64)
+        if counter.size not in (len(self._keys), self._part.total):
+            return None
+        numbers = self._part.of(hdf5_lists.values(counter, self._data)).astype(np.int64)
         return FrameIds(numbers[own].tolist(), np.delete(numbers, own).tolist())
 
     def pixel_size_um(self) -> float | None:
@@ -118,21 +122,37 @@ class KeyedFrames(Contents):
     def records_flips(self) -> bool:
         return nexus_geometry.records_flips(self._entry)
 
-    def refuse_motion(self, pixel_um: float | None) -> None:
-        nexus_geometry.refuse_motion(self._entry, self._keys == _KEYS["projections"], pixel_um, self.notes)
+    def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
+        nexus_geometry.refuse_motion(self._entry, functools.partial(self._of, chosen), pixel_um, self.notes)
 
-    def metadata(self) -> ScanMetadata:
+    def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
         own = np.flatnonzero(self._keys == _KEYS["projections"])
         if self._files.writer == "alive":  # Its lists may be laid out ahead, and lag a frame behind.
             own = own[: max(1, reach(self.frames("projections")) - 1)]
+        if chosen is not None and (come := chosen[chosen < len(own)]).size:
+            own = own[come]
+        own = np.array(self._part.numbers)[own[own < self._stored]] if self._part.numbers else own
         return read_metadata([self._entry, self._entry.parent], NXTOMO, own)  # A subentry leaves some to its entry.
+
+    def _of(self, chosen: Indexes | None, field: h5py.Dataset) -> NDArray[np.float64]:
+        """Its values for the chosen projections, or for all. There are none unless it lists frames or projections."""
+        is_projection = self._keys == _KEYS["projections"]
+        if not field.size or field.size not in (len(is_projection), is_projection.sum(), self._part.total):
+            return np.empty(0)
+        values = self._part.of(hdf5_lists.angle_list(field, self._data).values)
+        values = values[is_projection] if len(values) == len(is_projection) else values
+        return values if chosen is None else values[chosen[chosen < len(values)]]
 
     def foreign_center(self) -> float | None:
         return hdf5.number(self._entry, f"{_DETECTOR}/x_rotation_axis_pixel_position")
 
     @functools.cached_property
     def _stored(self) -> int:
-        return DatasetStack(self._data, self._files).count
+        return count_frames(self._data, self._files)
+
+    @property
+    def _part(self) -> Part:
+        return self._files.selection.part(self._stored)
 
     @property
     def _key(self) -> h5py.Dataset | None:
@@ -144,7 +164,7 @@ class KeyedFrames(Contents):
         if (key := self._key) is None:
             self.notes.append("There is no image key, so every frame is taken as a projection.")
             return np.zeros(self._stored)
-        keys = hdf5_lists.values(key).astype(np.float64)
+        keys = self._part.of(hdf5_lists.values(key, self._data)).astype(np.float64)
         if not (known := np.isin(keys, [*_KEYS.values(), _INVALID, _ALIGNMENT])).all():
             raise invalid(
                 f"{key.name}[{known.argmin()}] is {keys[known.argmin()]:g}, but keys are 0 (projection), 1 (flat), "
@@ -153,9 +173,9 @@ class KeyedFrames(Contents):
         self._check_length(key.name, len(keys))
         control = self._dataset(None, f"{_DETECTOR}/image_key_control", "data/image_key_control")
         if control is not None:
-            if control.size != len(keys):
+            if len(marks := self._part.of(hdf5_lists.values(control, self._data))) != len(keys):
                 raise invalid(f"{control.name} has {control.size} keys, but {key.name} has {len(keys)}.")
-            keys[hdf5_lists.values(control) == _ALIGNMENT] = _ALIGNMENT
+            keys[marks == _ALIGNMENT] = _ALIGNMENT
         for value, what in ((_INVALID, "invalid"), (_ALIGNMENT, "for alignment")):
             if skipped := runs(np.flatnonzero(keys == value)):
                 self.notes.append(f"Frames that are marked {what} are left out: {skipped}.")

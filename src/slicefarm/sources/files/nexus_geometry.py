@@ -1,6 +1,6 @@
 """What an NXtomo entry says about the way its detector was mounted, and about the sample's motion."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import h5py
 import numpy as np
@@ -74,15 +74,17 @@ def _system(entry: h5py.Group) -> str:
     return hdf5.text(entry.attrs.get(_SYSTEM)).lower()
 
 
-def refuse_motion(entry: h5py.Group, projections: NDArray[np.bool_], pixel_um: float | None, notes: list[str]) -> None:
+def refuse_motion(
+    entry: h5py.Group,
+    of_projections: Callable[[h5py.Dataset], NDArray[np.float64]],
+    pixel_um: float | None,
+    notes: list[str],
+) -> None:
     """The sample may move for the flats. Shifts are not undone, since files do not agree on their axes and signs."""
     is_mcstas = _system(entry) == "mcstas"  # Then z is the beam.
     fields = (hdf5.get(entry, f"sample/{axis}_translation") for axis in ("xy" if is_mcstas else "xyz"))
-    for field in (*fields, *_transformations(entry, "sample", "translation")):
-        if not hdf5.is_numbers(field) or field.size not in (len(projections), projections.sum()):
-            continue
-        places = hdf5_lists.floats(field)
-        places = places[projections] if len(places) == len(projections) else places
+    for field in filter(hdf5.is_numbers, (*fields, *_transformations(entry, "sample", "translation"))):
+        places = of_projections(field)
         if not np.isfinite(places).any() or not (travel := float(np.ptp(places[np.isfinite(places)]))):
             continue
         unit_um = in_micrometres(1, hdf5.units(field))

@@ -27,7 +27,7 @@ from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames,
 from slicefarm.sources.files.coverage import of_projections
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
 from slicefarm.sources.files.file_scan import FileScan
-from slicefarm.sources.files.further_axes import Part, Selection
+from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import without_spare_places
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
 from slicefarm.sources.files.names import by_series, pattern_of, says_only
@@ -94,33 +94,16 @@ class Opening:
             )
         if isinstance(contents, tiff.TiffFile) and not choices.planned:
             contents.refuse_a_first_part(choices.angle_range is not None)
-        flips, part = _own_flips(contents, choices), self._selection.part(len(stored))
+        flips, labels = _own_flips(contents, choices), None if choices.sinograms else contents.labels()
+        part = self._selection.part(len(stored if labels is None else labels))
         borrowed = {kind: self.borrowed(kind, contents, choices) or [] for kind in _elsewhere(choices)}
-        angles = (
-            self.angles(choices) if choices.angle_range else self._for_each_step(contents, len(stored), part, choices)
-        )
+        angles = self.angles(choices)
         of_flats = self._references("darks", choices.darks_of_flats, flips, []) if choices.darks_of_flats else []
         scan = assemble(contents, stored, choices, angles, borrowed, list(filter(None, of_flats)), part)
         self._selection.require_used()
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
         require_one_scan(scan, contents, len(stored), choices)
         return scan
-
-    def _for_each_step(self, contents: Contents, frames: int, part: Part, choices: Choices) -> AngleList | None:
-        """The given angles. Those or the file's own are cut to one time step, or repeated for all, like the frames."""
-        given, length = self.angles(choices), part.step_length
-        if not (length or choices.select) or not (angles := given or contents.angles()):
-            return given
-        if angles.axes and not length:
-            own = self._selection.images(angles.name, {f"axis{k}": size for k, size in enumerate(angles.axes)})
-            return dataclasses.replace(angles, values=angles.values[own])
-        if len(own_values := part.angles_in(angles.values, angles.name)) < len(angles.values):
-            rivals = (dataclasses.replace(one, values=part.angles_in(one.values, one.name)) for one in angles.rivals)
-            return dataclasses.replace(angles, values=own_values, rivals=tuple(rivals))
-        if not 0 < len(angles.values) == length < frames:
-            return given
-        contents.notes.append(f"Each of the {frames // length} time steps has the same {length} angles.")
-        return dataclasses.replace(angles, values=np.tile(angles.values, frames // length), fills=frozenset())
 
     def _contents(self, path: Path, choices: Choices, taken: Sequence[str] = ()) -> Contents:
         """`taken` are the locators of the flats and darks."""

@@ -79,9 +79,9 @@ def as_series(
 
 
 def _on_even_steps(degrees: Degrees, notes: list[str]) -> tuple[float, float, Indexes]:
-    """Angles that wrap, or begin again, are taken to have gone on round."""
+    """Angles that wrap, or begin again, are taken to have gone on round. So is one that comes twice in a row."""
     usual = float(np.median(steps := np.diff(degrees)))
-    turned = np.r_[0, np.cumsum(steps % np.copysign(360, usual))]
+    turned = np.r_[0, np.cumsum((steps - usual / 2) % np.copysign(360, usual) + usual / 2)]
     is_plain = np.abs(steps - usual) < abs(usual) / 2
     counts = np.rint(np.diff(turned) / (steps[is_plain].mean() if is_plain.any() else np.inf))
     places, off = np.r_[0, np.cumsum(counts)], np.inf
@@ -108,17 +108,25 @@ def in_places(
     return scan
 
 
+def chosen_projections(degrees: Degrees, recipe: Mapping[str, Any]) -> list[int]:
+    """Those that the `recipe` picks."""
+    picked = recipe.get("pick_projections", ())
+    if (turn := recipe.get("turn")) is not None:
+        require_within("turn", turn, 0, len(every := turns(degrees.tolist())) - 1)
+        picked = every[turn]
+    kept = sorted(set(picked) - set(recipe.get("skip_projections", ())))
+    require_within("The number of picked projections", len(kept), 1, MAX_ANGLES)
+    require_within("The last picked projection", kept[-1], 0, len(degrees) - 1)
+    return kept
+
+
 def one_volume(
     degrees: Degrees, frames: dict[FrameKind, list[Frame]], recipe: dict[str, Any], notes: list[str]
 ) -> list[int]:
-    """A long file is cut to the projections that the `recipe` picks. That and the flats are changed to suit the cut."""
-    picked, skipped = recipe.pop("pick_projections", ()), set(recipe.pop("skip_projections", ()))
-    if (turn := recipe.pop("turn", None)) is not None:
-        require_within("turn", turn, 0, len(every := turns(degrees.tolist())) - 1)
-        picked = every[turn]
-    kept = sorted(set(picked) - skipped)
-    require_within("The number of picked projections", len(kept), 1, MAX_ANGLES)
-    require_within("The last picked projection", kept[-1], 0, len(degrees) - 1)
+    """A file is cut to the projections that the `recipe` picks. That and the flats are changed to suit the cut."""
+    kept = chosen_projections(degrees, recipe)
+    for name in "turn", "pick_projections", "skip_projections":
+        recipe.pop(name, None)
     if 0 < (closing := recipe.get("closing_flats") or 0) < len(flats := frames["flats"]):
         # A projection's flat goes by its time, which is its place among those that the scan has.
         span = range(kept[0], kept[-1] + 1)

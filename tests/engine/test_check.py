@@ -17,6 +17,7 @@ from slicefarm.model.report import checked_rows
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.synthetic import SyntheticScan, as_half_acquisition, synthetic_settings
+from tests.engine.scans import reader
 
 SCAN = random_scan(0)
 
@@ -491,3 +492,13 @@ def test_a_faint_sample_that_turns_casts_doubt_on_the_middle_of_its_furnace():
     scan = TROUBLED["a furnace: faint"](random_scan(4150).but(rows=4))
     search = engine.find_center(replace(scan.settings, center=None), scan.read_band)
     assert search.doubt or search.center == pytest.approx(scan.center, abs=1)
+
+
+@pytest.mark.parametrize(("away", "radius", "count"), [(450, 5, 181), (900, 5, 181), (900, 3, 361), (450, 10, 91)])
+def test_a_thin_pin_that_moves_by_its_width_in_a_step_has_no_finding(away, radius, count):
+    angles = np.linspace(0, 180, count)
+    across = np.arange(2048) - 1025.3 - away * np.cos(np.radians(angles))[:, None, None]
+    depth = np.sqrt((1 - (across / radius) ** 2).clip(0))
+    frames = {"projections": np.random.default_rng(0).poisson(20_000 * np.exp(-depth)).astype(np.uint16)}
+    settings = ScanSettings(rows=1, columns=2048, angles_deg=angles, flats=0, flat_value=20_000)
+    assert not report_of(check_scan(settings, reader(frames)), settings).findings

@@ -403,3 +403,15 @@ def test_rings_keep_the_bound_if_the_end_projections_stand_in_for_a_gap():
     phantom = Phantom("pin", angles_deg=np.linspace(0, 171, 1200), photons=2000, drift=0.005)
     error = late_error(phantom, phantom.settings(**ORDINARY, filter="hann"), phantom.frames())
     assert (error < 1 / 90).all()  # The late lines' share of it.
+
+
+@pytest.mark.parametrize(("count", "stuck", "is_exact"), [(65535, 20, True), (0, 20, True), (65535, 0, False)])
+def test_a_stripe_whose_pixel_sticks_late_keeps_the_bound(count, stuck, is_exact):
+    phantom, frames = small(photons=20_000)
+    projections = frames["projections"].copy()
+    projections[..., 100] = projections[..., 100] * 1.3
+    projections[len(projections) - stuck :, :, 100] = count
+    projections[-20:, :, 60] = count  # It has no stripe, and so does no harm.
+    settings, frames = phantom.settings(remove_rings=True), frames | {"projections": projections}
+    error = late_error(phantom, settings, frames)
+    assert error is None if is_exact else (error < 1 / 30).all()

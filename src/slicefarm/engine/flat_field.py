@@ -1,5 +1,6 @@
 """The dark and the gain of each pixel, and which are bad or unlit. A pixel is only ever compared with its own row."""
 
+import functools
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -30,7 +31,7 @@ SLIT_WITHIN, LEAST_SLIT_COLUMNS = 0.1, 12
 STUCK_FLATS, STUCK_COUNTS = 5, 8
 """So many equal flats are no accident where the row's other pixels vary by so many counts."""
 NEARLY_FULL, WIDEST_GAP = 0.9, 0.25
-MAX_OVERFLOW = 1.25
+MAX_OVERFLOW, MAX_DEAD_RUN = 1.25, 3
 """As in native/correct.h."""
 
 
@@ -66,6 +67,19 @@ class FlatField(NamedTuple):
     def overflows(self) -> np.ndarray:
         """Where a count at the ceiling is taken for the open beam, and not for a marker."""
         return np.asarray((self.ceiling - self.dark) * self.gain <= MAX_OVERFLOW)
+
+    def filled(self, frames: np.ndarray) -> np.ndarray:
+        """(row, column): in how many of these frames a good pixel measured nothing, and takes its neighbours' value."""
+        least = self.dark + (np.finfo(np.float32).tiny if frames.dtype.kind == "f" else 0.5)
+        counts = np.zeros(self.gain.shape, int)
+        is_sound = ((frames.min(axis=0) >= least) & (frames.max(axis=0) < self.ceiling)) | np.isnan(self.gain)
+        for row in np.flatnonzero(~is_sound.all(axis=1)).tolist():
+            lines, runs = frames[:, row], functools.partial(sliding_window_view, window_shape=MAX_DEAD_RUN + 1, axis=1)
+            starved = lines < least[row]
+            opaque = runs(runs(np.pad(starved, [(0, 0), (MAX_DEAD_RUN,) * 2])).all(axis=2)).any(axis=2)
+            marked = (lines >= self.ceiling[row]) & ~self.part(slice(row, row + 1)).overflows()
+            counts[row] = (marked | (starved & ~opaque) | ~np.isfinite(lines)).sum(axis=0)
+        return np.asarray(counts * ~np.isnan(self.gain))
 
     def part(self, rows: slice) -> "FlatField":
         return FlatField(*(table[rows] for table in self))

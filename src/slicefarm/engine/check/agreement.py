@@ -115,6 +115,14 @@ class Views:
     def difference(self, one: int, other: int) -> float:
         return float(levelled(self.lines[[one]] - self.lines[other]).var())
 
+    @functools.cached_property
+    def _gliding(self) -> np.ndarray:
+        """Blurred before they are binned. In the plain ones, a thin detail rests in a bin and then hops to the next."""
+        sums = np.pad(self._fine, [(0, 0), (self.bin // 2 + 1, (self.bin - 1) // 2)], "edge").cumsum(
+            axis=1, dtype=float
+        )
+        return _smoothed(binned((sums[:, self.bin :] - sums[:, : -self.bin]) / self.bin, self.bin))
+
     def steps(self, chosen: np.ndarray | None = None) -> Steps | None:
         """None if too few of the chosen projections have a close neighbour."""
         chosen = np.arange(len(self.lines)) if chosen is None else chosen
@@ -125,8 +133,8 @@ class Views:
         if close.sum() < _LEAST_PAIRS:
             return None
         earlier, later = chosen[order][close], chosen[np.roll(order, -1)][close]
-        change = levelled(self.lines[later] - self.lines[earlier])
-        slope = levelled(np.gradient(self.lines[later] + self.lines[earlier], axis=1) / 2)
+        change = levelled(self._gliding[later] - self._gliding[earlier])
+        slope = levelled(np.gradient(self._gliding[later] + self._gliding[earlier], axis=1) / 2)
         whole, along, steep = (_mean_products(*pair) for pair in ((change, change), (change, slope), (slope, slope)))
         shift = np.clip(-along / np.maximum(steep, 1e-12), -2, 2)
         return Steps(earlier, later, degrees[close], whole, shift, whole + 2 * shift * along + shift * shift * steep)

@@ -9,6 +9,7 @@ from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.lines import Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
+from slicefarm.engine.rings import exp
 from slicefarm.engine.sectors import bounds
 from slicefarm.engine.sectors.bundle import Bundle, Tables, bundles_of, core_samples, tables_about
 from slicefarm.engine.sectors.codec import Rings
@@ -44,12 +45,17 @@ class Corrections:
         """Sums whose wobble is too large to leave."""
         self._errors = np.zeros((2, sums))
         """From what is left of it."""
+        self._filled = np.zeros((rows, settings.columns), np.int32)
 
     def watch(self, first: int, frames: np.ndarray) -> None:
         wanted = self._pairs[(self._pairs >= first) & (self._pairs < first + len(frames))].tolist()
         self._paired |= {angle: frames[angle - first].copy() for angle in wanted}
         if self._wobble:
             self._wobble.watch(frames)
+
+    def count_fills(self, frames: np.ndarray, field: FlatField) -> None:
+        """For the projections that the exact pass rids of their stripes before it fills any pixel."""
+        self._filled += field.filled(frames)
 
     @property
     def watched(self) -> tuple[np.ndarray, np.ndarray]:
@@ -96,7 +102,7 @@ class Corrections:
         shifting += bounds.of_wall(plan, shift, lines, centers)
         narrow = bounds.of_narrow_kernel(bundle.budget, noise) * bundle.is_narrow
         errors = np.sqrt(np.square(shifting) + np.square(narrow) + np.square(self._errors[:, sums]))
-        hopeless |= ~bounds.are_within(errors, noise)
+        hopeless |= ~bounds.are_within(np.sqrt(np.square(errors) + np.square(self._of_fills(late, sums))), noise)
         if not late or hopeless.all():
             bundle.close_core(shift)
             return [None] * len(centers)
@@ -156,6 +162,14 @@ class Corrections:
             found = self._wobble.factors(np.arange(first // group, (stop - 1) // group + 1), self._row_of[sums])
             factors = np.concatenate([np.where(self._wobbles[sums, None], steady * found, steady), changing[None]])
             yield Mix(first, self._spectra(factors, tables), amounts[first:stop], group)
+
+    def _of_fills(self, late: LateLines | None, sums: slice) -> np.ndarray | float:
+        """A pixel that was filled has no stripe, and yet gets the late line."""
+        if not late or not (counts := self._filled[self._row_of[sums]]).any():
+            return 0.0
+        steady, ones = late.factors[:1, sums], np.ones(counts.shape, np.float32)
+        own, beside = (FlatField.of_gain(gain).logarithms(steady) for gain in (ones, np.where(counts, np.nan, ones)))
+        return self._of_missed(exp((own - beside) * np.sqrt(counts / self._settings.angles)).repeat(2, axis=0))
 
     def _of_missed(self, missed: np.ndarray) -> np.ndarray:
         tables = tables_about(self._settings, [self._settings.columns / 2])

@@ -186,6 +186,8 @@ class SectorSum(Summing):
         self._noise.watch(self._summed, raw[:, self._own], self._raw_field)
         if self._corrections:
             self._corrections.watch(self._summed, raw)
+            if self._watched and not (self._late_flats or self._retrieval):
+                self._corrections.count_fills(raw[:, self._own], self._raw_field)
         bad = self._screen.bad_angles if self._raw.measured_angles else NONE
         for place in np.flatnonzero(self._course.held(slice(self._summed, self._summed + len(frames)), bad)).tolist():
             self._held[self._summed + place] = frames[place].copy()

@@ -55,7 +55,6 @@ OPEN_BUGS = {
     "Slices and previews can be wrong": [
         *shared(
             """
-            inputs/late_rings_ignore_filled_pixels
             commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
             commands/sweep_mixes_pictures_of_other_settings
             """
@@ -158,15 +157,6 @@ OPEN_BUGS = {
             outside/throttled_bucket_grows_for_ever outside/quoted_etag_spins_for_ever
             outside/begin_archive_never_checks_listing outside/newer_python_cannot_read_bucket
             outside/hung_bucket_keeps_store_from_stopping
-            """
-        ),
-    ],
-    "Sound files can be refused": [
-        *shared(
-            """
-            inputs/four_axes_only_in_plain_dxchange inputs/series_with_both_end_points_refused
-            inputs/picked_height_is_called_helical inputs/short_scan_of_a_pin_refused
-            inputs/rounded_angles_through_zero_refused
             """
         ),
     ],

@@ -55,7 +55,6 @@ OPEN_BUGS = {
     "Slices and previews can be wrong": [
         *shared(
             """
-            inputs/late_rings_ignore_filled_pixels
             commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
             commands/sweep_mixes_pictures_of_other_settings
             """
@@ -65,7 +64,6 @@ OPEN_BUGS = {
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
-        Plain("test_guesses.py::test_the_fill_value_of_an_unwritten_angle_is_not_used"),
         Plain("test_guesses.py::test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
         Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
@@ -159,15 +157,6 @@ OPEN_BUGS = {
             outside/throttled_bucket_grows_for_ever outside/quoted_etag_spins_for_ever
             outside/begin_archive_never_checks_listing outside/newer_python_cannot_read_bucket
             outside/hung_bucket_keeps_store_from_stopping
-            """
-        ),
-    ],
-    "Sound files can be refused": [
-        *shared(
-            """
-            inputs/four_axes_only_in_plain_dxchange inputs/series_with_both_end_points_refused
-            inputs/picked_height_is_called_helical inputs/short_scan_of_a_pin_refused
-            inputs/rounded_angles_through_zero_refused
             """
         ),
     ],

@@ -55,7 +55,7 @@ OPEN_BUGS = {
     "Slices and previews can be wrong": [
         *shared(
             """
-            commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
+            commands/rerun_of_one_turn_keeps_blended_centre
             commands/sweep_mixes_pictures_of_other_settings
             """
         ),
@@ -113,7 +113,6 @@ OPEN_BUGS = {
             """
             leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
             sectors/departed_store_fails_the_scan history/losing_a_vote_stalls_the_ledger
-            sectors/forks_outgrow_the_container
             """
         ),
     ],
@@ -136,7 +135,7 @@ OPEN_BUGS = {
             viewers/cut_off_home_keeps_its_chunks viewers/silent_store_stalls_zarr
             viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
             viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
-            outside/conda_python_pins_view_cache sectors/center_guess_stops_small_previews
+            outside/conda_python_pins_view_cache
             commands/measured_angles_give_no_running_report commands/one_missing_frame_freezes_report
             """
         ),

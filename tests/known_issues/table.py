@@ -56,7 +56,6 @@ OPEN_BUGS = {
         *shared(
             """
             commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
-            commands/sweep_mixes_pictures_of_other_settings
             """
         ),
     ],
@@ -137,7 +136,6 @@ OPEN_BUGS = {
             viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
             viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
             outside/conda_python_pins_view_cache sectors/center_guess_stops_small_previews
-            commands/measured_angles_give_no_running_report commands/one_missing_frame_freezes_report
             """
         ),
     ],

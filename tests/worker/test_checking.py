@@ -1,6 +1,7 @@
 """A worker's answers are those of one machine, however the rows are dealt and the frames arrive."""
 
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -87,3 +88,22 @@ async def test_early_answers_come_when_a_row_has_grown_enough_or_frames_stop(che
     assert await examined_after(range(50, 52), now_s=2) == []
     assert await examined_after([], now_s=10) == [36]
     assert await examined_after([], now_s=20) == []
+
+
+@pytest.mark.parametrize("is_measured", [False, True])
+@pytest.mark.parametrize("missing", [[3], [0, 50, 51], [119]], ids=str)
+async def test_early_answers_go_by_all_projections_that_have_come(checker, is_measured, missing):
+    made = MADE.but(rows=2, angles=(angles := np.arange(120) * 3.0 + np.sin(np.arange(120))))
+    settings = replace(made.settings, angles_deg=tuple(range(0, 360, 3)), measured_angles=True)
+    settings, first = settings if is_measured else made.settings, settings.position("projections", 0)
+    frames = np.concatenate([made.read_band(kind, range(settings.count(kind)), range(2)) for kind in FRAME_KINDS])
+    bands = {p: cut_band(pack_frame("a", f.tobytes(), row_shape(settings)), range(2)) for p, f in enumerate(frames)}
+    late, job = {first + k: bands.pop(first + k) for k in missing}, Job(Task("id", 0, 2), KnownScan("id", settings), 64)
+    job.scan.frames = {p: SimpleNamespace(angle_deg=float(angles[p - first])) for p in bands}
+    checker.staged(job, bands, now_s=0)
+    (_, early), _ = await checker.early_answers([job], now_s=0)
+    assert early.projections == 120 - len({*missing, 119})
+    assert not early.symptoms and not early.blocked and early.by_mass.center == pytest.approx(made.center, abs=0.2)
+    job.scan.settings = made.settings
+    checker.staged(job, late, now_s=1)
+    assert [await checker.last_answer(job, row) for row in range(2)] == check_scan(made.settings, made.read_band)

@@ -92,7 +92,7 @@ class Reconstruction:
             settings, search = self._with_center(sweep=sweep)
             sweep = sweep or plan_sweep(settings, row, around, width, step)
             folder = self.out.with_name(f"{self.out.stem}-row-{row}" + (f"-{sweep.setting}" if sweep.setting else ""))
-            pictures = Pictures(folder, printable(str(self.file.resolve())), sweep)
+            pictures = Pictures(folder, printable(str(self.file.resolve())), sweep, msgspec.to_builtins(settings))
             settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
             band = settings.with_margins(settings.slices_of(row, row + 1))
             with self._by_bands(self.scan, band, count * settings.slice_bytes) as source:

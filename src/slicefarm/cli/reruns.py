@@ -116,7 +116,7 @@ async def sweep(
         row = made.first_slice * made.settings.bin + (0 if is_sweep else made.settings.rows // 2)
     planned = listed_sweep(row, *listed) if listed else plan_sweep(made.detector, row, around, width, step)
     folder = out or Path(f"{own_name[:50]}-{planned.setting or 'sweep'}-{row}")
-    pictures = Pictures(folder, f"{scan} ({made.id})", planned)
+    pictures = Pictures(folder, f"{scan} ({made.id})", planned, recipe | {"incomplete": incomplete})
     name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"
     try:
         done = await _run_again(client, scan, name, Rerun(**recipe, sweep=planned, incomplete=incomplete))

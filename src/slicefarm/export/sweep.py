@@ -4,9 +4,11 @@ import contextlib
 import itertools
 import math
 import zlib
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
@@ -57,18 +59,22 @@ def _contrast_of(image: NDArray[np.float32]) -> list[float]:
 class Pictures:
     """A folder with one PNG for each slice, at full size. Centres all get the contrast of the first that is saved.
 
-    Only sweeps of the same row of the same `source` may share it, such as a coarse one and then a fine one.
+    Only sweeps of one row of one `source`, with the same other `settings`, may share it: a coarse and a fine one, say.
     """
 
-    def __init__(self, folder: Path, source: str, sweep: Sweep) -> None:
+    def __init__(self, folder: Path, source: str, sweep: Sweep, settings: Mapping[str, object]) -> None:
         self._folder, self._sweep = folder, sweep
         what = sweep.setting or "rotation centre"
-        self._about = f"Row {sweep.row} of {source}. Each picture is named by its {what}.\n".encode()
+        swept = {sweep.name} if sweep.setting else {"center", "center_guess"}
+        others = msgspec.json.encode({name: settings[name] for name in sorted(settings.keys() - swept)}).decode()
+        about = f"Row {sweep.row} of {source}. Each picture is named by its {what}.\nOther settings: {others}\n"
+        self._about = about.encode()
         self._contrast: list[float] = []
         with writing_to(folder):
             found = contents(folder) if exists(folder) else set()
             if found and not (_ABOUT in found and (folder / _ABOUT).read_bytes() == self._about):
-                raise in_the_way(folder, f"holds something other than a sweep of row {sweep.row} of {source}")
+                own = f"a sweep of row {sweep.row} of {source} with these settings"
+                raise in_the_way(folder, f"holds something other than {own}")
 
     def save(self, index: int, image: NDArray[np.float32]) -> None:
         """After the first, many threads may call it at once."""

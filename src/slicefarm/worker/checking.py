@@ -6,6 +6,9 @@ and the last ones also go ahead, since a slice may wait long for its turn.
 """
 
 import asyncio
+import bisect
+import functools
+import itertools
 import logging
 import math
 import time
@@ -19,11 +22,14 @@ from msgspec.structs import replace
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check import Sinogram, examine
 from slicefarm.engine.check.sinogram import milestones
+from slicefarm.model.errors import Problem
+from slicefarm.model.measured import less_many_turns
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from slicefarm.model.sectors import late_flats
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
+from slicefarm.worker.known_scan import KnownScan
 
 log = logging.getLogger(__name__)
 
@@ -43,16 +49,18 @@ class _Watch:
         rows = [] if not job.scan.is_checked else [row for row in checked_rows(settings.slices) if row in job.task.rows]
         self._rows, self.sinograms = rows, dict[int, Sinogram]()
         self.last: dict[int, asyncio.Future[RowCheck | None]] = {}
-        self.projections = self.told = 0
+        self._passed_on = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
-        self._milestones = list[int]()
+        self._milestones = milestones(settings.chosen) if rows else []
         self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
         in_order = job.scan.frame_order(closes_late=bool(late_flats(settings))) if rows else []
         self._to_come = [position for _, position in reversed(in_order) if position in self._kinds]
         self._to_come.sort(key=max(self._kinds, default=0).__ne__)  # Only the last answer may count all projections.
+        self._last = max(self._kinds, default=0)
+        self._opening = list(itertools.takewhile(lambda at: self._kinds[at] != "projections", self._to_come[::-1]))
         self._early: dict[int, np.ndarray] = {}
         """The checked rows of the frames that cannot be passed on yet."""
 
@@ -60,11 +68,39 @@ class _Watch:
     def whole(self) -> bool:
         return not self._to_come
 
+    @property
+    def projections(self) -> int:
+        return self._passed_on + len(self._ahead())
+
+    def _ahead(self) -> list[int]:
+        """The projections that wait for an earlier one or for their angles, but have their darks and flats."""
+        if any(at not in self._early for at in set(self._to_come[-len(self._opening) :]) & set(self._opening)):
+            return []
+        return [at for at in self._early if self._kinds[at] == "projections" and at != self._last]
+
+    def so_far(self, scan: KnownScan) -> dict[int, Callable[[], Sinogram]]:
+        """For each row, what makes its sinogram of all that has come. Another thread may call that."""
+        first, numbers = self._settings.position("projections", 0), self._settings.used("projections")
+        ahead = {bisect.bisect_left(numbers, at - first): self._early[at] for at in self._ahead()}
+        measured = {at - first: scan.frames[at].angle_deg or 0.0 for at in self._ahead() if not self.sinograms}
+        opening = [(self._kinds[at], self._early[at]) for at in self._opening if measured]
+
+        def made(place: int, sinogram: Sinogram | None) -> Sinogram:
+            sinogram = sinogram or Sinogram(_with_angles(self._settings, measured))
+            for kind, lines in opening:
+                sinogram.add(kind, lines[None, place : place + 1])
+            if ahead:
+                sinogram.add_with_gaps({at: lines[place : place + 1] for at, lines in ahead.items()})
+            return sinogram
+
+        copies = {row: sinogram.so_far() for row, sinogram in self.sinograms.items()}
+        return {row: functools.partial(made, place, copies.get(row)) for place, row in enumerate(self._rows)}
+
     def is_due(self, now_s: float) -> bool:
         """Whether enough has come for another early answer. A milestone, such as half a turn, always is."""
         quiet = now_s - self.fed_at_s > _QUIET_S
         enough = 1 if quiet else math.ceil(_LEAST_GROWTH * self._settings.angles)
-        return any(self.told < count <= self.projections for count in (self.told + enough, *self._milestones))
+        return min(count for count in (self.told + enough, *self._milestones) if count > self.told) <= self.projections
 
     def feed(self, frames: Mapping[int, Pixels], settings: ScanSettings) -> None:
         """Frames come in any order, and are passed on in that of a sum, once the settings have their angles."""
@@ -83,7 +119,15 @@ class _Watch:
         for kind in (kind for kind in FRAME_KINDS if ready[kind]):
             for place, sinogram in enumerate(self.sinograms.values()):
                 sinogram.add(kind, np.array([lines[place : place + 1] for lines in ready[kind]]))
-        self.projections += len(ready["projections"])
+        self._passed_on += len(ready["projections"])
+
+
+def _with_angles(settings: ScanSettings, measured: Mapping[int, float]) -> ScanSettings:
+    """The other projections are taken to be as far from their plan as the last measured one before them."""
+    numbers, planned = sorted(measured), np.array(settings.angles_deg)
+    off = np.array([less_many_turns(measured[k], measured[numbers[0]]) - planned[k] for k in numbers])
+    angles = planned + off[(np.searchsorted(numbers, range(len(planned)), "right") - 1).clip(0)]
+    return replace(settings, angles_deg=tuple(angles.tolist()), measured_angles=False)
 
 
 class Checker:
@@ -134,7 +178,7 @@ class Checker:
                 answers += [(job.scan.id, answer.result()) for answer in watch.last.values()]
             elif not watch.whole and len(job.scan.frames) < job.scan.settings.frames and watch.is_due(now_s):
                 watch.told = watch.projections
-                due += [(job.scan.id, sinogram.so_far(), row) for row, sinogram in watch.sinograms.items()]
+                due += [(job.scan.id, sinogram, row) for row, sinogram in watch.so_far(job.scan).items()]
         began = time.monotonic()
         answers += [(scan_id, await self._examine(sinogram, row)) for scan_id, sinogram, row in due]
         self.rest_s = min(_MOST_REST_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began)))
@@ -143,16 +187,16 @@ class Checker:
     async def _last(self, job: Job[Pixels], row: int, sinogram: Sinogram) -> RowCheck | None:
         if self._turn:
             await self._turn(job, row)
-        return await self._examine(sinogram, row)
+        return await self._examine(lambda: sinogram, row)
 
-    def _examine(self, sinogram: Sinogram, row: int) -> asyncio.Future[RowCheck | None]:
+    def _examine(self, sinogram: Callable[[], Sinogram], row: int) -> asyncio.Future[RowCheck | None]:
         return asyncio.get_running_loop().run_in_executor(self._thread, _examined, sinogram, row)
 
 
-def _examined(sinogram: Sinogram, row: int) -> RowCheck | None:
+def _examined(sinogram: Callable[[], Sinogram], row: int) -> RowCheck | None:
     """A fault in the check must not cost a slice. The report then lacks this row, and shows that it does."""
     try:
-        return examine(sinogram, row)
-    except (ArithmeticError, LookupError, ValueError):
+        return examine(sinogram(), row)
+    except (ArithmeticError, LookupError, ValueError, Problem):
         log.exception("Row %d could not be checked.", row)
         return None

@@ -59,8 +59,9 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     """Judges the projections so far. Other angles than the scan's own may be tried."""
     settings, lines = sinogram.settings, sinogram.lines
     lit = (sinogram.lit[0], sinogram.lit[-1]) if len(sinogram.lit) < _MOSTLY_LIT * settings.columns else None
-    plain = RowCheck(row=row, projections=len(lines), skipped=sinogram.skipped, beam=sinogram.beam, lit=lit)
-    if len(lines) < LEAST_PROJECTIONS or len(sinogram.lit) < LEAST_COLUMNS:
+    count, has_come = len(lines) - len(sinogram.absent), np.isin(range(len(lines)), sinogram.absent, invert=True)
+    plain = RowCheck(row=row, projections=count, skipped=sinogram.skipped, beam=sinogram.beam, lit=lit)
+    if count < LEAST_PROJECTIONS or len(sinogram.lit) < LEAST_COLUMNS:
         return plain
     if symptoms := _unlike_transmissions(lines):
         return replace(plain, has_sample=True, symptoms=symptoms)
@@ -74,8 +75,8 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
     odd &= ~_turning_into_view(planned[: len(lines)], lines.mean(axis=1), odd)
     plain = replace(plain, is_among_flats=_are_among_flats(lines, odd))
-    runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
-    used = np.flatnonzero(~odd)
+    runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd & has_come).tolist())[:_MOST_RUNS]
+    used = np.flatnonzero(~odd & has_come)
     if len(used) < LEAST_PROJECTIONS:
         return replace(plain, blocked=runs)
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines

@@ -3,6 +3,7 @@
 import copy
 import functools
 import math
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -36,6 +37,8 @@ class Sinogram:
         self.bin = math.ceil(settings.columns / MOST_BINS)
         """Columns to a bin."""
         self.projections = 0
+        self.absent: list[int] = []
+        """Those that have not come, although later ones have. The next one stands in for each."""
         self._opposites = [
             _opposites(settings.angles_deg[:count], settings.columns) for count in (None, *milestones(settings)[::-1])
         ]
@@ -79,7 +82,15 @@ class Sinogram:
         """A copy that another thread may read while this one grows."""
         frozen = copy.copy(self)
         frozen.full_lines = self.full_lines.copy()
+        frozen._exposures = {kind: stacks.copy() for kind, stacks in self._exposures.items()}
         return frozen
+
+    def add_with_gaps(self, frames: Mapping[int, np.ndarray]) -> None:
+        """For a copy, which takes no more afterwards. The projections are by their places among the used ones."""
+        places = sorted(frames)
+        every, self._lines = range(self.projections, places[-1] + 1), self._lines.copy()
+        self.absent = [place for place in every if place not in frames]
+        self._add_projections(np.array([frames[places[next_one]] for next_one in np.searchsorted(places, every)]))
 
     @property
     def opposites(self) -> list[Opposites]:

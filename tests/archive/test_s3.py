@@ -2,6 +2,7 @@
 
 import random
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -237,3 +238,68 @@ def test_a_bad_access_file_is_refused_without_showing_its_key(tmp_path, lines, n
     with pytest.raises(OSError, match=named) as raised:
         load_access(str(file))
     assert "hush" not in str(raised.value)
+
+
+@pytest.mark.parametrize("fault", [error(503, "SlowDown"), error(429, "TooManyRequests")], ids=["503", "429"])
+@pytest.mark.parametrize("times", [2, 100])
+def test_a_busy_server_gets_nothing_written_again(bucket, fault, times):
+    blobs, before, answers = archived(bucket), bucket.keys(), iter([fault] * times)
+    bucket.fault = lambda request: next(answers, None) if "archive/0a/bundle-" in request.path else None
+    assert not check(bucket, blobs).mended and bucket.keys() == before
+    assert bands(bucket.archive(), blobs, range(2))
+
+
+def test_a_moments_outage_gets_nothing_written_again(bucket):
+    blobs, before, failed = archived(bucket), bucket.keys(), []
+
+    def fault(request):
+        if len(failed) < 3 and (failed or "bundle-" in request.path):
+            failed.append(request.path)
+            return "hang up"
+
+    bucket.fault = fault
+    assert not check(bucket, blobs).mended and bucket.keys() == before and len(failed) == 3
+
+
+def like_ceph(request):
+    return error(412, "PreconditionFailed") if request.headers["If-Match"] else None
+
+
+def with_late_listings(request):
+    nothing = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+    return (200, {}, nothing) if "list-type" in request.path else None
+
+
+@pytest.mark.parametrize(("fault", "named"), [(like_ceph, "own ETag"), (with_late_listings, "does not list")])
+def test_a_server_that_would_stop_the_archive_is_refused(bucket, fault, named):
+    bucket.fault = fault
+    with pytest.raises(OSError, match=named):
+        bucket.archive().try_out(".probe-0")
+
+
+@pytest.mark.timeout(60)
+def test_a_swap_that_is_always_refused_is_given_up(bucket):
+    Identity(bucket.objects, "identity-0").create(Places({"here"}))
+    bucket.fault = like_ceph
+    assert Identity(bucket.archive(), "identity-0").note(Places({"here", "there"}))
+
+
+@pytest.mark.parametrize(("code", "may_erase"), [("QuotaExceeded", True), ("AccessDenied", False)])
+def test_a_full_bucket_can_be_emptied(bucket, code, may_erase):
+    Identity(bucket.objects, "identity-0").create(Places({"here"}))
+    bucket.fault = lambda request: error(403, code) if request.command == "PUT" else None
+    (identity := Identity(bucket.archive(), "identity-0")).claim(places := Places({"here", "there"}))
+    assert (identity.why_not_to_erase(places, False) is None) == may_erase
+
+
+def test_ranges_are_as_strict_with_a_certificate_as_other_requests(bucket, tmp_path, monkeypatch):
+    def stricter(*_, **__):
+        raise ssl.SSLError("urllib3's own rules depend on the version of Python")
+
+    monkeypatch.setattr("urllib3.connection.create_urllib3_context", stricter)
+    bucket.use_tls(root := tmp_path / "root.pem")
+    bucket.access = replace(bucket.access, authority=str(root))
+    assert bands(bucket.archive(), archived(bucket), range(2))
+    bucket.access = replace(bucket.access, endpoint=bucket.access.endpoint.replace("127.0.0.1", "localhost"))
+    with pytest.raises(OSError, match="match"):
+        bucket.archive().get_range("identity-0", 1, 0)

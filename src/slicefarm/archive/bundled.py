@@ -8,8 +8,10 @@ archive that was copied here, count as older than any bundle.
 import contextlib
 import errno
 import itertools
+import random
 import re
 import threading
+import time
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator
@@ -29,6 +31,9 @@ _BUNDLE_BYTES = 128 << 20
 _SMALL_BLOB_BYTES, _PAGE_BYTES, _FRAME_INDEX_BYTES = 128 << 10, 1 << 20, 20 << 10
 _CACHED_BYTES, _CACHED_NAMES, _SPANS_KEPT_S, _LISTINGS_KEPT_S = 128 << 20, 100_000, 120.0, 10.0
 _WHOLE_OBJECT = range(MAX_BLOB_BYTES)
+_PAUSES_S = 0.05, 0.2, 0.5
+"""While the server says that it is busy."""
+_NO_DAMAGE = FileNotFoundError, PermissionError, BlockingIOError
 
 
 class _Listing(NamedTuple):
@@ -195,16 +200,27 @@ class BundledArchive(Archive):
         return bytes(self._span(key, _PAGE_BYTES + _SMALL_BLOB_BYTES, page * _PAGE_BYTES)[start : start + len(place)])
 
     def _read(self, key: str, size: int, offset: int) -> bytes:
-        """A server that finds an object damaged answers with an error, or stops half way, every time."""
+        """A server that finds an object damaged fails at it every time, although it is up and is not busy."""
         with self._remembering_failure(key):
-            with contextlib.suppress(OSError):
-                return self._objects.get_range(key, size, offset)
             try:
-                return self._objects.get_range(key, size, offset)
-            except (FileNotFoundError, PermissionError):
+                return self._read_patiently(key, size, offset)
+            except _NO_DAMAGE:
+                raise
+            except OSError:
+                self._objects.is_empty(f"{key}/")  # It fails too, unless the server is up.
+            try:
+                return self._read_patiently(key, size, offset)
+            except _NO_DAMAGE:
                 raise
             except OSError as error:
                 raise UnreadableError(None, error.strerror) from error
+
+    def _read_patiently(self, key: str, size: int, offset: int) -> bytes:
+        for pause_s in _PAUSES_S if self._parent else _PAUSES_S[:1]:  # A reader turns to the other copy instead.
+            with contextlib.suppress(BlockingIOError):
+                return self._objects.get_range(key, size, offset)
+            time.sleep(pause_s * random.uniform(1, 2))
+        return self._objects.get_range(key, size, offset)
 
     @contextlib.contextmanager
     def _remembering_failure(self, key: str) -> Iterator[None]:

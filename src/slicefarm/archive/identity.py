@@ -10,6 +10,7 @@ has left in the file since. Where such a copy is not ruled out, erasing waits fo
 """
 
 import errno
+import itertools
 import random
 import re
 import time
@@ -22,7 +23,7 @@ from slicefarm.ledger.places import Mark, Places, Seals
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.moments import LedgerMoment, has_attended
 
-_LONGEST_BACK_OFF_S = 1.0
+_LONGEST_BACK_OFF_S, _MOST_TRIES = 1.0, 20
 _REFUSALS = {errno.EPERM, errno.EACCES, errno.EROFS}
 _SOLE_OWNER_FILE = "sole-owner"
 """An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
@@ -134,12 +135,15 @@ class Identity:
 
     def note(self, places: Places, is_proven: bool = False, spent_word: int | None = None) -> OSError | None:
         """Returns why the file is not up to date."""
+        tries = itertools.count(1)
         while True:
             owner, began = _owner_in(content := self.archive.get(self.name)), time.monotonic()
             noted = _noted(owner, self.archive.location, places, is_proven, spent_word)
             try:
                 if noted == owner or self.archive.put_if(self.name, content, msgspec.msgpack.encode(noted)):
                     return None
+                if next(tries) == _MOST_TRIES:
+                    raise OSError(errno.EPERM, "Every attempt to replace it was turned down")
             except OSError as error:
                 # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.
                 if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places.paths):

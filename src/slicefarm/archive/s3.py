@@ -17,7 +17,7 @@ from typing import Any
 
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
-from botocore.httpsession import get_cert_path
+from botocore.httpsession import create_urllib3_context, get_cert_path
 from botocore.parsers import ResponseParserError
 from botocore.session import Session
 from cachetools.func import ttl_cache
@@ -29,7 +29,9 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.model.buckets import S3Access, bucket_and_prefix, is_url
 
 _CONNECT_S, _SILENCE_S = 5, 20
-_ERRNOS = {"NoSuchKey": errno.ENOENT, 403: errno.EACCES}
+_ERRNOS: dict[str | int, int] = {"NoSuchKey": errno.ENOENT, 403: errno.EACCES}
+_ERRNOS |= dict.fromkeys(["QuotaExceeded", "XMinioAdminBucketQuotaExceeded", 507], errno.EDQUOT)
+_ERRNOS |= {429: errno.EAGAIN, 503: errno.EAGAIN, "SlowDownRead": errno.EREMOTEIO}  # The last is MinIO's for damage.
 _ERRNOS |= dict.fromkeys(["PreconditionFailed", "ConditionalRequestConflict"], errno.EEXIST)
 """By S3's code, or else by the status. A 404 with no such code, as from a proxy, says nothing about an object."""
 
@@ -49,7 +51,11 @@ class S3Archive(Archive):
 
     def try_out(self, key: str) -> None:
         self.put(key, b"probe")
+        if key not in self.names():
+            raise OSError(errno.ENOTSUP, "Its server does not list an object as soon as it is written")
         self.get_range(key, 2, 1)
+        if not self.put_if(key, b"probe", b"swapped"):
+            raise OSError(errno.ENOTSUP, "Its server refuses a write whose If-Match has the object's own ETag")
         with contextlib.suppress(FileExistsError):
             self._call("put_object", key, IfMatch='"0"')
             raise OSError(errno.ENOTSUP, "Its server ignores If-Match, which keeps two clusters from owning it")
@@ -149,9 +155,11 @@ def _as_os_error() -> Iterator[None]:
 
 
 def _refusal(status: int, code: str, message: str | None = None) -> OSError:
-    advice = ". Check the keys and region in s3_access, their rights, and the clock" * (status in (400, 403))
-    detail = f"Its server answers {status}, {str(message or code).rstrip('.'):.200}{advice}"
-    return OSError(_ERRNOS.get(code) or _ERRNOS.get(status, errno.EREMOTEIO), detail)
+    number = _ERRNOS.get(code) or _ERRNOS.get(status, errno.EREMOTEIO)
+    detail = f"Its server answers {status}, {str(message or code).rstrip('.'):.200}"
+    if status in (400, 403) and number != errno.EDQUOT:
+        detail += ". Check the keys and region in s3_access, their rights, and the clock"
+    return OSError(number, detail)
 
 
 @ttl_cache(maxsize=4096, ttl=300)
@@ -162,7 +170,8 @@ def _signed(access: S3Access, bucket: str, key: str) -> str:
 @functools.lru_cache(2)
 def _pool(access: S3Access) -> PoolManager:
     timeout, roots = Timeout(connect=_CONNECT_S, read=_SILENCE_S), get_cert_path(access.authority or True)
-    return PoolManager(maxsize=3 * S3Archive.reads_at_once, timeout=timeout, retries=False, ca_certs=roots)
+    tls = {"ssl_context": create_urllib3_context(), "ca_certs": roots}  # It trusts just what botocore's client does.
+    return PoolManager(maxsize=3 * S3Archive.reads_at_once, timeout=timeout, retries=False, **tls)
 
 
 @functools.lru_cache(2)

@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 import sys
+import threading
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Annotated, Any
@@ -26,6 +27,8 @@ from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run
 from slicefarm.net.keys import for_role
 
 log = logging.getLogger(__name__)
+
+_THREADS_GRACE_S = 2
 
 ConfigFile = Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file, or for a node its role's.")]
 NodeName = Annotated[str, typer.Option(help="This node's name in that file.")]
@@ -184,6 +187,7 @@ def _run(name: str, node: Coroutine[Any, Any, object], trimming: bool = True) ->
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         log.info("%s is starting, as process %d", name, os.getpid(), extra={"event": "starting", "pid": os.getpid()})
+        task.add_done_callback(lambda _: _exit_soon(0 if task.cancelled() or not task.exception() else 1))
         with contextlib.suppress(asyncio.CancelledError):
             await task
         log.info("%s has stopped.", name, extra={"event": "stopped"})
@@ -195,6 +199,13 @@ def _run(name: str, node: Coroutine[Any, Any, object], trimming: bool = True) ->
             raise problem from error
         log.critical("%s has crashed.", name, exc_info=error, extra={"event": "crashed"})
         raise typer.Exit(1) from error
+
+
+def _exit_soon(status: int) -> None:
+    """The node has closed all that it keeps. Python would still wait for a thread that hangs on a disk or a bucket."""
+    timer = threading.Timer(_THREADS_GRACE_S, os._exit, [status])
+    timer.daemon = True
+    timer.start()
 
 
 def _explained(name: str, error: Exception) -> Problem | None:

@@ -83,7 +83,9 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
     archives = any(store in here for store in config.membership.values() if store.zone == "tier")
     if config.s3_access and archives:
         try:
-            open_archive(config).is_empty("0/")
+            (archive := open_archive(config)).is_empty("0/")
+            with contextlib.suppress(FileNotFoundError):
+                archive.get_range("0", 1, 0)  # Ranges have a client of their own.
         except OSError as error:
             yield f"The archive {config.archive_dir} cannot be used: {error.strerror}."
     elif config.archive_dir and archives and not _is_writable_folder(Path(config.archive_dir)):

@@ -83,7 +83,9 @@ class ArchiveSource(BlobSource):
                 return reader(first)(size, offset)
             except (FileNotFoundError, PermissionError, UnreadableError):
                 self._on_bad_copy(scan_id)
-                return reader(other)(size, offset)
+            except BlockingIOError:  # A server may be busy with just one object.
+                pass
+            return reader(other)(size, offset)
 
         yield read_at
 

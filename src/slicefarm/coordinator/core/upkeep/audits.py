@@ -6,13 +6,14 @@ Groups take turns within a survey, so that one's many scans do not keep another'
 
 Tiny scans can end faster than those few turns get through them. Their audits mostly wait, so they have further turns.
 
-Work in the archive has a queue of its own, since that may hang. Erasing goes first there, and then what is under way.
+Work in the archive has a queue of its own, since that may hang. Erasing has every second turn there. Of the rest, what
+is under way goes first.
 """
 
 import itertools
 import math
-from collections import OrderedDict
-from collections.abc import Iterator
+from collections import Counter, OrderedDict
+from collections.abc import Collection, Container, Iterator
 from dataclasses import dataclass
 
 RETRY_S = 1.0
@@ -88,6 +89,8 @@ class Audits:
         self._for_archive = self._to_erase, self._to_go_on, self._to_begin = [dict[str, float]() for _ in range(3)]
         """From when each may have its turn."""
         self._in_archive: set[str] = set()
+        self._erased_last = False
+        self._times_listed = Counter[str]()
 
     @property
     def pending(self) -> int:
@@ -128,6 +131,13 @@ class Audits:
         if erasing or not self.waits_for_archive(scan_id):
             self._queue_for_archive(scan_id, self._to_erase if erasing else self._to_begin)
 
+    def erase_from_archive(self, listed: Collection[str], held_up: Container[str]) -> None:
+        """A bucket that keeps versions lists an erased scan for ever, so each is looked at ever more rarely."""
+        self._times_listed = Counter({each: self._times_listed[each] + 1 for each in listed if each not in held_up})
+        for scan_id in listed:
+            if self._times_listed[scan_id].bit_count() <= 1:
+                self.add_in_archive(scan_id, erasing=True)
+
     def _queue_for_archive(self, scan_id: str, queue: dict[str, float], not_before_s: float = 0) -> None:
         if scan_id not in self._to_erase:
             for other in self._for_archive:
@@ -135,12 +145,13 @@ class Audits:
             queue[scan_id] = not_before_s
 
     def begin_in_archive(self, now_s: float) -> str | None:
-        for queue in self._for_archive:
+        for queue in (self._to_go_on, self._to_begin, self._to_erase) if self._erased_last else self._for_archive:
             for scan_id, not_before_s in queue.items():
                 audit = self._waiting.get(scan_id)
                 if not_before_s <= now_s and not self._is_busy(scan_id) and not (audit and audit.was_passed):
                     del queue[scan_id]
                     self._in_archive.add(scan_id)
+                    self._erased_last = queue is self._to_erase
                     return scan_id
         return None
 

@@ -128,6 +128,40 @@ def test_a_voter_is_waited_for_even_by_one_that_holds_every_write():
     assert isinstance(plan(of("ac", 9, watched=True), of("abc", 2)), Wait)
 
 
+@pytest.mark.parametrize(("names", "voters"), [("abc", "ab"), ("abcde", "ab"), ("abcde", "abc"), ("abcde", "abcd")])
+def test_a_restore_waits_for_members_that_had_no_vote_in_the_backup_unless_they_are_written_off(names, voters):
+    def restore(**others):
+        return rules.plan_founding(list(names), dict.fromkeys(names[:-1], backup) | others, {})
+
+    backup, last = of(voters, 9, is_put_back=True), names[-1]
+    for written_off in (None, []):
+        verdict = restore(a=of(voters, 9, is_put_back=True, written_off=written_off))
+        assert isinstance(verdict, Wait) and f"Waiting for {last}," in verdict.reason
+    assert restore(**{last: of(voters, 9, is_put_back=True, written_off=[])}) == found("a", voters)
+    assert restore(**{last: BLANK}) == found("a", voters)
+    assert restore(a=of(voters, 9, is_put_back=True, written_off=[last])) == found("a", names[:-1])
+
+
+@pytest.mark.parametrize("voters", ["ab", "abc"])
+def test_a_restore_waits_for_an_unread_disk_that_may_have_the_operators_word(voters):
+    backup = of(voters, 9, is_put_back=True)
+    assert isinstance(verdict := plan(backup, backup, FULL), Wait) and "c: No space" in verdict.reason
+    assert isinstance(plan(backup, of(voters, 9, is_put_back=True, written_off=[]), FULL), Found)
+    assert isinstance(plan(backup, backup, DiskReport(obstacle="removed", unopenable=True)), Found)
+
+
+@pytest.mark.parametrize("second", [BLANK, DAMAGED, FULL, VOUCHING, of("ab", 9), of("ab", 5, is_put_back=True)])
+@pytest.mark.parametrize("looks_copied", [False, True])
+def test_a_voter_that_has_kept_running_waits_for_no_member_without_a_vote(second, looks_copied):
+    assert plan(of("ab", 9, watched=True, is_put_back=looks_copied), second) == found("a", "ab")
+
+
+def test_one_voter_that_was_put_back_makes_nobody_wait_for_a_member_without_a_vote():
+    assert plan(of("ab", 9), of("ab", 5, is_put_back=True)) == found("a", "ab")
+    disks = {"a": of("abc", 9), "b": of("abc", 9), "c": of("abc", 5, is_put_back=True), "d": BLANK}
+    assert rules.plan_founding(list("abcde"), disks, {}) == found("a")
+
+
 def test_two_of_five_found_nothing():
     assert isinstance(rules.plan_founding(list("abcde"), {"a": of("ab", 9), "b": of("ab", 9)}, {}), Wait)
 

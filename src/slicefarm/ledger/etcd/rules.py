@@ -45,6 +45,9 @@ def plan_founding(
     disks, of which at most one is old, blank or damaged. The same holds for a later generation, because only they are
     invited to open it, unless one of them is the bad disk already. An operator can accept a loss only once no disk is
     left to be read.
+
+    Voters that were restored prove nothing. Any other member may have a later write, or the operator's word, without
+    which the backup's tokens would be in force again.
     """
 
     def newest_first(name: str) -> tuple[int, ...]:
@@ -57,7 +60,8 @@ def plan_founding(
     if not accepted and (doubt := _doubt_descent(source, names, disks) or _doubt_counts(source, names, disks)):
         return doubt
     voters = disks[source].voters if {*names} >= {*disks[source].voters} > set() else names
-    needed = voters if _speak_for_all(voters, disks) and 2 * len(disks) > len(names) else names
+    is_restored = _are_restored(voters, disks)
+    needed = voters if _speak_for_all(voters, disks) and not is_restored and 2 * len(disks) > len(names) else names
     excused = {name for disk in disks.values() for name in disk.excused if not why_indispensable(names, disks)}
     silent = [name for name in needed if name not in disks and name not in excused]
     if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
@@ -69,7 +73,10 @@ def plan_founding(
     never_voted = len(_copies(voters, disks)) >= 2
     lost = [name for name in lost if name in voters or not (never_voted or disks[name].unopenable)]
     is_loss = len(lost) + len(silent) > 1 and not all(map(_is_unused, disks.values()))
-    if is_loss and (obstacles := [f"{name}: {disks[name].obstacle}" for name in lost if disks[name].obstacle]):
+    awaited = {*lost} if is_loss else set()
+    if is_restored and not accepted:
+        awaited |= {name for name, disk in disks.items() if not disk.unopenable}  # A backup needs no opening.
+    if obstacles := [f"{name}: {disks[name].obstacle}" for name in sorted(awaited) if disks[name].obstacle]:
         return Wait(f"Waiting to read a disk that may be the newest. Make room, or mend it. {' '.join(obstacles)}")
     if is_loss and not accepted:
         return Wait(
@@ -224,6 +231,12 @@ def is_worth_keeping(name: str, disk: DiskReport, successor: Copy, serves: bool)
 
 def _copies(names: list[str], disks: Mapping[str, DiskReport]) -> list[DiskReport]:
     return [disk for name in names if (disk := disks.get(name)) and disk.rank and disk.rank != VOUCHING]
+
+
+def _are_restored(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
+    """A voter that has run ever since it served shows that they are not, whatever their files look like."""
+    theirs = {name: disks[name] for name in voters if name in disks}
+    return may_be_old(theirs) and not any(disk.watched for disk in theirs.values())
 
 
 def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:

@@ -11,21 +11,28 @@ import pytest
 
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
+from slicefarm.local.ports import Ports
 from slicefarm.model.config import load_config
 from tests.plans import steady_plan
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_archive_faults import unmounted
+from tests.system.test_members import Growing
 from tests.system.test_retention import archive, archived
 from tests.system.test_series import random_series, send
 from tests.waiting import eventually
 
 
 @contextlib.contextmanager
-def running(folder, coordinators):
+def running(folder, coordinators, stores=2):
     plan = steady_plan(
-        workers=1, stores=2, store_cores=1, stall_after_s=3, coordinators=coordinators, archive_dir=folder / "archive"
+        workers=1,
+        stores=stores,
+        store_cores=1,
+        stall_after_s=3,
+        coordinators=coordinators,
+        archive_dir=folder / "archive",
     )
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
         yield farm
@@ -82,6 +89,53 @@ def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators
         assert "back: 0." in slicefarm("rebuild", "--cluster", farm.file).stdout
         eventually(lambda: not farm.cluster()["audits_pending"])
         assert told_of(farm, names) == before
+
+
+@pytest.mark.parametrize("are_late", [False, True])
+def test_stores_that_had_left_at_the_backup_are_taken_back_if_they_hold_data(tmp_path, are_late):
+    old, new, rejoined = random_scan("g/old"), random_scan("g/new"), ["store-2", "store-3"]
+    with running(folder := tmp_path / "farm", coordinators=1, stores=5) as farm:
+        farm.run(old)
+        succeeds("leave", *rejoined, "store-4", "--cluster", farm.file)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        succeeds("join", *rejoined, "--config", folder / "config.toml")
+        farm.run(new)
+        succeeds("leave", "store-0", "store-1", "--cluster", farm.file)  # So the other two have every copy.
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1, stores=5) as farm:
+        if are_late:
+            for store in rejoined:
+                farm.kill(store)
+            said = slicefarm("rebuild", "--json", "--cluster", farm.file)
+            assert said.returncode == 1 and json.loads(said.stdout)["lacking"] == rejoined, said
+            for store in rejoined:
+                farm.restart(store)
+        said = slicefarm("rebuild", "--cluster", farm.file)
+        assert said.returncode == 0 and "back: 1." in said.stdout, said
+        assert "members again: store-2, store-3." in said.stdout and "store-4 is left as it is" in said.stdout, said
+        assert farm.get("/v1/cluster/members").json()["left"] == ["store-4"]
+        assert not any(store["draining"] for store in farm.cluster()["stores"])
+        for scan in (old, new):
+            farm.check(scan)
+            assert farm.get(f"{scan_path(scan.name)}/flats/1").content == scan.frames["flats"][1].tobytes()
+        eventually(lambda: not (farm.cluster()["audits_pending"] or farm.cluster()["lost_scans"]))
+
+
+def test_a_rebuild_lacks_a_store_that_the_leader_does_not_know_for_as_long_as_it_runs_unjoined(tmp_path):
+    def lacking():
+        return json.loads(slicefarm("rebuild", "--json", "--cluster", farm.file).stdout)["lacking"]
+
+    with (
+        running(tmp_path / "farm", coordinators=1) as first,
+        Ports() as ports,
+        contextlib.closing(Growing(first.file, ports)) as farm,
+    ):
+        for store in (unknown := ["store-7", "store-8"]):
+            farm.start(store)
+        eventually(lambda: lacking() == unknown)
+        farm.join("store-7")
+        farm.kill("store-8")
+        eventually(lambda: not lacking())
 
 
 def test_what_cannot_be_read_is_named_and_costs_only_itself(tmp_path):

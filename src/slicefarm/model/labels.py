@@ -43,6 +43,13 @@ class Rebuilt(msgspec.Struct):
     deleted: int = 0
     """Scans that the ledger now knows to be deleted."""
     left: dict[str, str] = {}
-    """By id, why a folder stays unknown."""
+    """By id, why a folder stays unknown. By name, why a node stays out."""
     lacking: list[str] = []
     """Those in `left` that could not be read or are not whole, so that a scan which had ended may still be missing."""
+    rejoined: list[str] = []
+    """Stores that had left as far as the ledger knew, and were taken back because they hold data."""
+
+    def lack(self, item: str, why: str) -> None:
+        if item not in self.lacking:
+            self.left[item] = why
+            self.lacking.append(item)

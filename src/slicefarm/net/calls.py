@@ -72,7 +72,8 @@ def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.Cl
 
     def node_at(server: str) -> Node | None:
         if (address := ((url := URL(server)).host, url.port)) not in nodes:  # It may have joined since.
-            urls = ((URL(config.url(node, side)), node) for node in config.nodes for side in get_args(Placement))
+            known = (*config.stores, *config.nodes)  # A rebuild also asks the stores that have left.
+            urls = ((URL(config.url(node, side)), node) for node in known for side in get_args(Placement))
             nodes.update({(url.host, url.port): node for url, node in urls})
         return nodes.get(address)
 

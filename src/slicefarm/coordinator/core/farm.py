@@ -250,6 +250,7 @@ class Farm:
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
             self._unknown_stores.add(report.name)
+            self.fleet.outsiders[report.name] = self.fleet.now_s
             raise unavailable(f"The cluster has no store named {report.name!r} yet. Add it with `slicefarm join`.")
         if report.nodes:
             self.enrolling.entries_seen(report.nodes.all)

@@ -185,6 +185,8 @@ class Fleet:
         self.stores, self.places = _Stores(self.members), ""
         self.old_selves: dict[StoreNode, float] = {}
         """When a process last reported from where its store was before a move."""
+        self.outsiders: dict[str, float] = {}
+        """When a store last reported without being a member."""
         self.homes: dict[str, list[str]] = {}
         """By running scan or series. `Placing` keeps this. A scan with none uses all stores."""
         self.written_to: dict[str, set[str]] = {}
@@ -341,6 +343,9 @@ class Fleet:
     def running_tier(self) -> list[str]:
         """Those that are up, whether or not they are draining."""
         return list(filter(self.is_up, self.members.in_zone("tier")))
+
+    def running_outsiders(self) -> set[str]:
+        return {name for name, at_s in self.outsiders.items() if self.now_s - at_s <= STORE_LOST_S} - self.stores.keys()
 
     def room_bytes(self, spare: bool) -> float | None:
         """For data that needs two copies in the tier, as `room_for_pairs` has it."""

@@ -23,6 +23,7 @@ from slicefarm.coordinator.salvage import is_named, manifests_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
+from slicefarm.coordinator.upkeep.rejoiner import Rejoiner
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Rebuilt, Tombstone
 from slicefarm.model.records import Header
@@ -57,9 +58,9 @@ class _Rebuilder:
     async def run(self) -> None:
         term = self._term
         term.running_tier()  # The archive is reached through a store that has reported.
-        graves = {
-            it.scan_id: it for some in (await self._ask_all(self._stores.list_tombstones)).values() for it in some
-        }
+        await (rejoiner := Rejoiner(term, self._progress)).run()
+        tombstones = await self._ask_all(self._stores.list_tombstones)
+        graves = {it.scan_id: it for some in (rejoiner.tombstones, *tombstones.values()) for it in some}
         for tombstone in graves.values():
             async with self._containing(tombstone.scan_id):
                 await self._bury(tombstone)
@@ -81,12 +82,8 @@ class _Rebuilder:
             await self._term.settle()  # Trouble with the ledger or the lead is not that item's, and ends this run.
             if not isinstance(error, Problem):
                 log.exception("Cannot rebuild %s.", item)
-            self._lack(item, error.detail if isinstance(error, Problem) else f"{error!r:.300}. Please report this.")
-
-    def _lack(self, item: str, why: str) -> None:
-        if item not in self._progress.lacking:
-            self._progress.left[item] = why
-            self._progress.lacking.append(item)
+            why = error.detail if isinstance(error, Problem) else f"{error!r:.300}. Please report this."
+            self._progress.lack(item, why)
 
     async def _adopt_among(self, folders: set[str]) -> None:
         headers, found = await self._term.history.named(folders), dict[str, Found]()
@@ -212,7 +209,7 @@ class _Rebuilder:
             return None
         header = fullest.label.header if fullest else ended
         if doubt and not (header and header.phase == "complete"):  # No manifest can be fuller than that.
-            self._lack(scan_id, doubt)
+            self._progress.lack(scan_id, doubt)
         elif not header:
             self._progress.left[scan_id] = "It has no sound manifest that names it, as when a scan had not ended."
         return fullest

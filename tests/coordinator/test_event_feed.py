@@ -3,11 +3,13 @@
 import json
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.core import indexes
+from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model import events
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header
@@ -43,8 +45,7 @@ class Leader:
 
 
 async def test_only_a_reader_whose_next_event_was_dropped_is_told_so(monkeypatch):
-    for module in events, indexes:
-        monkeypatch.setattr(module, "KEPT_PAGES", 3)
+    monkeypatch.setattr(events, "KEPT_PAGES", 3)
     leader = Leader({})
     for seq in range(1, 4001):
         leader.accept({5: "idle/a", 7: "gone/a", 3700: "idle/b"}.get(seq, f"busy/{seq}"))
@@ -56,3 +57,21 @@ async def test_only_a_reader_whose_next_event_was_dropped_is_told_so(monkeypatch
     for group, after in (None, 1798), ("busy", 1798), ("idle", 4), ("gone", 0):
         with pytest.raises(Problem, match="no longer kept"):
             await leader.all_events(group, after)
+
+
+@pytest.mark.parametrize("group", [None, "g", "new"])
+async def test_a_reader_from_before_a_restore_is_told_so_however_many_events_follow(group):
+    (first := Leader({})).accept("g/in-the-backup")
+    seen = [1, 2, 3]
+    for restored_at in 1.8e9, 1.8e9 + 60:
+        leader = Leader(first.values | {LOSS_KEY: msgspec.msgpack.encode(restored_at)})
+        assert await leader.all_events(group) == []
+        for number in range(4):
+            leader = Leader(leader.values)
+            leader.accept(f"{group or 'g'}/{number}")
+            for after in seen:
+                with pytest.raises(Problem, match="has been restored"):
+                    await leader.all_events(group, after)
+        seen = await leader.all_events(group)
+        assert len(seen) == sum(key.startswith("events/") for key in leader.values) == 4
+        assert await leader.all_events(group, seen[0]) == seen[1:]

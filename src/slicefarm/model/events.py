@@ -1,7 +1,7 @@
 """The feed of what happens to scans.
 
 The ledger keeps each event under `events/PAGE/GROUP/SEQ`, in the same transaction as the header that it tells of.
-Only the latest pages are kept.
+Only the latest pages are kept, and none from before the ledger last accepted a loss.
 """
 
 from typing import Literal
@@ -39,6 +39,16 @@ def event_between(before: Header | None, after: Header) -> EventKind | None:
     if not before or before.phase != after.phase:  # A rebuild brings scans that have ended.
         return after.phase if after.phase != "active" else "resumed" if before else "accepted"
     return "archived" if after.in_archive and not before.in_archive else None
+
+
+def seq_at_loss(unix_s: float) -> int:
+    """Readers may have seen numbers that the ledger has lost. The feed goes on above any that can have been used."""
+    return int(unix_s * 1000)
+
+
+def kept_pages(last_seq: int) -> range:
+    last = last_seq // NUMBERS_A_PAGE
+    return range(max(0, last - KEPT_PAGES + 1), last + 1)
 
 
 def page_prefix(page: int, group: str | None = None) -> str:

@@ -15,7 +15,9 @@ async def get_events(term: Term, request: web.Request) -> web.Response:
     if after > indexes.last_event():
         raise _missed(f"There has been no event {after}, so this is another cluster, or its ledger was put back.")
     if is_new_reader := "after" not in request.query:
-        after = max(0, indexes.first_event_page * NUMBERS_A_PAGE - 1)
+        after = max(indexes.feed_start, indexes.first_event_page * NUMBERS_A_PAGE - 1)
+    elif after < indexes.feed_start:
+        raise _missed(f"The ledger has been restored since event {after}, and may have lost later ones.")
     await term.until(EVENTS_PREFIX, lambda: indexes.last_event(group) > after, wait_s(request))
     if (last := indexes.last_event(group)) <= after:
         return json_response(Events([]))

@@ -6,7 +6,17 @@ from typing import TypeVar
 
 import msgspec
 
-from slicefarm.model.events import KEPT_PAGES, Event, StoredEvent, event_between, event_key, outdated_by
+from slicefarm.ledger.protocol import LOSS_KEY
+from slicefarm.model.events import (
+    Event,
+    StoredEvent,
+    event_between,
+    event_key,
+    kept_pages,
+    outdated_by,
+    page_prefix,
+    seq_at_loss,
+)
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ENDED_PREFIX,
@@ -36,23 +46,27 @@ class Indexes:
         }
         """By group."""
         self._last_event = max((totals.last_event for totals in self.totals.values()), default=0)
+        self.feed_start = seq_at_loss(msgspec.msgpack.decode(values[LOSS_KEY])) if LOSS_KEY in values else 0
+        """Its events come after this number."""
 
     def change(self, name: str, before: Header | None, after: Header) -> tuple[dict[str, bytes], list[str]]:
         """As `index`, and with the event that this change is."""
         if is_inner(after.id) or not (kind := event_between(before, after)):
             return self.index(name, before, after)
         seq, totals = self.last_event() + 1, self.totals.setdefault(group_of(name), Totals())
-        stored = msgspec.msgpack.encode(StoredEvent(Event(seq, name, kind), totals.last_event))
+        stored = msgspec.msgpack.encode(StoredEvent(Event(seq, name, kind), self.last_event(group_of(name))))
+        before_loss = kept_pages(self._last_event) if self._last_event < self.feed_start else ()
+        outdated = [page_prefix(page) for page in before_loss if page < seq // NUMBERS_A_PAGE] + outdated_by(seq)
         self._last_event = totals.last_event = seq
         put, gone = self.index(name, before, after)
-        return put | {event_key(seq, group_of(name)): stored}, gone + outdated_by(seq)
+        return put | {event_key(seq, group_of(name)): stored}, gone + outdated
 
     def last_event(self, group: str | None = None) -> int:
-        return self._last_event if group is None else self.totals.get(group, Totals()).last_event
+        return max(self.feed_start, self._last_event if group is None else self.totals.get(group, Totals()).last_event)
 
     @property
     def first_event_page(self) -> int:
-        return max(0, self._last_event // NUMBERS_A_PAGE - KEPT_PAGES + 1)
+        return max(self.feed_start // NUMBERS_A_PAGE, kept_pages(self._last_event).start)
 
     def index(self, name: str, before: Header | None, after: Header) -> tuple[dict[str, bytes], list[str]]:
         """What to put and which prefixes to delete, so that `after` is the scan's header."""

@@ -98,9 +98,6 @@ OPEN_BUGS = {
         Plain("test_operating.py::test_a_scan_that_has_lost_its_manifest_advises_no_rerun_that_is_refused"),
     ],
     "A restore can leave a false state": [
-        Script("restore_revives_revoked_token", timed=True, needs=["etcd"]),
-        Script("restore_shuts_out_rejoined_stores", timed=True),
-        Script("restore_hides_missed_events", timed=True),
         *shared(
             """
             recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk

@@ -9,7 +9,7 @@ import contextlib
 import time
 
 from slicefarm.coordinator.term import Term
-from slicefarm.model.changes import Nodes
+from slicefarm.model.changes import Changes, Nodes
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.labels import Rebuilt, Tombstone
@@ -25,7 +25,7 @@ class Rejoiner:
         """Even a store that stays out may be the only one to know of a deletion."""
 
     async def run(self) -> None:
-        config, left = self._farm.config, self._farm.catalog.changes.left
+        config, left = self._farm.config, (self._farm.fleet.members.changes or Changes()).left
         listed = [store for store in config.stores if store.name in left]
         holders, staying_out = [], [node.name for node in config.coordinators if node.name in left]
         for store, answer in zip(listed, await asyncio.gather(*map(self._folders_on, listed)), strict=True):

@@ -9,10 +9,9 @@ from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.core import indexes
-from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model import events
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import Header
+from slicefarm.model.records import LOSS_KEY, Header
 from slicefarm.net.server import GROUP
 
 

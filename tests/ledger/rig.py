@@ -15,10 +15,11 @@ import msgspec
 import psutil
 
 from slicefarm.ledger.client import open_ledger
-from slicefarm.ledger.protocol import LOSS_KEY, Status
+from slicefarm.ledger.protocol import Status
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
+from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.calls import call, node_session
 
 TIMEOUT_S = 90

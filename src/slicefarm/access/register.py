@@ -17,8 +17,8 @@ from msgspec.structs import asdict, replace
 
 from slicefarm.access.tokens import TOKENS_PREFIX, TRUST_S, Holder, Scope, TokenRecord
 from slicefarm.ledger.client import Ledger
-from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import LOSS_KEY
 
 _RENEW_AFTER_S = TRUST_S / 4
 _CLOCK_SLACK = 1.01

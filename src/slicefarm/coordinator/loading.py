@@ -20,7 +20,7 @@ from slicefarm.coordinator.history import read_keys, read_values
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import upgrade
 from slicefarm.ledger.client import Ledger
-from slicefarm.ledger.protocol import LOSS_KEY, RESCUED_KEY
+from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
@@ -37,6 +37,7 @@ from slicefarm.model.records import (
     FORMAT_KEY,
     HEADERS_PREFIX,
     INCIDENTS_KEY,
+    LOSS_KEY,
     LOST_PREFIX,
     ROSTER_KEY,
     SEALED_KEY,

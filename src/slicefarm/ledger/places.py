@@ -15,10 +15,10 @@ import aiohttp
 import msgspec
 
 from slicefarm.ledger.client import Ledger
-from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.config import LedgerNode, Node, is_loopback
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
+from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.rpc import RpcConnection
 

@@ -19,8 +19,6 @@ MARK_FILE = "ledger-mark"
 """In a caller's data_dir. See `marks`."""
 ACCEPT_LOSS_FILE = "accept-loss"
 """An operator creates it in a ledger node's data_dir to carry on with whatever data is left."""
-LOSS_KEY = "loss"
-"""The ledger itself writes this key, with the Unix time at which a loss was last accepted."""
 RESCUED_KEY = "rescued"
 """It writes this one if it has left damaged records out, so transactions may be half there. A leader removes it."""
 

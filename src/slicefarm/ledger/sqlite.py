@@ -28,7 +28,6 @@ from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
     ACCEPTER,
-    LOSS_KEY,
     MAX_BYTES,
     RESCUED_KEY,
     Applied,
@@ -46,6 +45,7 @@ from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.ledger.sqlite_rescue import sound_records
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
+from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)

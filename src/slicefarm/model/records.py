@@ -59,6 +59,8 @@ FORMAT, RECIPE_FORMAT = 5, 4
 """`old_formats` lists the earlier ones."""
 FORMAT_KEY = "format"
 LEADER_KEY = "leader"
+LOSS_KEY = "loss"
+"""The ledger itself writes this key, with the Unix time at which a loss was last accepted."""
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
 ARCHIVE_KEY = "archive"
 SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"

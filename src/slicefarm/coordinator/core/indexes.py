@@ -6,7 +6,6 @@ from typing import TypeVar
 
 import msgspec
 
-from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.events import (
     Event,
     StoredEvent,
@@ -21,6 +20,7 @@ from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ENDED_PREFIX,
     HEADERS_PREFIX,
+    LOSS_KEY,
     NAMES_PREFIX,
     NUMBERS_A_PAGE,
     STALLED_PREFIX,

@@ -16,7 +16,8 @@ import msgspec
 from slicefarm.ledger.checksums import seal, unseal
 from slicefarm.ledger.etcd import gateway as etcd
 from slicefarm.ledger.lineage import Lineage, Rank
-from slicefarm.ledger.protocol import LOSS_KEY, key_range
+from slicefarm.ledger.protocol import key_range
+from slicefarm.model.records import LOSS_KEY
 
 DATA, LAST_CALL, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
 ROSTER, DELETED, LOSS = b"roster", b"deleted", DATA + LOSS_KEY.encode()

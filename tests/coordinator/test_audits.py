@@ -72,3 +72,25 @@ def test_repairs_that_find_no_room_cannot_keep_out_the_deletion_that_would_make_
         turns.append(audits.begin_next(0))
         audits.finished(turns[-1], Outcome(again_in_s=0, at_risk=turns[-1] != "deleted"), 0)
     assert "deleted" in turns
+
+
+def archive_turns(audits):
+    while scan_id := audits.begin_in_archive(0):
+        audits.finished(scan_id, Outcome(), 0)
+        yield scan_id
+
+
+def test_erasures_leave_turns_for_archiving():
+    audits = Audits()
+    for number in range(80):
+        audits.add_in_archive(f"old-{number}", erasing=True)
+    audits.add_in_archive("new")
+    assert list(archive_turns(audits))[:3] == ["old-0", "new", "old-1"]
+
+
+def test_a_scan_that_stays_listed_is_erased_ever_more_rarely_unless_that_is_held_up():
+    audits, turns = Audits(), []
+    for _ in range(100):
+        audits.erase_from_archive(["versioned", "held"], {"held"})
+        turns += archive_turns(audits)
+    assert (turns.count("versioned"), turns.count("held")) == (7, 100)

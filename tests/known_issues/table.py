@@ -144,16 +144,6 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "Some buckets stop the archive": [
-        *shared(
-            """
-            outside/versioned_bucket_stops_archiving outside/full_bucket_cannot_be_emptied
-            outside/throttled_bucket_grows_for_ever outside/quoted_etag_spins_for_ever
-            outside/begin_archive_never_checks_listing outside/newer_python_cannot_read_bucket
-            outside/hung_bucket_keeps_store_from_stopping
-            """
-        ),
-    ],
     "Answers can be untrue": [
         *shared(
             """

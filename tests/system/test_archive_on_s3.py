@@ -3,7 +3,9 @@
 import contextlib
 import random
 import shutil
+import threading
 
+import psutil
 import pytest
 
 from slicefarm import Client
@@ -110,3 +112,18 @@ def test_a_folder_s_archive_moves_to_a_bucket_which_a_copy_of_the_cluster_may_no
     shutil.copytree(folder, tmp_path / "trial")
     with pytest.raises(Problem, match="is a copy of"), running(tmp_path / "trial"):
         pass
+
+
+def test_a_store_stops_while_the_bucket_hangs(bucket, tmp_path):
+    with running(tmp_path / "farm", archive_dir=bucket.location, s3_access=bucket.file) as farm:
+        succeeds("begin-archive", "--cluster", farm.file)
+        asked, over = threading.Event(), threading.Event()
+        bucket.fault = lambda _: asked.set() or over.wait()
+        try:
+            assert asked.wait(60)
+            stores = [psutil.Process(farm.nodes[f"store-{k}"]["pid"]) for k in range(2)]
+            for store in stores:
+                store.terminate()
+            assert not psutil.wait_procs(stores, 15)[1]  # A request takes 40 s to give up.
+        finally:
+            over.set()

@@ -139,10 +139,10 @@ class Planner:
         self._note_unknown("the archive", set() if is_shared else unknown_among(names, headers))
         if archived := [header for header in headers.values() if header.in_archive]:
             findings.archived_id = max(archived, key=lambda header: header.number).id
+        deleted = [header.id for header in headers.values() if header.phase == "deleted"]
+        self._audits.erase_from_archive(deleted, findings.kept_in_archive)
         for header in headers.values():
-            if header.phase == "deleted":
-                self._audits.add_in_archive(header.id, erasing=True)
-            elif not header.ended:
+            if header.phase != "deleted" and not header.ended:
                 findings.ended_in_archive.add(header.id)
                 self._audits.add(header.id)
 

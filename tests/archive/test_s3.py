@@ -256,6 +256,7 @@ def test_a_moments_outage_gets_nothing_written_again(bucket):
         if len(failed) < 3 and (failed or "bundle-" in request.path):
             failed.append(request.path)
             return "hang up"
+        return None
 
     bucket.fault = fault
     assert not check(bucket, blobs).mended and bucket.keys() == before and len(failed) == 3

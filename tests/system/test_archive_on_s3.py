@@ -114,6 +114,12 @@ def test_a_folder_s_archive_moves_to_a_bucket_which_a_copy_of_the_cluster_may_no
         pass
 
 
+def has_ended(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
 def test_a_store_stops_while_the_bucket_hangs(bucket, tmp_path):
     with running(tmp_path / "farm", archive_dir=bucket.location, s3_access=bucket.file) as farm:
         succeeds("begin-archive", "--cluster", farm.file)
@@ -124,6 +130,6 @@ def test_a_store_stops_while_the_bucket_hangs(bucket, tmp_path):
             stores = [psutil.Process(farm.nodes[f"store-{k}"]["pid"]) for k in range(2)]
             for store in stores:
                 store.terminate()
-            assert not psutil.wait_procs(stores, 15)[1]  # A request takes 40 s to give up.
+            eventually(lambda: all(map(has_ended, stores)), patience_s=15)  # A request takes 40 s to give up.
         finally:
             over.set()

@@ -4,7 +4,7 @@ scrape_configs:
     tls_config:
       ca_file: slicefarm-authority.pem # from `slicefarm certificates`
     authorization:
-      credentials_file: slicefarm-token # the token in the operator's cluster.json
+      credentials_file: slicefarm-token # from `slicefarm token --metrics`
     static_configs:
       - targets: [tier-a:7410, tier-b:7410]
         labels: { role: coordinator }

@@ -64,8 +64,9 @@ class Witness:
         servers = [server["url"] for server in operation.get("servers", self.document["servers"])]
         assert f"{url.scheme}://{url.netloc}" in servers
         parameters = {each["name"]: each["schema"] for each in operation["parameters"]}
-        for name, text in [*in_path.items(), *parse_qsl(url.query)]:
-            is_number = parameters[name].get("type") in ("integer", "number")
+        own_headers = [(name, text) for name, text in request.headers.items() if name.startswith("Slicefarm-")]
+        for name, text in [*in_path.items(), *parse_qsl(url.query), *own_headers]:
+            is_number = parameters[name].get("type") in ("integer", "number", "boolean")
             self._validate(json.loads(text) if is_number else text, parameters[name])
         assert bool(request.body) == ("requestBody" in operation)
         if request.body:
@@ -156,6 +157,10 @@ def _use_scans(farm):
     farm.put(scan, "darks", 0)
     farm.put(scan, "darks", 0, scan.frames["darks"][1].tobytes())
     farm.ask("PUT", f"{done}/darks/0", data=b"To a coordinator")
+    settings = {"rows": 1, "columns": 2, "angles_deg": [0, 60, 120], "flats": 0, "flat_value": 9}
+    ingest = farm.ask("PUT", measured := scan_path("g/measured"), json=settings | {"measured_angles": True}).json()
+    several = {"data": b"abcdefghijkl", "headers": {"Slicefarm-Angles": "0.1,60,120"}}
+    assert farm.ask("PUT", f"{measured}/projections/0,1,2", ingest["ingest"], **several).ok
     farm.open(unfinished)
     farm.send(unfinished, unfinished.slots[:-1])
     for path in (
@@ -168,6 +173,8 @@ def _use_scans(farm):
         "/recipe",
         "/report",
         "/layers?after=0",
+        "/layers?row=1",
+        "/previews/0?packed=true",
         "/overview?size=4",
         "/slices/99",
         "/zarr/.zattrs",

@@ -154,7 +154,6 @@ OPEN_BUGS = {
             viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
             history/finish_beside_delete_hits_assertion copies/deletion_logs_a_false_restore
             commands/rerun_names_replaced_sources commands/volume_commands_give_no_reason
-            commands/openapi_lacks_parts_of_interface
             """
         ),
     ],

@@ -79,6 +79,7 @@ def _operation(operation: Operation, path: str, schemas: _Schemas) -> Json:
         "parameters": [
             *(_parameter(name, "path", schemas) for name in in_path),
             *(_parameter(name, "query", schemas) for name in operation.query.split()),
+            *(_parameter(name, "header", schemas) for name in operation.headers.split()),
         ],
         "responses": _successes(operation, schemas) | _refusals(operation, schemas),
     }

@@ -35,7 +35,10 @@ class Deleted(msgspec.Struct):
 
 
 class FrameSaved(msgspec.Struct):
-    digest: str
+    """It has `digest` for one frame, and `digests` for several."""
+
+    digest: str | msgspec.UnsetType = msgspec.UNSET
+    digests: list[str] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Identity(msgspec.Struct):
@@ -78,6 +81,7 @@ class Operation:
     """Codes, besides those that any request can get."""
     body: Any = None
     query: str = ""
+    headers: str = ""
     creates: bool = False
     """It answers 201, or 200 for a repeat."""
     redirects: bool = False
@@ -86,17 +90,18 @@ class Operation:
 
 _Name = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH, pattern=r"^[^./\\][^/\\]*$")]
 _Natural = Annotated[int, Meta(ge=0)]
+_Numbers = Annotated[str, Meta(pattern="^[0-9]+(,[0-9]+)*$")]
 
 PARAMETERS: dict[str, tuple[Any, str]] = {
     "group": (_Name, "The group"),
     "name": (_Name, "The scan's name in its group"),
     "rerun": (_Name, "The new scan's name, in the same group"),
     "kind": (FrameKind, "The kind of frame"),
-    "index": (_Natural, "Counted from 0 in each kind"),
+    "index": (_Natural | _Numbers, "Counted from 0 in each kind. A PUT may have several, with commas between them"),
     "row": (_Natural, "Counted from 0"),
     "volume": (Annotated[str, Meta(pattern="^([0-9]+|latest)$")], "Counted from 0. `latest` is the highest final one"),
     "content": (Literal["slices", "projections", "flats", "darks"], "Slices, or a kind of frame"),
-    "numbers": (Annotated[str, Meta(pattern="^[0-9]+(,[0-9]+)*$")], "Rows or indexes, with commas between them"),
+    "numbers": (_Numbers, "Rows or indexes, with commas between them"),
     "node": (str, "The name of a worker or store"),
     "id": (TokenId, "Chosen by whoever issues the token"),
     "link": (str, "As in a redirect"),
@@ -115,6 +120,13 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "match": (str, "A part of the name, in any case"),
     "limit": (Annotated[int, Meta(ge=0, le=MAX_LISTED_SCANS)], "How many scans to list"),
     "skip": (_Natural, "How many of the newest to leave out"),
+    "packed": (bool, "Gives it as the stores keep it, which may change between releases"),
+    "Content-Encoding": (Literal["bslz4", "slicefarm-rows"], "How the frames are packed"),
+    "Slicefarm-Angles": (str, "With `measured_angles`: each projection's in degrees, with commas between them"),
+    "Slicefarm-Sizes": (_Numbers, "For several packed frames: the bytes of each"),
+    "Slicefarm-Digests": (str, "For `slicefarm-rows`: each frame's, with commas between them"),
+    "Slicefarm-Base": (str, "The digest of a layer that the reader has already"),
+    "Slicefarm-Blobs": (str, "Further layers that may come with this one"),
 }
 
 ERRORS = {
@@ -168,6 +180,7 @@ OPERATIONS = [
         FrameSaved,
         f"{_GONE} conflict cancelled finished method_not_allowed",
         body=bytes,
+        headers="Content-Encoding Slicefarm-Angles Slicefarm-Sizes Slicefarm-Digests",
         creates=True,
         at=("stores",),
     ),
@@ -189,6 +202,7 @@ OPERATIONS = [
         bytes,
         f"{_GONE} not_final not_saved",
         query="wait",
+        headers="Slicefarm-Base",
         redirects=True,
     ),
     Operation(
@@ -197,7 +211,7 @@ OPERATIONS = [
         "The slice so far, as a .npy file, with the headers Slicefarm-Partial, -Projections, -Columns and -Assumed",
         bytes,
         f"{_GONE} no_preview",
-        query="size",
+        query="size packed",
         redirects=True,
     ),
     Operation(
@@ -213,13 +227,16 @@ OPERATIONS = [
         "GET /links/{link}/{signature}",
         "Where a request for a picture is redirected. It needs no token",
         bytes,
+        headers="Slicefarm-Blobs",
         redirects=True,
         at=("stores",),
     ),
     Operation(
         "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
     ),
-    Operation("get_layers", f"GET {_S}/layers", "Early layers of slices, never final", PartLinks, _GONE, query="after"),
+    Operation(
+        "get_layers", f"GET {_S}/layers", "Early layers of slices, never final", PartLinks, _GONE, query="after row"
+    ),
     Operation(
         "get_region",
         f"GET {_S}/region",

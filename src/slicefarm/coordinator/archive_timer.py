@@ -12,7 +12,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
 
@@ -29,7 +29,7 @@ class ArchiveTimer:
         self._fleet, self._stores = fleet, stores
         self._rates: dict[str, asyncio.Task[float]] = {}
 
-    async def require_rate(self, source: Scan) -> None:
+    async def require_rate(self, source: Stored) -> None:
         """Gives admission a fresh reading, or raises a 503 while that is still being taken."""
         if not (task := self._rates.get(scan_id := source.id)):
             task = self._rates[scan_id] = asyncio.create_task(self._settled_rate(source), context=contextvars.Context())
@@ -38,7 +38,7 @@ class ArchiveTimer:
             raise unavailable("The archive is slow to answer, and is still being timed.")
         self._fleet.meters.archive.probed(task.result())
 
-    async def _settled_rate(self, source: Scan) -> float:
+    async def _settled_rate(self, source: Stored) -> float:
         """A slow first reading may only have woken the archive.
 
         One that gives nothing at all has a fault and not a speed. A re-run waits for that to heal, as for any other.
@@ -50,7 +50,7 @@ class ArchiveTimer:
             log.info("The archive gives %.0f MB/s of %r.", rate / 1e6, source.name, extra={"event": "archive_measured"})
         return rate or math.inf
 
-    async def _rate(self, source: Scan) -> float:
+    async def _rate(self, source: Stored) -> float:
         """All stores read at once, as for workers. Frames are drawn at random, so a cache counts for what it has."""
         settings, tier = source.declared, self._fleet.running_tier()
         saved = [place for place in source.records if place.startswith("projections/")]

@@ -23,8 +23,8 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import ArchiveRequest
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import compacted_values, description
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.series import GONE, SeriesShell
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Label
@@ -48,11 +48,11 @@ class _Term(Protocol):
     farm: Farm
     series: SeriesShell
 
-    async def scan(self, name: str) -> Scan: ...
+    async def scan(self, name: str) -> Stored: ...
 
     async def settle(self) -> None: ...
 
-    async def look_for_frames(self, scan: Scan) -> None: ...
+    async def look_for_frames(self, scan: Stored) -> None: ...
 
     def running_tier(self) -> list[str]: ...
 
@@ -64,7 +64,7 @@ class Written:
     description: dict[str, bytes]
     """These two are what it holds."""
 
-    def is_current(self, scan: Scan) -> bool:
+    def is_current(self, scan: Stored) -> bool:
         return scan.header.on_stores and (self.records, self.description) == (scan.records, description(scan))
 
 
@@ -77,18 +77,18 @@ class ManifestWriter:
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
 
-    def owes_first(self, scan: Scan) -> bool:
+    def owes_first(self, scan: Stored) -> bool:
         """Whether it is too early to say that the scan has ended."""
         first = self._firsts.get(scan.id)
         return (
             scan.header.ended and scan.header.phase != "deleted" and not scan.compacted and not (first and first.done())
         )
 
-    def begin_first(self, scan: Scan) -> None:
+    def begin_first(self, scan: Stored) -> None:
         if self.owes_first(scan) and scan.id not in self._firsts:
             self._firsts[scan.id] = asyncio.create_task(self._write_first(scan), context=contextvars.Context())
 
-    async def require_first(self, scan: Scan) -> None:
+    async def require_first(self, scan: Stored) -> None:
         """Afterwards all records of an ended scan are known, and a backup can restore them. Or it raises a 503."""
         self.begin_first(scan)
         if (first := self._firsts.get(scan.id)) and isinstance(failure := await asyncio.shield(first), Problem):
@@ -117,14 +117,14 @@ class ManifestWriter:
             written if (found.digest, {*found.holders}) == (written.record.digest, {*written.record.holders}) else None
         )
 
-    def name_if_current(self, scan: Scan, first: Written) -> None:
+    def name_if_current(self, scan: Stored, first: Written) -> None:
         """The scan's values then leave the ledger without being compacted in it first, which is a large write."""
         catalog, header = self._farm.catalog, scan.header
         must_stay = scan.compacted or header.archive or catalog.users_of(scan)
         if not must_stay and first.is_current(scan):
             self._name(scan, header, first.record)
 
-    async def _write_first(self, scan: Scan) -> Written | Problem | None:
+    async def _write_first(self, scan: Stored) -> Written | Problem | None:
         """A failure is returned, since nobody may be left to hear of it."""
         try:
             await self._term.settle()  # After that no store can add a frame.
@@ -142,7 +142,7 @@ class ManifestWriter:
             self._farm.upkeep.manifest_spared(scan, compacted_values(scan))
         return None
 
-    async def write_for_archive(self, scan: Scan) -> None:
+    async def write_for_archive(self, scan: Stored) -> None:
         """The one that it will have once it counts as archived. A backup of the archive may be taken from then on."""
         values = compacted_values(scan, {slot: replace(record, holders=()) for slot, record in scan.records.items()})
         with self._complaints.noting(_KEPT_IN_LEDGER):  # Archiving must work on full stores.
@@ -150,7 +150,7 @@ class ManifestWriter:
             return
         self._farm.upkeep.manifest_spared(scan, values)
 
-    async def move_out(self, scan: Scan, first: Written | None = None) -> None:
+    async def move_out(self, scan: Stored, first: Written | None = None) -> None:
         """Does nothing if the scan's values are out already, or must stay. After a 503 they are still in the ledger."""
         catalog, header = self._farm.catalog, scan.header
         if not catalog.may_move_out(scan):
@@ -162,13 +162,13 @@ class ManifestWriter:
             raise unavailable("The scan or its stores have changed meanwhile.")
         await self._term.settle()
 
-    async def write_spare(self, scan: Scan) -> None:
+    async def write_spare(self, scan: Stored) -> None:
         """For backups, while its values stay in the ledger. No header names it."""
         if scan.compacted and not scan.header.manifest and scan.header.phase != "deleted":
             with self._complaints.noting("A scan has its manifest only in the ledger for now"):
                 await self._write(scan)
 
-    async def relabel(self, scan: Scan) -> bool:
+    async def relabel(self, scan: Stored) -> bool:
         """Replaces a manifest of an earlier release, from which no ledger could be rebuilt. Returns whether it did."""
         if (header := scan.header).is_labelled or not header.manifest:
             return False
@@ -177,21 +177,21 @@ class ManifestWriter:
             return scan.compacted and self._name(scan, header, manifest)
         return False
 
-    def _name(self, scan: Scan, written_for: Header, manifest: Record) -> bool:
+    def _name(self, scan: Stored, written_for: Header, manifest: Record) -> bool:
         """The one way in which a header comes to name a manifest. Returns whether it does."""
         if is_good := scan.header is written_for and self._farm.catalog.draining.isdisjoint(manifest.holders):
             self._farm.upkeep.manifest_written(scan, manifest)
         return is_good
 
-    def _label(self, scan: Scan) -> dict[str, bytes]:
+    def _label(self, scan: Stored) -> dict[str, bytes]:
         return Label(scan.name, scan.header, self._stores.archive_identity).as_values()
 
-    async def _write(self, scan: Scan) -> Record:
+    async def _write(self, scan: Stored) -> Record:
         if scan.header.on_stores:
             return (await self._write_to_stores(scan)).record
         return await self._write_to_archive(scan, compacted_values(scan))
 
-    async def _write_to_stores(self, scan: Scan, within_s: float | None = None) -> Written:
+    async def _write_to_stores(self, scan: Stored, within_s: float | None = None) -> Written:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
         records, described, salt = scan.records.copy(), description(scan), secrets.token_bytes(8)
         label = self._label(scan)
@@ -224,7 +224,7 @@ class ManifestWriter:
         self._farm.fleet.note_writes(scan.id, holders)
         return Written(Record(digest, tuple(holders)), records, described)
 
-    async def _write_to_archive(self, scan: Scan, values: Mapping[str, bytes]) -> Record:
+    async def _write_to_archive(self, scan: Stored, values: Mapping[str, bytes]) -> Record:
         """It goes by way of any store whose disk takes it, and is erased there afterwards."""
         stores, members = self._hedger.best_first(self._term.running_tier()), self._farm.fleet.members
         if members.machines(stores) < 2:

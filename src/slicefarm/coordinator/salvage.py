@@ -20,8 +20,8 @@ from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
@@ -81,7 +81,7 @@ class Salvage:
         """It may list more than the header knows."""
         return await self._any_manifest(replace(header, contents={}), archived, [], self._tier())
 
-    async def went_further(self, scan: Scan, listings: Mapping[str, Listing], archived: Iterable[str] = ()) -> bool:
+    async def went_further(self, scan: Stored, listings: Mapping[str, Listing], archived: Iterable[str] = ()) -> bool:
         """Whether the ledger is from a backup, and a rebuild would bring back more of this scan."""
         for manifest in manifests_among(listings, archived):
             found = None if is_named(manifest, scan.header) else await self.labelled(scan.id, manifest)
@@ -89,7 +89,7 @@ class Salvage:
                 return True
         return False
 
-    async def labelled(self, scan_id: str, manifest: Record) -> tuple[Label, Scan] | None:
+    async def labelled(self, scan_id: str, manifest: Record) -> tuple[Label, Stored] | None:
         """The scan as that manifest alone describes it. None if it is damaged, or of an earlier release."""
         try:
             values = await ManifestReader(self._stores).read(scan_id, manifest, list(manifest.holders) or self._tier())

@@ -11,11 +11,11 @@ from weakref import WeakKeyDictionary
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.core.upkeep.restoring import SCANS_AT_ONCE
 from slicefarm.coordinator.history import History
@@ -53,9 +53,9 @@ class _Term(Protocol):
 
     async def entry(self, name: str) -> Entry | None: ...
 
-    async def scan(self, name: str) -> Scan: ...
+    async def scan(self, name: str) -> Stored: ...
 
-    async def look_for_frames(self, scan: Scan) -> None: ...
+    async def look_for_frames(self, scan: Stored) -> None: ...
 
 
 class SeriesShell:
@@ -78,7 +78,7 @@ class SeriesShell:
         assert isinstance(segment, Segment)
         return segment
 
-    async def segments_under(self, index: str, series: Scan) -> dict[str, Header]:
+    async def segments_under(self, index: str, series: Stored) -> dict[str, Header]:
         """Those in one of the ledger's indexes of headers, by name."""
         await self._term.settle()
         headers = headers_in(await self._term.ledger.read_prefix(index + segment_stem(series.name)))
@@ -100,7 +100,7 @@ class SeriesShell:
                     raise
                 volume.frames_are_gone = True
 
-    async def _keepers_of(self, volume: Volume) -> tuple[Scan, list[Segment]]:
+    async def _keepers_of(self, volume: Volume) -> tuple[Stored, list[Segment]]:
         """Of its flats and darks, and of its projections."""
         source = await self._named(volume.header.rerun_of or volume.series.name)
         references = await self._term.scan(volume.header.flats_from or source.name)
@@ -109,14 +109,14 @@ class SeriesShell:
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:
         return [found for number in segments if (found := await self.segment(series, Kind.FRAMES, number))]
 
-    async def with_projections(self, scan: Scan) -> Scan:
+    async def with_projections(self, scan: Stored) -> Stored:
         """The scan, or the first segment of a series."""
         if not isinstance(scan, Series):
             return scan
         tally = scan.course.projections
         return await self.segment(scan, Kind.FRAMES, min([*tally.edges, *tally.partial], default=0)) or scan
 
-    async def learn_gaps(self, scan: Scan) -> None:
+    async def learn_gaps(self, scan: Stored) -> None:
         """The first of a series, if its status lists them."""
         if isinstance(scan, Series) and scan.header.phase != "active":
             tally = scan.course.projections
@@ -177,7 +177,7 @@ class SeriesShell:
             self._farm.segments.begin_if_new(series, segment_id := key.split("/")[1])
             number = kind_and_number(segment_id)[1] + 1
 
-    async def to_recompute(self, scan: Scan, slots: Collection[str]) -> dict[Volume, Volume] | None:
+    async def to_recompute(self, scan: Stored, slots: Collection[str]) -> dict[Volume, Volume] | None:
         """Some volumes with any of these slices, each with a twin that has its frames. None if those are gone."""
         try:
             return await self._twins(scan, slots) if slots and isinstance(scan, Segment) and scan.final_slices else {}
@@ -188,7 +188,7 @@ class SeriesShell:
 
     async def _twins(self, home: Segment, slots: Collection[str]) -> dict[Volume, Volume]:
         series, twins = await self._named(outer_name(home.name)), {}
-        numbers = {int(place.partition("/")[2]) // series.settings.slices for place in slots}
+        numbers = {int(place.partition("/")[2]) // series.declared.slices for place in slots}
         for number in sorted(numbers)[:SCANS_AT_ONCE]:
             twin = twins[series.volume(number, home)] = Volume(series, series.centered, number)
             twin.take_frames(*await self._keepers_of(twin))

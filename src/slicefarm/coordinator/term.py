@@ -20,6 +20,7 @@ from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import Write, take_batch
 from slicefarm.coordinator.history import History, read_keys, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
@@ -83,11 +84,11 @@ class Term:
         """When a store was last told that each scan is there, for its viewers."""
         self._sought: set[str] = set()
         self._finding: asyncio.Task[list[Entry] | Problem] | None = None
-        self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
+        self._loading: dict[str, asyncio.Task[Stored | Problem]] = {}
         self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._builders = asyncio.Semaphore(_BUILDS_AT_ONCE)
-        self._looking: dict[Scan, asyncio.Event] = {}
-        self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
+        self._looking: dict[Stored, asyncio.Event] = {}
+        self._looked_at: WeakKeyDictionary[Stored, float] = WeakKeyDictionary()
 
     def read_clock(self) -> None:
         """Before an event that starts or ends a tail, since after a pause that may come before the next tick."""
@@ -164,7 +165,7 @@ class Term:
             return problem
         return self.farm.names_looked_up(names, headers)
 
-    async def scan(self, name: str) -> Scan:
+    async def scan(self, name: str) -> Stored:
         """Raises 404 or 410. A scan that is not in memory is read, which raises a 503 if that fails."""
         catalog, entry = self.farm.catalog, await self.entry(name)
         scan_id = catalog.header(name).id
@@ -179,7 +180,13 @@ class Term:
             raise Problem(outcome.status, outcome.code, outcome.detail, outcome.extra)
         return outcome
 
-    async def _load(self, entry: Entry) -> Scan | Problem:
+    async def scan_or_series(self, name: str) -> Scan | Series:
+        """As `scan`, for a name that a user gave. That is never a segment's."""
+        scan = await self.scan(name)
+        assert isinstance(scan, Scan | Series)
+        return scan
+
+    async def _load(self, entry: Entry) -> Stored | Problem:
         """A failure is returned, since nobody may be left to hear of it."""
         try:
             values, is_salvaged = await self._values(entry)
@@ -198,7 +205,7 @@ class Term:
         self.act()
         return scan
 
-    async def _build(self, entry: Entry, values: dict[str, bytes]) -> Scan:
+    async def _build(self, entry: Entry, values: dict[str, bytes]) -> Stored:
         async with self._builders:
             return await asyncio.to_thread(build_scan, entry.name, self.farm.catalog.header(entry.name), values)
 
@@ -218,7 +225,7 @@ class Term:
                 raise
             return other, True
 
-    async def sources_of(self, scan: Scan) -> tuple[Scan | None, Scan | None]:
+    async def sources_of(self, scan: Stored) -> tuple[Stored | None, Stored | None]:
         """The scan that holds this one's frames, which may be itself, and any that lends it flats.
 
         The first is None if either was deleted, or cannot be found.
@@ -251,7 +258,7 @@ class Term:
             raise unavailable("No store of the tier was heard from just now.")
         return random.sample(names, len(names))
 
-    async def look_for_frames(self, scan: Scan, since_s: float = 0) -> None:
+    async def look_for_frames(self, scan: Stored, since_s: float = 0) -> None:
         """Finds saved frames whose store never told us, unless a look began in the last `since_s` by the real clock."""
         if not scan.may_have_unseen_frames:
             return
@@ -326,7 +333,7 @@ class Term:
         while True:
             await asyncio.sleep(_LOOK_FOR_FEW_S)
             for scan in self.farm.catalog.active():
-                is_ending = len(scan.unsaved) <= min(_FEW_FRAMES, max(1, scan.settings.fps * STATUS_LAG_S))
+                is_ending = len(scan.unsaved) <= min(_FEW_FRAMES, max(1, scan.declared.fps * STATUS_LAG_S))
                 with self._complaints.noting("Cannot look for a scan's frames", Exception):
                     await self.look_for_frames(scan, 0 if is_ending else STATUS_LAG_S)
 

@@ -76,7 +76,7 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
     with never_empty(_asks_for_a_chunk(request)):
         scan = await (_named(term, shared.scan) if shared else scan_of(term, request))
     series = scan if isinstance(scan, Series) else None
-    settings, pyramid = series.centered.volume(0) if series else scan.settings, None
+    settings, pyramid = scan.volume_settings, None
     if settings.knows_slice_columns:
         pyramid = Pyramid(
             title="INCOMPLETE " * (settings.lost_frames > 0) + scan.name,
@@ -100,7 +100,7 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
 async def locate(term: Term, asked: Locate) -> Located:
     try:
         scan, fleet = await _named(term, asked.scan), term.farm.fleet
-        if outer_id(scan.id) != asked.scan_id:
+        if isinstance(scan, Series) or outer_id(scan.id) != asked.scan_id:
             raise unknown_scan(asked.scan)
     except Problem as problem:
         await term.settle()
@@ -195,7 +195,7 @@ class Looking:
         return web.Response(status=307, headers=headers)
 
 
-async def _named(term: Term, name: str) -> Scan:
+async def _named(term: Term, name: str) -> Scan | Series:
     group, own, *volume = name.split("/")
     return await scan_or_volume(term, f"{group}/{own}", volume[-1] if volume else None)
 

@@ -14,6 +14,7 @@ from aiohttp import web
 from slicefarm.coordinator.api.reading import in_turn, picture_of, redirect
 from slicefarm.coordinator.api.requests import volume_of
 from slicefarm.coordinator.core.previews import FRESH_S, KEPT_S
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
@@ -133,7 +134,7 @@ async def _stand_ins(term: Term, scan: Scan) -> StandIns:
     for name in names:
         with contextlib.suppress(Problem, TimeoutError):  # It may be deleted, or out of reach, as in a hung archive.
             async with asyncio.timeout_at(loaded_by):
-                theirs = (other := await term.scan(name)).settings
+                theirs = (other := await term.scan_or_series(name)).volume_settings
             if other.origin or other is scan or (theirs.rows, theirs.columns) != (own.rows, own.columns):
                 continue
             if not center and theirs.center is not None and theirs.is_full_turn == own.is_full_turn:
@@ -145,6 +146,6 @@ async def _stand_ins(term: Term, scan: Scan) -> StandIns:
     return StandIns(*center or ((own.columns - 1) / 2, "the detector's middle"), references)
 
 
-def _lent(scan: Scan, kind: FrameKind) -> Lent:
-    saved = [place for index in scan.settings.used(kind) if (place := slot(kind, index)) in scan.records]
+def _lent(scan: Queued, kind: FrameKind) -> Lent:
+    saved = [place for index in scan.volume_settings.used(kind) if (place := slot(kind, index)) in scan.records]
     return Lent(scan.name, scan.id, {place: scan.records[place] for place in saved[-_MOST_LENT:]})

@@ -22,8 +22,8 @@ from slicefarm.coordinator.api.series import finish_series, get_volume, get_volu
 from slicefarm.coordinator.api.upgrades import finalize, get_versions
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.reruns import keeps_center
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
@@ -91,7 +91,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     centered = source if source.origin and keeps_center(source, asked) else None
     asked, source_id = (origin.asked.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
     if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
-        source = await term.scan(origin.scan) if origin else source
+        source = await term.scan_or_series(origin.scan) if origin else source
         new = await _accept_rerun(term, request, name, source, asked, centered)
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):
@@ -101,7 +101,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
 
 
 async def _accept_rerun(
-    term: Term, request: web.Request, name: str, source: Scan, asked: Rerun, centered: Scan | None
+    term: Term, request: web.Request, name: str, source: Queued, asked: Rerun, centered: Queued | None
 ) -> bool:
     """False if another request has taken the name meanwhile."""
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
@@ -117,14 +117,14 @@ async def _accept_rerun(
     return new
 
 
-async def _lender(term: Term, request: web.Request, name: str | None) -> Scan:
+async def _lender(term: Term, request: web.Request, name: str | None) -> Queued:
     """The refusal comes first, so that it does not tell whether another group's scan exists."""
     group, slash, own_name = (name or "").partition("/")
     if not slash:
         raise invalid(f"flats_from names a scan as GROUP/NAME, not as {group[:100]!r}.")
     if request[GROUP] not in (None, group):
         raise Problem(403, "forbidden", f"This token reaches only the flats of group {request[GROUP]!r}.")
-    return await term.scan(scan_name(group, own_name))
+    return await term.scan_or_series(scan_name(group, own_name))
 
 
 async def get_scan(term: Term, request: web.Request) -> web.Response:

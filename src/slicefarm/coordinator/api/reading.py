@@ -15,9 +15,11 @@ from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ALSO_AT_HEADER, Link
 from slicefarm.coordinator.api.requests import TermHandler, scan_of, volume_of, wait_s
 from slicefarm.coordinator.core.catalog_view import Entry
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import FIRST_SLICE_HEADER, VOLUME_HEADER
 from slicefarm.model.credentials import Credentials
@@ -77,14 +79,15 @@ async def get_slice(term: Term, request: web.Request) -> web.Response:
 async def get_packed(term: Term, request: web.Request) -> web.Response:
     """The first of the slices or frames, as it is stored, with those of the others that the same store holds."""
     kind = request.match_info["content"]
-    scan = await (volume_of if kind == "slices" else scan_of)(term, request)
-    numbers = list(dict.fromkeys(parse(text, int, "A number") for text in request.match_info["numbers"].split(",")))
+    scan: Stored
     if kind == "slices":
-        places = [slot("slices", _checked_row(scan, row)) for row in numbers]
-        scan, each_bytes = await _with_slice(term, request, scan, numbers[0]), scan.settings.slice_bytes
+        volume, numbers = await volume_of(term, request), _numbers(request)
+        places = [slot("slices", _checked_row(volume, row)) for row in numbers]
+        scan, each_bytes = await _with_slice(term, request, volume, numbers[0]), volume.settings.slice_bytes
     else:
-        places = [scan.declared.frame_slot(kind, index) for index in numbers]
-        scan, each_bytes = await _with_frame(term, request, scan, places[0]), scan.settings.frame_bytes
+        whole = await scan_of(term, request)
+        places = [whole.declared.frame_slot(kind, index) for index in _numbers(request)]
+        scan, each_bytes = await _with_frame(term, request, whole, places[0]), whole.declared.frame_bytes
     others = {place: scan.records[place] for place in places[1 : blobs_a_read(each_bytes)] if place in scan.records}
     return redirect(term, scan, places[0], scan.records[places[0]], packed_with=others)
 
@@ -93,8 +96,13 @@ async def get_packed(term: Term, request: web.Request) -> web.Response:
 @_also_without_manifest
 async def get_frame(term: Term, request: web.Request) -> web.Response:
     scan, index = await scan_of(term, request), parse(request.match_info["index"], int, "The index")
-    scan = await _with_frame(term, request, scan, place := scan.declared.frame_slot(request.match_info["kind"], index))
-    return redirect(term, scan, place, scan.records[place])
+    place = scan.declared.frame_slot(request.match_info["kind"], index)
+    keeper = await _with_frame(term, request, scan, place)
+    return redirect(term, keeper, place, keeper.records[place])
+
+
+def _numbers(request: web.Request) -> list[int]:
+    return list(dict.fromkeys(parse(text, int, "A number") for text in request.match_info["numbers"].split(",")))
 
 
 async def _with_slice(term: Term, request: web.Request, scan: Scan, row: int) -> Scan:
@@ -108,12 +116,12 @@ async def _with_slice(term: Term, request: web.Request, scan: Scan, row: int) ->
     return scan
 
 
-async def _with_frame(term: Term, request: web.Request, scan: Scan, place: str) -> Scan:
+async def _with_frame(term: Term, request: web.Request, scan: Queued, place: str) -> Stored:
     """The scan or its segment, once that knows of this frame."""
     if scan.origin:
         raise invalid(f"{scan.name!r} is a re-run. Its frames are those of {scan.origin.scan!r}.")
     kind, _, index = place.partition("/")
-    keeper: Scan | None = scan
+    keeper: Stored | None = scan
     if isinstance(scan, Series) and kind == "projections":
         keeper = await term.series.look_for_projection(scan, int(index))
     if keeper and place not in keeper.records:
@@ -140,7 +148,7 @@ def _checked_row(scan: Scan, row: int) -> int:
 
 def redirect(
     term: Term,
-    scan: Scan | Entry,
+    scan: Stored | Entry,
     place: str,
     record: Record,
     headers: Mapping[str, str] = {},

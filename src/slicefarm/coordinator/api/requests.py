@@ -21,14 +21,14 @@ _Seconds = Annotated[float, msgspec.Meta(ge=0)]
 _Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
-async def scan_of(term: Term, request: web.Request) -> Scan:
+async def scan_of(term: Term, request: web.Request) -> Scan | Series:
     """The scan, or the volume of it that the path names. Ask again after every wait, since it may be deleted."""
     asked = request.match_info.get("volume")
     return await scan_or_volume(term, requested_scan(request), asked, wait_s(request) if asked == "latest" else 0)
 
 
-async def scan_or_volume(term: Term, name: str, asked: str | None, patience_s: float = 0) -> Scan:
-    scan = await term.scan(name)
+async def scan_or_volume(term: Term, name: str, asked: str | None, patience_s: float = 0) -> Scan | Series:
+    scan = await term.scan_or_series(name)
     if asked is None:
         return scan
     if not isinstance(scan, Series):

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import (
     compacted_values,
@@ -26,6 +27,7 @@ from slicefarm.coordinator.core.scan_values import (
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
@@ -92,17 +94,19 @@ class Catalog(CatalogView):
         self.forgotten_in_one_key = forgotten_in_one_key(values)
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
-        self.open: dict[str, Scan] = {}
+        self.open: dict[str, Queued] = {}
         """Active scans, by id."""
+        self._open_scans: dict[str, Scan] = {}
+        """Those that are no series."""
         self.restoring: dict[str, Scan] = {}
         """Stand-ins for ended scans whose lost slices are being recomputed, by id."""
-        self.segments: dict[str, Scan] = {}
+        self.segments: dict[str, Stored] = {}
         self.volumes: dict[str, Volume] = {}
         """The active segments and the open volumes of all series, by id."""
         self.previewed: dict[str, Scan] = {}
         """Stalled scans and volumes that a reader has lately asked a preview of, by id."""
-        self.leasable = ChainMap(self.volumes, self.restoring, self.open, self.previewed)  # type: ignore[arg-type]
-        self.running = ChainMap(self.open, self.segments)
+        self.leasable = ChainMap(self.volumes, self.restoring, self._open_scans, self.previewed)  # type: ignore[arg-type]
+        self.running = ChainMap(self.open, self.segments)  # type: ignore[arg-type]
         """All that stores are adding blobs to."""
         self.errands: dict[str, str] = {
             key.split("/")[1]: value.decode() for key, value in values.items() if key.startswith(ERRANDS_PREFIX)
@@ -119,9 +123,9 @@ class Catalog(CatalogView):
         self.free_names: dict[str, None] = {}
         """Some that the ledger was found to lack, the oldest first. Only this leader can take one."""
         self._entries: WeakValueDictionary[str, Entry] = WeakValueDictionary()
-        self._entry_of: WeakKeyDictionary[Scan, Entry] = WeakKeyDictionary()
-        self._loaded: WeakValueDictionary[str, Scan] = WeakValueDictionary()
-        self._idle: OrderedDict[str, Scan] = OrderedDict()
+        self._entry_of: WeakKeyDictionary[Stored, Entry] = WeakKeyDictionary()
+        self._loaded: WeakValueDictionary[str, Stored] = WeakValueDictionary()
+        self._idle: OrderedDict[str, Stored] = OrderedDict()
         """Stalled and ended scans that were used last."""
         self._last_order = max((totals.last_order for totals in self.indexes.totals.values()), default=0)
 
@@ -134,7 +138,7 @@ class Catalog(CatalogView):
             del self.free_names[oldest]
         self.free_names.update(dict.fromkeys(names))
 
-    def take_in(self, entry: Entry, built: Scan) -> Scan:
+    def take_in(self, entry: Entry, built: Stored) -> Stored:
         """Brings a scan into memory. It was built from values that were read while it was not."""
         header = self.header(entry.name)
         if not (scan := self.in_memory(header.id)):
@@ -152,12 +156,12 @@ class Catalog(CatalogView):
                 self.change_header(scan)
         return scan
 
-    def accept(self, scan: Scan, patient: bool = False) -> None:
+    def accept(self, scan: Stored, patient: bool = False) -> None:
         """For a name that is not taken."""
         self.free_names.pop(scan.name, None)
         order = self.next_order()
         scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
-        if scan.source:
+        if scan.sources:
             self.unsettled_reruns.add(scan.id)
         for source in scan.sources:
             if source.header.manifest:  # A takeover finds all that it needs in the ledger.
@@ -165,7 +169,7 @@ class Catalog(CatalogView):
         frames = {} if scan.origin or is_inner(scan.id) else {ScanKeys(scan.id).open: OPEN}
         self._save_header(scan, put=description(scan) | frames | FORMAT_MARK)
 
-    def record_search(self, scan: Scan, search: CenterSearch) -> None:
+    def record_search(self, scan: Stored, search: CenterSearch) -> None:
         scan.search = search
         self.writes.append(Write({ScanKeys(scan.id).search: msgspec.msgpack.encode(search)}, keeps=[scan]))
 
@@ -198,41 +202,41 @@ class Catalog(CatalogView):
         self.errands[series.id] = name
         return {f"{ERRANDS_PREFIX}{series.id}/": name.encode()}
 
-    def record_check(self, scan: Scan, check: RowCheck) -> None:
-        scan = scan.series if isinstance(scan, Volume) else scan
-        if not scan.header.ended and scan.checks.take(check, scan.settings):
+    def record_check(self, scan: Queued, check: RowCheck) -> None:
+        if not scan.header.ended and scan.checks.take(check, scan.volume_settings):
             checks = msgspec.msgpack.encode(scan.checks.stored)
             self.writes.append(Write({ScanKeys(scan.id).checks: checks}, keeps=[scan]))
 
-    def change_header(self, scan: Scan, **fields: object) -> None:
+    def change_header(self, scan: Stored, **fields: object) -> None:
         scan.header = replace(scan.header, **fields)
         self._save_header(scan, put={})
 
     def publish(self, scan: Scan, records: Mapping[int, Record]) -> None:
         """By row. None of them is published yet."""
         taken = scan.take_slices(records)
+        home: Scan | Segment = scan
         if isinstance(scan, Volume):
             assert scan.home
-            first, scan = scan.placing.first_slice, scan.home
-            taken = scan.take_slices({first + row: record for row, record in taken.items()})
-        last, run = None if scan.unpublished else taken.popitem(), self.writes[-1].run if self.writes else None
-        run = run if run and run.scan_id == scan.id else None
+            first, home = scan.placing.first_slice, scan.home
+            taken = home.take_slices({first + row: record for row, record in taken.items()})
+        last, run = None if home.unpublished else taken.popitem(), self.writes[-1].run if self.writes else None
+        run = run if run and run.scan_id == home.id else None
         for row, record in taken.items():
             if not run or run.size_bytes > _RUN_BYTES:
-                self.writes.append(Write({}, keeps=[scan], run=(run := Run(scan.id))))
+                self.writes.append(Write({}, keeps=[home], run=(run := Run(home.id))))
             run.add(row, record)
         if last:
-            (run := Run(scan.id)).add(*last)
-            self.change_phase(scan, "complete", run)
+            (run := Run(home.id)).add(*last)
+            self.change_phase(home, "complete", run)
 
-    def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
+    def save_records(self, scan: Stored, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""
         if self._loaded.get(scan.id) is scan:
             stored = RecordSet(scan.id)
             for place in slots:
                 self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
 
-    def change_phase(self, scan: Scan, phase: Phase, run: Run | None = None) -> None:
+    def change_phase(self, scan: Stored, phase: Phase, run: Run | None = None) -> None:
         """A scan that turns active again queues behind all live ones."""
         if phase == "deleted":
             return self.delete(scan)
@@ -241,22 +245,20 @@ class Catalog(CatalogView):
         extent = {ScanKeys(scan.id).course: msgspec.msgpack.encode(scan.course)} if is_inner(scan.id) else {}
         return self._save_header(scan, extent, [ScanKeys(scan.id).open] if scan.header.ended else [], run)
 
-    def delete(self, entry: Entry | Scan, at: LedgerMoment | None = None) -> None:
+    def delete(self, entry: Entry | Stored, at: LedgerMoment | None = None) -> None:
         """The scan need not be in memory, nor its manifest in reach."""
         entry = entry if isinstance(entry, Entry) else self._entry_of[entry]
         before, scan_id = entry.header, entry.header.id
         entry.header = replace(before, phase="deleted", manifest=None, summary=None, deleted_at=at)
         put, gone = self.indexes.change(entry.name, before, entry.header)
         put |= self._errand(entry.name, before) if before.is_series else {}
-        self.segments.pop(scan_id, None)
         self.previewed.pop(scan_id, None)
         self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything, ScanKeys(scan_id).spare], [entry]))
-        self.open.pop(scan_id, None)
-        self._idle.pop(scan_id, None)
+        self._unfile(scan_id)
         if scan := self._loaded.pop(scan_id, None):
             scan.header = entry.header
 
-    def compact(self, scan: Scan) -> None:
+    def compact(self, scan: Stored) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
         if not scan.compacted and scan.header.phase != "deleted":
             values = compacted_values(scan)
@@ -265,22 +267,22 @@ class Catalog(CatalogView):
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
             self._save_header(scan, values, [RecordSet(scan.id).prefix])
 
-    def keep_spare(self, scan: Scan, values: Mapping[str, bytes]) -> None:
+    def keep_spare(self, scan: Stored, values: Mapping[str, bytes]) -> None:
         """Until the scan is deleted, for a backup that lacks its manifest. Larger values never leave the ledger."""
         if scan.header.phase != "deleted" and sum(map(len, values.values())) <= _MOST_COMPACTED_BYTES:
             self.writes.append(Write({ScanKeys(scan.id).spare: msgspec.msgpack.encode(values)}))
 
-    def recall(self, scan: Scan) -> None:
+    def recall(self, scan: Stored) -> None:
         """Brings a compacted scan's values back into the ledger. An audit then writes a new manifest."""
         scan.compacted = False
         self.compact(scan)
 
-    def moved_out(self, scan: Scan, manifest: Record) -> None:
+    def moved_out(self, scan: Stored, manifest: Record) -> None:
         """That blob is safe, and holds the scan's present `compacted_values`."""
         scan.header, scan.compacted = replace(scan.header, manifest=manifest, is_labelled=True), True
         self._save_header(scan, {}, [ScanKeys(scan.id).everything])
 
-    def take_back(self, scan: Scan, manifest: Record) -> None:
+    def take_back(self, scan: Stored, manifest: Record) -> None:
         """An ended scan, as that blob has it. The ledger lacks it, or has only its beginning, from a backup."""
         number = known.header.number if (known := self.entry(scan.name)) else self.next_order()
         scan.header = replace(scan.header, order=number, number=number)
@@ -290,7 +292,7 @@ class Catalog(CatalogView):
         self.writes.append(Write(FORMAT_MARK))
         self.moved_out(scan, manifest)
 
-    def mark_archived(self, scan: Scan) -> None:
+    def mark_archived(self, scan: Stored) -> None:
         for place, record in list(scan.records.items()):
             scan.remember(place, replace(record, holders=()))
         scan.header = replace(scan.header, archive="done")
@@ -323,7 +325,7 @@ class Catalog(CatalogView):
         self.writes.append(Write({ARCHIVE_KEY: msgspec.msgpack.encode(identity)} | FORMAT_MARK))
 
     def _save_header(
-        self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = (), run: Run | None = None
+        self, scan: Stored, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = (), run: Run | None = None
     ) -> None:
         if scan.header.phase == "deleted":
             return
@@ -345,12 +347,21 @@ class Catalog(CatalogView):
         self.writes.append(Write({**indexed, **put}, [*gone, *delete_prefixes], [scan], run))
         self._file(scan)
 
-    def _file(self, scan: Scan) -> None:
-        active = self.segments if is_inner(scan.id) else self.open
-        active.pop(scan.id, None)
-        self._idle.pop(scan.id, None)
+    def _unfile(self, scan_id: str) -> None:
+        for scans in (self.open, self._open_scans, self.segments, self._idle):
+            scans.pop(scan_id, None)
+
+    def _file(self, scan: Stored) -> None:
+        self._unfile(scan.id)
         self._loaded[scan.id] = scan
-        (active if scan.header.phase == "active" else self._idle)[scan.id] = scan
+        if scan.header.phase != "active":
+            self._idle[scan.id] = scan
+        elif isinstance(scan, Scan):
+            self.open[scan.id] = self._open_scans[scan.id] = scan
+        elif isinstance(scan, Series):
+            self.open[scan.id] = scan
+        else:
+            self.segments[scan.id] = scan
         records = sum(each.most_records for each in self._idle.values())
         while records > _IDLE_RECORDS_IN_MEMORY or len(self._idle) > _IDLE_SCANS_IN_MEMORY:
             records -= self._idle.popitem(last=False)[1].most_records

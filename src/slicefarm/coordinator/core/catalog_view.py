@@ -6,9 +6,11 @@ from dataclasses import dataclass
 from weakref import WeakValueDictionary
 
 from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.model.errors import deleted_scan, unknown_scan
 from slicefarm.model.records import (
@@ -32,19 +34,19 @@ class CatalogView:
     draining: Set[str]
     sealed: Set[str]
     archive_identity: str | None
-    open: Mapping[str, Scan]
-    segments: Mapping[str, Scan]
+    open: Mapping[str, Queued]
+    segments: Mapping[str, Stored]
     previewed: Mapping[str, Scan]
     volumes: Mapping[str, Scan]
     errands: Mapping[str, str]
     restoring: Mapping[str, Scan]
     leasable: Mapping[str, Scan]
-    running: Mapping[str, Scan]
+    running: Mapping[str, Stored]
     writes: Sequence[Write]
     free_names: Mapping[str, None]
     _entries: WeakValueDictionary[str, Entry]
-    _loaded: WeakValueDictionary[str, Scan]
-    _idle: OrderedDict[str, Scan]
+    _loaded: WeakValueDictionary[str, Stored]
+    _idle: OrderedDict[str, Stored]
 
     def entry(self, name: str) -> Entry | None:
         """None says only that it is not in memory."""
@@ -59,7 +61,7 @@ class CatalogView:
         if is_inner(scan_id):
             series = self.series_of(scan_id)
             return series.volumes.get(kind_and_number(scan_id)[1]) if series else None
-        return self.in_memory(scan_id)
+        return scan if isinstance(scan := self.in_memory(scan_id), Scan) else None
 
     def segments_in_memory(self, series: Series) -> list[Segment]:
         return [each for each in self._loaded.values() if isinstance(each, Segment) and outer_id(each.id) == series.id]
@@ -72,16 +74,16 @@ class CatalogView:
             raise deleted_scan(name)
         return entry.header
 
-    def in_memory(self, scan_id: str) -> Scan | None:
+    def in_memory(self, scan_id: str) -> Stored | None:
         if scan_id in self._idle:
             self._idle.move_to_end(scan_id)
         return self._loaded.get(scan_id)
 
-    def active(self) -> list[Scan]:
+    def active(self) -> list[Queued]:
         """Earliest accepted first."""
         return sorted((s for s in self.open.values() if s.header.phase == "active"), key=lambda s: s.header.order)
 
-    def users_of(self, scan: Scan) -> list[Scan]:
+    def users_of(self, scan: Stored) -> list[Queued]:
         """The active re-runs of its frames."""
         return [other for other in self.open.values() if scan in other.sources]
 
@@ -89,7 +91,7 @@ class CatalogView:
         """What each group that has any scan keeps on the stores."""
         return {group: totals.size_bytes for group, totals in self.indexes.totals.items() if totals.pages}
 
-    def may_move_out(self, scan: Scan) -> bool:
+    def may_move_out(self, scan: Stored) -> bool:
         """Whether its values are in the ledger, and need not stay there."""
         return (
             scan.compacted and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)

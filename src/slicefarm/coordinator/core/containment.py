@@ -6,11 +6,11 @@ import traceback
 from collections.abc import Iterator
 
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 
 
 @contextlib.contextmanager
-def containing(notes: Notes, scan: Scan) -> Iterator[None]:
+def containing(notes: Notes, scan: Queued) -> Iterator[None]:
     """An error fails this scan, once it has all its frames. It would end this leader, and then each of the next.
 
     The catalog works out what may fail before it changes anything, so no change is left without its write.

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from slicefarm.coordinator.core.fleet import Worker
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import first_cut
 from slicefarm.model.messages.workers import WorkerReport
@@ -65,7 +66,7 @@ class Costs:
         return _SLICE_S + max(self.finishing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
 
 
-def task_bytes(scan: Scan, rows: int) -> int:
+def task_bytes(scan: Queued, rows: int) -> int:
     """The memory that a task holds on its worker."""
     footprint = scan.footprint
     return footprint.margins_bytes + rows * footprint.row_bytes
@@ -77,7 +78,7 @@ def able_to_take(scan: Scan, workers: Iterable[Worker]) -> list[Worker]:
     return [worker for worker in workers if worker.report.engine == engine and worker.report.memory_bytes >= row_bytes]
 
 
-def fitting_rows(scan: Scan, memory_bytes: float) -> int:
+def fitting_rows(scan: Queued, memory_bytes: float) -> int:
     """In one task."""
     footprint = scan.footprint
     return max(1, int((memory_bytes - footprint.margins_bytes) / footprint.row_bytes))
@@ -91,7 +92,7 @@ def goes_in_parts(scan: Scan, returning_bytes_per_s: float) -> bool:
         return False
     if scan.placing and scan.in_sectors:  # A series is short of cores, and packing pixels is a third of its work.
         return not scan.is_cold
-    if scan.header.is_series or slice_s < _WORTH_PARTS_A_SLICE_S or settings.slices * slice_s < worth_s:
+    if slice_s < _WORTH_PARTS_A_SLICE_S or settings.slices * slice_s < worth_s:
         return False
     if scan.in_sectors:  # Its last sectors can go while its centre is searched for.
         return bool(scan.unsaved or scan.parts.in_order) and not scan.is_cold
@@ -103,7 +104,7 @@ def goes_in_parts(scan: Scan, returning_bytes_per_s: float) -> bool:
 
 
 def fewest_shares(
-    scan: Scan, rows: int, most_rows: int, usual: WorkerReport, ahead_s: Sequence[float], link_bytes_per_s: float
+    scan: Queued, rows: int, most_rows: int, usual: WorkerReport, ahead_s: Sequence[float], link_bytes_per_s: float
 ) -> int:
     """The fewest equal shares, of at most `most_rows`, with which these rows are final about as soon as they can be.
 
@@ -111,9 +112,9 @@ def fewest_shares(
     `ahead_s` is what each worker has to do first, in the order in which they would be used. With more shares than
     workers, they take turns.
     """
-    settings, left_s, is_cold = scan.settings, scan.arrival.left_s, scan.is_cold
+    settings, left_s, is_cold = scan.volume_settings, scan.arrival.left_s, scan.is_cold
     alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
-    returned = _PARTED_TAIL if goes_in_parts(scan, link_bytes_per_s) else 1
+    returned = _PARTED_TAIL if isinstance(scan, Scan) and goes_in_parts(scan, link_bytes_per_s) else 1
 
     def tail_s(shares: int, spare_adding: float = _SPARE_ADDING, spare_returning: float = _SPARE_RETURNING) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)

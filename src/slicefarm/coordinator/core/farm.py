@@ -30,12 +30,14 @@ from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previewing import Previewing
 from slicefarm.coordinator.core.publishing import Publishing
-from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.statuses import Statuses
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.balancing import Balancing
@@ -219,7 +221,7 @@ class Farm:
         self._catalog.note_free(name for name in names if name not in found)
         return [self._catalog.enter(name, header) for name, header in found.items()]
 
-    def scan_loaded(self, entry: Entry, built: Scan, is_salvaged: bool = False) -> Scan:
+    def scan_loaded(self, entry: Entry, built: Stored, is_salvaged: bool = False) -> Stored:
         """Its silence counts from now. A salvaged one is from another manifest than the one that its header names."""
         scan = self._catalog.take_in(entry, built)
         if is_salvaged:
@@ -229,7 +231,7 @@ class Farm:
         self.tails.scan_loaded(scan)
         self.segments.scan_loaded(scan)
         self.frames.scan_loaded(scan)
-        if not scan.source:  # An active re-run is loaded only now if the takeover could not.
+        if not scan.sources:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
         return scan
 
@@ -264,7 +266,8 @@ class Farm:
                 self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.
         for scan_id, are_slices, blobs, size_bytes in report.packed:
             if scan := self.catalog.open.get(outer_id(scan_id)):
-                most_bytes = scan.settings.packed_slice_bytes if are_slices else scan.settings.frame_bytes
+                settings = scan.volume_settings
+                most_bytes = settings.packed_slice_bytes if are_slices else settings.frame_bytes
                 (scan.slice_packing if are_slices else scan.frame_packing).add(blobs, size_bytes / blobs / most_bytes)
         if self._term in report.sent_at:  # Otherwise it may have waited long for a leader.
             self.clocks.heard(report.sent_at, self.unix_s)
@@ -275,7 +278,7 @@ class Farm:
         self.logbook.worker_reported(report.name)
         for part in report.parts:
             scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)
-            if scan and part.holders and all(store in self.fleet.stores for store in part.holders):
+            if isinstance(scan, Scan) and part.holders and all(store in self.fleet.stores for store in part.holders):
                 scan.parts.add(part)
         if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):
             self.publishing.set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")

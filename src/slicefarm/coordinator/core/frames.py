@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volumes import Volumes
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.messages.stores import SavedFrames
@@ -41,7 +42,7 @@ class Frames:
     """The ids of scans with frames that must be read from the ledger."""
     _before_loading: deque[SavedFrames] = field(default_factory=lambda: deque(maxlen=_KEPT_REPORTS))
 
-    def seen(self, scan: Scan, records: Mapping[str, Record]) -> None:
+    def seen(self, scan: Stored, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
         if not (new := scan.take_new(records)):
             return
@@ -63,19 +64,19 @@ class Frames:
             if isinstance(scan, Segment):
                 self._segments.changed(series, scan)
             self._volumes.frames_came(series, scan.unsaved.first_projection, len(new) if scan.unsaved else math.inf)
-        elif not (left := len(scan.unsaved)) or left <= scan.settings.fps * _LAST_CHUNK_S < left + len(new):
-            self._leasing.wake_holders(scan)
-        if not series:
+        elif isinstance(scan, Scan):
+            if not (left := len(scan.unsaved)) or left <= scan.settings.fps * _LAST_CHUNK_S < left + len(new):
+                self._leasing.wake_holders(scan)
             self._leasing.grant_search(scan)
 
-    def looked_for(self, scan: Scan, found: Mapping[str, Record], took_s: float, at: Iterable[Moment] = ()) -> None:
+    def looked_for(self, scan: Stored, found: Mapping[str, Record], took_s: float, at: Iterable[Moment] = ()) -> None:
         """The ledger had no others when that look began. `at` is when the blocks that it read were last added to."""
         scan.last_frame.not_before(*at)
         self.seen(scan, found)
         if scan.unsaved:
             scan.last_frame.not_before(self._clocks.own_at(self._unix_s() - took_s))
 
-    def scan_loaded(self, scan: Scan) -> None:
+    def scan_loaded(self, scan: Stored) -> None:
         """It may have got more frames while it was read."""
         if scan.header.phase == "active" and not self._fleet.are_spread(scan.records.values()):
             self._audits.add(scan.id, repair=True)  # The frames that woke it were never `seen`.
@@ -92,7 +93,7 @@ class Frames:
         elif any(slot in scan.unsaved for slot in saved.records):  # Only the ledger says when they were saved.
             self.to_load.add(scan.id)
 
-    def _in_memory(self, scan_id: str) -> Scan | None:
+    def _in_memory(self, scan_id: str) -> Stored | None:
         """If it is not, it is asked for. A segment needs its series too."""
         if not (scan := self._catalog.in_memory(outer_id(scan_id))):
             self.to_load.add(outer_id(scan_id))

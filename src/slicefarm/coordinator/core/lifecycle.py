@@ -13,11 +13,13 @@ from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previews import Previews
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.series.volumes import Volumes
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -49,8 +51,8 @@ class Lifecycle:
     _notes: Notes
     _changed: set[Topic]
 
-    def look_after(self, scan: Scan) -> None:
-        now_s, silence_s = self._fleet.now_s, max(self._config.stall_after_s, 3 / scan.settings.fps)
+    def look_after(self, scan: Queued) -> None:
+        now_s, silence_s = self._fleet.now_s, max(self._config.stall_after_s, 3 / scan.declared.fps)
         silence_s *= _BUSY_STORES_FACTOR if self._fleet.meters.stores_are_busy else 1
         if isinstance(scan, Series) and self._look_after_series(scan, silence_s):
             pass
@@ -79,7 +81,7 @@ class Lifecycle:
             return True
         if source and source.is_wound_up and series.id not in self._catalog.unsettled_reruns:
             lack = f"{series.volumes_left:,} of its volumes need frames that {source.name!r} never got."
-            if series.settings.center is None:
+            if series.centered.center is None:
                 lack = f"The centre is searched for in volume 0, which needs frames that {source.name!r} never got."
                 lack += " Give a center, or a later first_projection."
             series.failures.verdict = series.failures.verdict or series.failures_told or lack
@@ -97,7 +99,7 @@ class Lifecycle:
             self.release(series)
         return series.header.ended
 
-    def slices_published(self, scan: Scan) -> None:
+    def slices_published(self, scan: Queued) -> None:
         if isinstance(scan, Volume) and isinstance(series := scan.series, Series) and scan.home:
             self._segments.changed(series, scan.home)
             if scan.header.ended:
@@ -109,7 +111,7 @@ class Lifecycle:
         elif scan.header.ended:
             self.release(scan)
 
-    def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
+    def search_ended(self, scan: Queued, outcome: CenterSearch | str) -> None:
         """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
         if scan.header.ended or scan.search or scan.declared.center is not None:
             return
@@ -121,19 +123,19 @@ class Lifecycle:
             self._catalog.record_search(scan, outcome)
             self._notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
 
-    def search_settled(self, scan: Scan) -> None:
+    def search_settled(self, scan: Queued) -> None:
         """Whatever `search_ended` recorded is in the ledger."""
         scan.use_found_center()
         if isinstance(scan, Series):
             self._volumes.series_changed(scan)
         self._leasing.wake_holders(scan)
 
-    def scan_cancelled(self, scan: Scan) -> None:
+    def scan_cancelled(self, scan: Stored) -> None:
         if not scan.header.ended:
             self._catalog.change_phase(scan, "cancelled")
             self.release(scan)
 
-    def scan_deleted(self, scan: Scan | Entry, at: LedgerMoment | None = None) -> None:
+    def scan_deleted(self, scan: Stored | Entry, at: LedgerMoment | None = None) -> None:
         """An entry stands for a scan that is not in memory."""
         if isinstance(scan, Entry):
             self._catalog.delete(scan, at)
@@ -148,14 +150,14 @@ class Lifecycle:
         self._restoring.scan_deleted(scan)
         self.release(scan)
 
-    def _refuse(self, scan: Scan, reason: str) -> None:
+    def _refuse(self, scan: Queued, reason: str) -> None:
         """One that lacks its closing flats takes those first, for a re-run."""
         if 0 < len(scan.unsaved) <= scan.late_flats:
             scan.failures.verdict = reason
         else:
             self._fail(scan, reason)
 
-    def _fail(self, scan: Scan, reason: str) -> None:
+    def _fail(self, scan: Queued, reason: str) -> None:
         if scan.unsaved:  # Until then it takes frames, for a re-run.
             scan.failures.verdict = reason
             self._leasing.revoke(scan)
@@ -165,9 +167,17 @@ class Lifecycle:
         self._logbook.add("scan_failed", scan.name)
         self.release(scan)
 
-    def release(self, scan: Scan) -> None:
-        """The scan is no longer active."""
+    def release(self, scan: Stored) -> None:
+        """It is no longer active."""
+        if isinstance(scan, Queued):
+            self._leave_queue(scan)
+        self._audits.scan_left(scan.id, scan.size_bytes)
+
+    def _leave_queue(self, scan: Queued) -> None:
         self._leasing.revoke(scan)
+        if isinstance(scan, Scan):
+            scan.previews = Previews()
+            self._changed.update((scan.id, row) for row in scan.unpublished)
         if isinstance(scan, Series):
             self._volumes.series_changed(scan)
             self._changed.add(scan.latest_topic)
@@ -175,20 +185,19 @@ class Lifecycle:
         self._fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
         for source in scan.sources:
             self._audits.add(source.id)  # Its values may leave the ledger again.
-        scan.previews, scan.source, scan.lender = Previews(), None, None
-        self._changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
-        self._audits.scan_left(scan.id, scan.size_bytes)
+        scan.source, scan.lender = None, None
+        self._changed.add(scan.id)
         if (phase := scan.header.phase) == "complete":
             self._tails.ending.add(scan)
         else:
             self._notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name)
 
-    def _adopt_new_engine(self, scan: Scan) -> None:
+    def _adopt_new_engine(self, scan: Queued) -> None:
         """One scan never mixes versions. So once it has a slice, it goes on only if both make the same bytes of it."""
         if scan.header.ended or not self._staffing.lacks_workers(scan):
             return
         engine, sweep = self._staffing.engine, scan.origin.asked.sweep if scan.origin else None
-        if not scan.final_slices or keeps_bytes(scan.header.engine, scan.settings, sweep):
+        if not scan.final_slices or keeps_bytes(scan.header.engine, scan.volume_settings, sweep):
             self._catalog.change_header(scan, engine=engine)
         elif not self._staffing.may_get_workers_back(scan):
             other = f"Its first slices were made by the engine {scan.header.engine}, and {engine} makes others."

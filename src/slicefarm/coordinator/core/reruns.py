@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
@@ -22,7 +22,11 @@ from slicefarm.model.sectors import assumed_center
 
 
 def plan_rerun(
-    source: Scan, asked: Rerun, lost: Collection[str] = (), lender: Scan | None = None, centered: Scan | None = None
+    source: Queued,
+    asked: Rerun,
+    lost: Collection[str] = (),
+    lender: Queued | None = None,
+    centered: Queued | None = None,
 ) -> tuple[ScanSettings, Origin]:
     """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left.
 
@@ -36,7 +40,9 @@ def plan_rerun(
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
     elif not _moves_center(asked, lender is not None):
-        settings = replace(settings, center=source.settings.center, center_guess=source.settings.center_guess)
+        settings = replace(
+            settings, center=source.volume_settings.center, center_guess=source.volume_settings.center_guess
+        )
     changes = undone_in_reruns(source.header) | given(asked)
     changes["metadata"] = joined(settings.metadata, asked.metadata)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
@@ -84,7 +90,7 @@ def plan_rerun(
     origin = Origin(
         scan=source.name,
         scan_id=source.id,
-        rows=source.settings.rows,
+        rows=source.declared.rows,
         asked=asked,
         missing_frames=missing,
         lender_id=lender.id if lender else "",
@@ -100,17 +106,21 @@ def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
     return ({"volumes": 1} if asked.sweep else {}) | asked.windows
 
 
-def keeps_center(earlier: Scan, later: Rerun) -> bool:
+def keeps_center(earlier: Queued, later: Rerun) -> bool:
     """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
     has_other_flats = later.flats_from not in (None, earlier.header.flats_from)
     return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), has_other_flats)
 
 
-def _center_of(rerun: Scan) -> KeptCenter | None:
+def _center_of(rerun: Queued) -> KeptCenter | None:
     if rerun.origin and _tries_centers(rerun.origin.asked):
         return rerun.origin.before_sweep or None
-    center = rerun.settings.center
-    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)), assumed_center(rerun.settings))
+    center = rerun.volume_settings.center
+    return (
+        None
+        if center is None
+        else KeptCenter(center, tuple(_center_doubts(rerun)), assumed_center(rerun.volume_settings))
+    )
 
 
 def _tries_centers(asked: Rerun) -> bool:
@@ -122,7 +132,7 @@ def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:
     return bool(has_other_flats or asked.angles_deg or tilts)
 
 
-def _center_doubts(scan: Scan) -> list[str]:
+def _center_doubts(scan: Queued) -> list[str]:
     own = [scan.search.doubt] if scan.search and scan.search.doubt else []
     return own + [note for note in scan.declared.notes if note.endswith(CHECK_THE_CENTER)]
 
@@ -135,7 +145,7 @@ def _blanks_brought_together(settings: ScanSettings, missing: dict[FrameKind, li
     return {left[new] for new in skipping_blanks(fewer, moved).skip_projections} - set(settings.skip_projections)
 
 
-def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[ScanSettings, set[int]]:
+def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tuple[ScanSettings, set[int]]:
     """The source's settings with the lender's flats and darks, and the positions of the blank frames then."""
     theirs = lender.declared
     if lender.origin:
@@ -157,8 +167,8 @@ def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[
     return settings, blanks | {position for position in lender.blanks if position < now}
 
 
-def _require_lost_for_good(source: Scan, asked: Rerun) -> None:
-    lack = f"{source.name!r} lacks {len(source.unsaved)} of its {source.settings.frames} frames"
+def _require_lost_for_good(source: Queued, asked: Rerun) -> None:
+    lack = f"{source.name!r} lacks {len(source.unsaved)} of its {source.frames} frames"
     if source.state == "acquiring" and not asked.at_once:
         raise Problem(409, "frames_missing", f"{lack}, and is still acquiring. Wait for them, or cancel it.")
     if not asked.incomplete:

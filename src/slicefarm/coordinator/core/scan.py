@@ -1,16 +1,12 @@
 """A scan as the leader schedules it: its records, and what is known only in memory and goes with a takeover."""
 
-import math
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import AbstractContextManager
+from collections.abc import Iterable, Mapping
 
 from slicefarm.coordinator.core.arrival import Arrival
-from slicefarm.coordinator.core.last_frame import LastFrame
-from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.leases.pacing import Pacing
-from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.parts import Parts
 from slicefarm.coordinator.core.previews import Previews
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.engine.footprint import Footprint
 from slicefarm.model.messages.work import Progress, Task
@@ -18,7 +14,6 @@ from slicefarm.model.messages.workers import Placing
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.speed import Speed
 
 _DISORDER_S = 2.0
 """Frames can be saved this far out of order, above all a scan's first ones, which wait for new connections."""
@@ -27,7 +22,6 @@ _DISORDER_S = 2.0
 class Scan(ScanRecords):
     placing: Placing | None = None
     """If it is a volume of a series."""
-    _footprint: tuple[ScanSettings, Footprint] | None = None
 
     def __init__(
         self,
@@ -37,23 +31,13 @@ class Scan(ScanRecords):
         records: Mapping[str, Record],
         origin: Origin | None = None,
     ) -> None:
-        self.failures = Failures()
         super().__init__(name, header, settings, records, origin)
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
-        self.silent_since_s = 0.0
-        self.last_frame = LastFrame()
         self.pacing = Pacing()
         self.leased_as_cold = False
         self.spills, self.stretch = False, 0.0
         """If its sums are in files, workers take so many times the rows that their memory would hold."""
-        self.has_resumed = False
-        """It had stalled, and its new place in the queue has not been judged yet."""
-        self.reordered_s = -math.inf
-        self.delayed_s = 0 if header.order == header.number else math.inf
-        """By small scans that it has let pass. An earlier leader who moved it may have used up all that is allowed."""
-        self.gives_way_to: set[str] = set()
-        """The ids of later scans that go before its surplus, since it outruns its rate."""
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
         self.put_off: dict[int, tuple[str, ...]] = {}
@@ -61,29 +45,11 @@ class Scan(ScanRecords):
         self.publishers: dict[int, str] = {}
         """By row: the boot of the worker whose slice this leader published."""
         self.previews, self.parts = Previews(), Parts()
-        self.frame_packing, self.slice_packing = Packing(), Packing()
         self.arrival = Arrival(settings.fps, len(self.unsaved))
-        self._whole_s: dict[Speed, float] = {}
-
-    def whole_s(self, speed: Speed) -> float:
-        """For one worker. It is remembered until the next tick, since a series asks again for each volume."""
-        return self._whole_s.get(speed) or self._whole_s.setdefault(speed, speed.whole_scan_s(self.settings))
-
-    @property
-    def reason(self) -> str | None:
-        """Why it has failed, or will once it has all its frames."""
-        return super().reason or self.failures.verdict
 
     @property
     def footprint(self) -> Footprint:
         return self.whole_footprint.spilled(self.stretch) if self.spills else self.whole_footprint
-
-    @property
-    def whole_footprint(self) -> Footprint:
-        """It looks at every angle, and a round of scheduling needs it for each lease."""
-        if not self._footprint or self._footprint[0] is not self.settings:
-            self._footprint = self.settings, Footprint.of(self.settings, self.origin)
-        return self._footprint[1]
 
     @property
     def blocked(self) -> bool:
@@ -94,13 +60,7 @@ class Scan(ScanRecords):
         """Its work may be killing workers, so it shares none with other scans."""
         return self.failures.is_suspect and not self.blocked
 
-    @property
-    def needs_a_place(self) -> bool:
-        """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
-        has_outrun = self.arrival.outran_s > self.reordered_s or bool(self.gives_way_to and not self.unsaved)
-        return (self.has_resumed or has_outrun) and not self.header.is_patient
-
-    def order_of(self, tasks: Iterable[Progress], scans: Mapping[str, "Scan"]) -> float:
+    def order_of(self, tasks: Iterable[Progress], scans: Mapping[str, Queued]) -> float:
         """Its own, unless all these tasks have got beyond what it declared. `scans` are by id."""
         done = (task.fetched if self.is_cold else task.projections for task in tasks)
         if not self.gives_way_to or min(done, default=0) <= self.arrival.due:
@@ -122,17 +82,10 @@ class Scan(ScanRecords):
         flats_last = (settings.flats_last and not late) or overtaking > 0
         return self.awaits_center or (flats_last and self.unsaved.first_position < references)
 
-    def _cannot_be_made(self, reason: str) -> None:
-        self.failures.verdict = None if self.header.ended else reason
-
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}
         self.previews.time_passed(now_s)
-        self._whole_s.clear()
+        super().time_passed(now_s)
 
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)
-
-
-Containing = Callable[[Scan], AbstractContextManager[None]]
-"""An error within it fails that scan, and nothing else."""

@@ -6,10 +6,12 @@ from typing import TypeVar
 import msgspec
 
 from slicefarm.coordinator.core.checks import Checks
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.tally import Course
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
     upgraded_settings,
@@ -30,7 +32,7 @@ T = TypeVar("T")
 UNLOADABLE = "unloadable"
 
 
-def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings: ScanSettings | None = None) -> Scan:
+def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings: ScanSettings | None = None) -> Stored:
     """From its values, and its `settings` if they are decoded already. It shares nothing, so a thread may do this."""
     keys = ScanKeys(header.id)
     try:
@@ -40,7 +42,7 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
         known = name, header, settings, RecordSet(header.id).records_in(values)
         origin = decoded(values.get(keys.origin), Origin)
         if is_inner(header.id):
-            scan: Scan = Segment(*known, range(*msgspec.msgpack.decode(values[keys.course])))
+            scan: Stored = Segment(*known, range(*msgspec.msgpack.decode(values[keys.course])))
         elif header.is_series:
             scan = Series(*known, origin, msgspec.msgpack.decode(values[keys.course], type=Course))
         else:
@@ -51,7 +53,8 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
                 *[header.tail_from] if header.tail_from else RecordSet(header.id).added_at(values)
             )
         scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())
-        if search and (objection := scan.objection_to(search)):  # Up to release 0.7.0 any centre was recorded.
+        # Up to release 0.7.0 any centre was recorded.
+        if search and isinstance(scan, Queued) and (objection := scan.objection_to(search)):
             scan.failures.verdict = None if header.ended else objection
         else:
             scan.search = search
@@ -63,7 +66,7 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
     return scan
 
 
-def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
+def _require_whole(scan: Stored, has_records: bool, has_search: bool) -> None:
     """The rescue of a damaged ledger leaves values out. Without its records, all of a scan's blobs would be orphans."""
     lacks_center = (
         scan.final_slices and not is_inner(scan.id) and scan.declared.center is None and not (has_search or scan.origin)
@@ -72,21 +75,23 @@ def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
         raise LookupError("Some of them are missing.")
 
 
-def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:
+def link_rerun(scan: Stored, by_name: Mapping[str, Stored]) -> None:
     """Gives an active re-run its frames. It must fail if its sources are not among these."""
-    if scan.header.rerun_of and not scan.header.ended:
+    if isinstance(scan, Queued) and scan.header.rerun_of and not scan.header.ended:
+        names = [name for name in (scan.header.rerun_of, scan.header.flats_from) if name]
+        found = {name: source for name in names if isinstance(source := by_name.get(name), Queued)}
         try:
-            scan.borrow_frames(*(by_name[name] for name in (scan.header.rerun_of, scan.header.flats_from) if name))
+            scan.borrow_frames(*(found[name] for name in names))
         except KeyError as lacking:
             scan.failures.verdict = f"Its frames cannot be found, since {lacking} cannot be loaded."
 
 
-def compacted_values(scan: Scan, records: Mapping[str, Record] | None = None) -> dict[str, bytes]:
+def compacted_values(scan: Stored, records: Mapping[str, Record] | None = None) -> dict[str, bytes]:
     """All that `Catalog.load` needs of a compacted scan."""
     return description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(records or scan.records)}
 
 
-def description(scan: Scan) -> dict[str, bytes]:
+def description(scan: Stored) -> dict[str, bytes]:
     keys = ScanKeys(scan.id)
     parts = {
         keys.settings: scan.declared,

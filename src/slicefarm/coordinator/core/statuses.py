@@ -9,8 +9,10 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.leases.pacing import BLOCKED
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.publishing import why_put_off
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.api import ScanStatus
@@ -26,14 +28,14 @@ class Statuses:
     _staffing: Staffing
     _upkeep: Upkeep
 
-    def of(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
+    def of(self, scan: Stored, listing_frames: bool = True) -> ScanStatus:
         status = self._losses.shown_in(scan.status(listing_frames))
-        if scan.header.phase != "active":
+        if scan.header.phase != "active" or not isinstance(scan, Queued):
             return self._with_archive_trouble(status, scan.id)
         if self._staffing.admitting and (lack := self._staffing.lack_of_workers(scan)):
             return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
-        if holders := next((on for row, on in scan.put_off.items() if row in scan.unpublished), None):
-            return replace(status, warnings=[why_put_off(holders), *status.warnings])
+        if isinstance(scan, Scan) and (rows := scan.put_off.keys() & scan.unpublished):
+            return replace(status, warnings=[why_put_off(scan.put_off[min(rows)]), *status.warnings])
         if scan.blocked or (isinstance(scan, Series) and any(each.blocked for each in scan.open.values())):
             return replace(status, warnings=[BLOCKED, *status.warnings])
         return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))

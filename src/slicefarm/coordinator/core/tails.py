@@ -15,7 +15,8 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.clocks import Clocks, Moment
 
 
@@ -32,11 +33,11 @@ class Tails:
         self._catalog, self._clocks, self._logbook, self._notes = catalog, clocks, logbook, notes
         self._counters, self._now_s = counters, now_s
         counters.update(completed_scans=0, missed_deadlines=0)
-        self.ending: set[Scan] = set()
+        self.ending: set[Queued] = set()
         """They are complete, but their tails are still open."""
-        self._ended_s: dict[Scan, float] = {}
+        self._ended_s: dict[Queued, float] = {}
         self._took_over_s = -math.inf
-        self._inherited: list[Scan] = []
+        self._inherited: list[Queued] = []
         self.count, self.sum_s = 0, 0.0
         """Of the tails that are known."""
 
@@ -46,24 +47,25 @@ class Tails:
         for loaded in {each for scan in active for each in (scan, *scan.sources)}:
             self.scan_loaded(loaded)
 
-    def scan_loaded(self, scan: Scan) -> None:
+    def scan_loaded(self, scan: Stored) -> None:
         scan.last_frame.heard_at = scan.last_frame.heard_at or self._clocks.own_at(self._now_s())
-        if scan.header.phase == "complete" and scan.header.tail_from is not None and scan not in self.ending:
+        is_open = scan.header.phase == "complete" and scan.header.tail_from is not None
+        if is_open and isinstance(scan, Queued) and scan not in self.ending:
             self.ending.add(scan)
             self._ended_s[scan] = self._took_over_s
 
-    def about_to_accept(self, scan: Scan) -> None:
+    def about_to_accept(self, scan: Queued) -> None:
         scan.last_frame.heard_at = now = self._clocks.at(self._now_s())
         scan.last_frame.not_before(now)
         if not scan.unsaved:
             scan.header = replace(scan.header, tail_from=now)
 
-    def awaits_its_source(self, rerun: Scan) -> None:
+    def awaits_its_source(self, rerun: Queued) -> None:
         """It has done all that a running series has frames for, so its tail has not begun."""
         rerun.last_frame.heard_at = now = self._clocks.at(self._now_s())
         rerun.last_frame.not_before(now)
 
-    def about_to_complete(self, scan: Scan) -> None:
+    def about_to_complete(self, scan: Queued) -> None:
         least_s, _ = scan.last_frame.ago_s(self._clocks, self._now_s())
         scan.header = replace(scan.header, tail_from=self._start(scan) or {}, least_tail_s=round(least_s, 2))
 
@@ -75,12 +77,12 @@ class Tails:
 
     def overdue_scans(self) -> list[str]:
         """Those that are surely past their deadlines, and still run."""
-        return [scan.name for scan in self._catalog.open.values() if self.so_far_s(scan) > scan.settings.deadline_s]
+        return [scan.name for scan in self._catalog.open.values() if self.so_far_s(scan) > scan.declared.deadline_s]
 
-    def so_far_s(self, scan: Scan) -> float:
+    def so_far_s(self, scan: Queued) -> float:
         return 0 if scan.unsaved else scan.last_frame.ago_s(self._clocks, self._now_s())[0]
 
-    def endings_settled(self, scans: set[Scan]) -> None:
+    def endings_settled(self, scans: set[Queued]) -> None:
         """They were among `ending` before the writes that have now landed were taken."""
         for scan in scans & self.ending:
             ended_s = self._ended_s.setdefault(scan, self._now_s())
@@ -96,19 +98,19 @@ class Tails:
     def _has_heard_the_stores(self) -> bool:
         return self._now_s() - self._took_over_s > STORE_LOST_S
 
-    def _start(self, scan: Scan) -> Moment | None:
+    def _start(self, scan: Queued) -> Moment | None:
         least_s, most_s = scan.last_frame.ago_s(self._clocks, self._now_s())
         return self._clocks.at(self._now_s() - most_s) if least_s == most_s else scan.header.tail_from
 
-    def _close(self, scan: Scan, least_s: float, most_s: float) -> None:
+    def _close(self, scan: Queued, least_s: float, most_s: float) -> None:
         self._counters["completed_scans"] += 1
         tail_s = round(most_s, 2) if most_s < math.inf else None
         if tail_s is not None:
             self.count, self.sum_s = self.count + 1, self.sum_s + tail_s
         self._catalog.change_header(scan, tail_s=tail_s, tail_from=None, least_tail_s=(least_s := round(least_s, 2)))
-        if least_s > scan.settings.deadline_s:
+        if least_s > scan.declared.deadline_s:
             self._counters["missed_deadlines"] += 1
-            text = f"Scan {scan.name!r} missed its {scan.settings.deadline_s:g} s deadline, with a tail of "
+            text = f"Scan {scan.name!r} missed its {scan.declared.deadline_s:g} s deadline, with a tail of "
             text += f"at least {least_s:g} s." if tail_s is None else f"{tail_s:g} s."
             self._notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
             self._logbook.add("missed_deadline", scan.name)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.model.blocks import Block, Entries
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
@@ -53,7 +53,7 @@ class Flush:
 
     writes: Sequence[Write]
     reruns: set[str]
-    ending: set[Scan]
+    ending: set[Queued]
     taken_s: float
 
 

@@ -8,9 +8,9 @@ import contextlib
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
@@ -30,7 +30,7 @@ class Adopter:
         self._term, self._farm, self._progress, self._found = term, term.farm, progress, found
 
     @contextlib.contextmanager
-    def halting(self, scans: Iterable[Scan]) -> Iterator[None]:
+    def halting(self, scans: Iterable[Stored]) -> Iterator[None]:
         """So that workers do not publish anew what is about to come back. Any that is not adopted then goes on."""
         for scan in (halted := list(scans)):
             self._farm.upkeep.scan_halted(scan)
@@ -75,12 +75,12 @@ class Adopter:
                 f"{series.name!r} lacks the manifests of {len(lacking):,} of its folders, such as {min(lacking)}."
             )
 
-    async def _read(self, found: Found) -> Scan:
+    async def _read(self, found: Found) -> Stored:
         if not (labelled := await self._term.salvage.labelled(found.label.header.id, found.manifest)):
             raise unavailable("Its manifest has just been replaced.")
         return labelled[1]
 
-    async def _has_other_projections(self, known: Scan, ended: Scan) -> bool:
+    async def _has_other_projections(self, known: Stored, ended: Stored) -> bool:
         """Whether a series has been sent any since the restore that it did not have when it ended."""
         if not (isinstance(known, Series) and isinstance(ended, Series)):
             return False
@@ -93,5 +93,5 @@ class Adopter:
         return any(saved.done_in(number) > ended.course.projections.done_in(number) for number in saved.begun)
 
 
-def _is_beginning(known: Scan, ended: Scan) -> bool:
+def _is_beginning(known: Stored, ended: Stored) -> bool:
     return known.agrees_with(ended) and known.records.keys() <= ended.records.keys()

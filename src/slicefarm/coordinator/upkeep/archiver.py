@@ -10,7 +10,7 @@ import logging
 import random
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import (
     MOST_BUNDLED,
     MOST_FILES,
@@ -50,7 +50,7 @@ class Archiver:
         await self._term.settle()  # Or a deletion under the next leader would not know to clear the archive.
         return Outcome(0 if await self.take_a_round(scan) else RETRY_S)
 
-    async def take_a_round(self, scan: Scan) -> bool:
+    async def take_a_round(self, scan: Stored) -> bool:
         """For a scan whose records are all known. Returns whether it got any further."""
         checked = self._checked.setdefault(scan.id, set())
         try:
@@ -74,7 +74,7 @@ class Archiver:
             self._farm.upkeep.archiving_tried(header.id)
         return self._finished.pop(header.id, False)
 
-    async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
+    async def _copy_some(self, scan: Stored, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
         stores = self._term.running_tier()
         failure = unavailable("What is left has no copy in the tier just now, or no second machine can check it.")
@@ -107,7 +107,7 @@ class Archiver:
         if len(checked) == before:
             raise failure
 
-    async def _finish(self, scan: Scan, checked: set[str]) -> None:
+    async def _finish(self, scan: Stored, checked: set[str]) -> None:
         blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
         stores = self._term.running_tier()
         if has_more_of(scan, await self._stores.find_in_archive(stores[0], scan.id)):

@@ -21,8 +21,8 @@ from slicefarm.blobs.protocol import (
     summary_of,
 )
 from slicefarm.coordinator.broadcast import Broadcast
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.absences import Absences
 from slicefarm.coordinator.core.upkeep.archiving import size_in
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
@@ -72,7 +72,7 @@ class Auditor:
         scan = await self._load(name)
         return scan if isinstance(scan, Outcome) else await self._audit_and_move_out(scan)
 
-    async def _load(self, name: str) -> Scan | Outcome:
+    async def _load(self, name: str) -> Stored | Outcome:
         """If its records cannot be had, the round ends here. All its copies stay, and single ones get a second."""
         entry = await self._term.entry(name)
         unasked = {name for name, store in self._farm.fleet.stores.items() if store.lost}
@@ -127,7 +127,7 @@ class Auditor:
         copies = self._hand_over(header.id, held, listings, targets)
         await self._copier.take_a_round(header.id, copies)
 
-    async def _audit_and_move_out(self, scan: Scan) -> Outcome:
+    async def _audit_and_move_out(self, scan: Stored) -> Outcome:
         try:
             outcome = await self._audit(scan, found := _Found())
         finally:
@@ -167,7 +167,7 @@ class Auditor:
 
         return (await self._broadcast.ask("read its copies", read))[0]
 
-    async def _were_sound_after_all(self, scan: Scan, blobs: set[str], listings: Mapping[str, Listing]) -> bool:
+    async def _were_sound_after_all(self, scan: Stored, blobs: set[str], listings: Mapping[str, Listing]) -> bool:
         """Of those that are listed as damaged. The error may have passed, or the folder been restored since."""
         began, doubted = time.monotonic(), {store: list(listed.damaged & blobs) for store, listed in listings.items()}
         self._reread_at = {scan_id: at for scan_id, at in self._reread_at.items() if began < at}
@@ -187,7 +187,7 @@ class Auditor:
                 return listings, silent
         return await self._broadcast.list_scan(self._stores, scan_id)
 
-    async def _audit(self, scan: Scan, found: _Found) -> Outcome:
+    async def _audit(self, scan: Stored, found: _Found) -> Outcome:
         began, began_s = scan.header, time.monotonic()
         if began.ended and not scan.compacted:
             await self._manifests.require_first(scan)
@@ -275,7 +275,7 @@ class Auditor:
         fleet = self._farm.fleet
         return fleet.excused_stores() | self._farm.planner.just_stopped(filter(fleet.is_up, silent))
 
-    def _note_layout(self, scan: Scan, began: Header, repairs: Repairs, kept: dict[str, set[str]]) -> None:
+    def _note_layout(self, scan: Stored, began: Header, repairs: Repairs, kept: dict[str, set[str]]) -> None:
         """The old layout stays for as long as the records name the same holders, so a store's return costs nothing."""
         layout = None if repairs.holders else scan.header.layout
         if began.phase == "active" or (began.ended and not scan.header.manifest):
@@ -289,11 +289,11 @@ class Auditor:
         summaries = {store: summary_of(blobs) for store, blobs in kept.items()}
         return layout_of(summaries, self._stores.members, ended, self._farm.fleet.draining)
 
-    def _targets(self, scan: Scan | None = None) -> Targets:
+    def _targets(self, scan: Stored | None = None) -> Targets:
         """Without the scan, the sizes of its blobs are unknown."""
         size_of = size_in(scan) if scan else lambda _: _USUAL_BLOB_BYTES
         return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
 
 
-def _lacks_records(scan: Scan) -> bool:
-    return bool(scan.unpublished or (scan.unsaved and not scan.origin))
+def _lacks_records(scan: Stored) -> bool:
+    return bool(scan.lacks_slices or (scan.unsaved and not scan.origin))

@@ -15,7 +15,7 @@ from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
 from slicefarm.coordinator.broadcast import Broadcast
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.core.upkeep.planner import unknown_among
@@ -158,7 +158,7 @@ class _Rebuilder:
             return
         self._progress.deleted += 1
 
-    async def _cancel(self, reruns: list[Scan]) -> None:
+    async def _cancel(self, reruns: list[Queued]) -> None:
         for rerun in reruns:
             self._farm.lifecycle.scan_cancelled(rerun)
             await self._term.manifests.require_first(rerun)

@@ -7,8 +7,8 @@ from collections.abc import Mapping
 from slicefarm.blobs.protocol import (
     Listing,
 )
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import build_scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.repair import Repairs
 from slicefarm.coordinator.salvage import WENT_FURTHER
@@ -29,13 +29,13 @@ class Restored:
     async def archived(self, header: Header) -> set[str] | None:
         return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()
 
-    async def adopt_from_archive(self, scan: Scan, archived: set[str], unarchived: set[str], had_ended: bool) -> bool:
+    async def adopt_from_archive(self, scan: Stored, archived: set[str], unarchived: set[str], had_ended: bool) -> bool:
         """It was archived after the ledger's backup was taken. No store's copy goes before the archive is read.
 
         Returns False, with nothing changed, if the archive has more of it and no manifest that agrees with the ledger.
         So it does if the archive does not take what the stores have got since, which is `unarchived`.
         """
-        ended: Scan | None = scan
+        ended: Stored | None = scan
         if (scan.header.is_series or is_inner(scan.id)) and await self._term.salvage.went_further(scan, {}, archived):
             self._complaints.add(WENT_FURTHER, scan.name)
             return False
@@ -46,7 +46,7 @@ class Restored:
             return True  # Deleted meanwhile.
         if not ended or not scan.agrees_with(ended):
             return False
-        if had_ended or not (scan.header.ended or ended.unpublished or scan.header.is_series):
+        if had_ended or not (scan.header.ended or ended.lacks_slices or scan.header.is_series):
             if unarchived:
                 await self._scrubber.collect_from_stores(scan, sorted(unarchived))
                 return not unarchived.isdisjoint(await self.archived(scan.header) or ())
@@ -57,7 +57,7 @@ class Restored:
         self._term.act()
         return True
 
-    async def spare_for_rebuild(self, scan: Scan, repairs: Repairs, listings: Mapping[str, Listing]) -> set[str]:
+    async def spare_for_rebuild(self, scan: Stored, repairs: Repairs, listings: Mapping[str, Listing]) -> set[str]:
         """What looks like orphans may have been saved after the ledger's backup. If so, it stays, and is returned."""
         if orphans := set[str]().union(*repairs.drops.values()):
             orphans -= {blob_name(slot, record.digest) for slot, record in scan.blobs.items()}

@@ -11,7 +11,7 @@ import time
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest, archive_identity
 from slicefarm.coordinator.core.catalog_view import Entry
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import described, first_batch, size_in
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.term import Term
@@ -149,7 +149,7 @@ class Scrubber:
         self._farm.audits.add(entry.header.id)
         return ""
 
-    async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool, trouble: str) -> None:
+    async def _check(self, entry: Entry, scan: Stored, only: list[str] | None, paced: bool, trouble: str) -> None:
         farm, lost, forbidden = self._farm, list[str](), dict[str, str]()
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
         left = sorted(needed.intersection(only or needed), key=lambda it: (it[0], len(it), it))  # As they lie there.
@@ -196,7 +196,7 @@ class Scrubber:
         elif not only or self._troubled.get(scan.name):  # A whole check that is due stays so.
             self._troubled.pop(scan.name, None)
 
-    async def collect_from_stores(self, scan: Scan, lost: list[str]) -> None:
+    async def collect_from_stores(self, scan: Stored, lost: list[str]) -> None:
         """They may have recomputed slices, frames that were sent again, or a backup."""
         for store in self._term.running_tier():
             with self._complaints.noting(f"Store {store} did not mend the archive"):

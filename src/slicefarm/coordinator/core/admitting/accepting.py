@@ -13,8 +13,8 @@ from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.reruns import plan_rerun
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -53,12 +53,12 @@ class Accepting:
     def rerun_requested(
         self,
         name: str,
-        source: Scan,
+        source: Queued,
         asked: Rerun,
         new_id: str,
         unix_s: float = 0,
-        lender: Scan | None = None,
-        centered: Scan | None = None,
+        lender: Queued | None = None,
+        centered: Queued | None = None,
     ) -> None:
         """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
         if lender:
@@ -97,7 +97,7 @@ class Accepting:
             text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
             self._notes.add("scan_overtaken", text, scan=moved[0].name)
 
-    def _admit(self, scan: Scan, dry_run: bool = False) -> Place:
+    def _admit(self, scan: Queued, dry_run: bool = False) -> Place:
         if not self._staffing.admitting:
             raise unavailable("This coordinator has just taken over.")
         stored_bytes, unix_s = self._catalog.stored_bytes(), scan.header.accepted_at or 0
@@ -107,7 +107,7 @@ class Accepting:
             scan, self._staffing.moving_scans(), reserved, stored_bytes, unix_s, stalled, dry_run
         )
 
-    def _accept(self, scan: Scan) -> None:
+    def _accept(self, scan: Queued) -> None:
         try:
             place = self._admit(scan)
         except Problem as refusal:
@@ -125,7 +125,7 @@ class Accepting:
         if not scan.origin:  # A re-run gets no rows until it is settled.
             self.grant()
 
-    def _let_pass(self, scan: Scan, quicker: Scan) -> None:
+    def _let_pass(self, scan: Queued, quicker: Queued) -> None:
         """It has been moved back, and gives up the memory of the tasks that it has not begun."""
         self._leasing.revoke(scan, sparing=lambda lease: lease.fetched)
         self._notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)

@@ -17,7 +17,7 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.measuring.records import MOST_PER_S
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import new_scan
 from slicefarm.engine import check_geometry
 from slicefarm.model.config import ClusterConfig
@@ -47,14 +47,14 @@ class Admission:
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
         self._outlooks: dict[tuple[str, Luck], Outlook] = {}
-        self._inserted: set[Scan] = set()
+        self._inserted: set[Queued] = set()
         """Re-runs that have passed others since the outlooks were made."""
         self._outlooks_at_s = self._reordered_s = -math.inf
 
     def admit(
         self,
-        scan: Scan,
-        earlier: list[Scan],
+        scan: Queued,
+        earlier: list[Queued],
         reserved: Reserved,
         stored_bytes: Mapping[str, float],
         unix_s: float,
@@ -68,7 +68,7 @@ class Admission:
         refused = {} if dry_run else self.waiting
         refused.pop(scan.name, None)
         try:
-            check_geometry(detector_of(scan.settings, scan.origin))
+            check_geometry(detector_of(scan.volume_settings, scan.origin))
             if stalled >= MAX_STALLED_SCANS and not scan.origin:
                 detail = (
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
@@ -84,13 +84,13 @@ class Admission:
                 del refused[next(iter(refused))]
             raise problem from None
 
-    def expected_tail_s(self, scan: Scan, place: Place) -> float | None:
+    def expected_tail_s(self, scan: Queued, place: Place) -> float | None:
         with self._notes.surviving("forecasting"):
             if outlook := self._outlook(scan, place.ahead, "lost_now"):
                 return round(outlook.tail_s([*place.ahead, scan]), 1)
         return None
 
-    def time_left_s(self, scan: Scan, queue: list[Scan]) -> float | None:
+    def time_left_s(self, scan: Queued, queue: list[Queued]) -> float | None:
         """As admission reckons it, so on the long side."""
         finish_s = math.inf
         with self._notes.surviving("forecasting"):
@@ -98,7 +98,7 @@ class Admission:
                 finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
-    def reordered(self, queue: list[Scan]) -> list[Scan]:
+    def reordered(self, queue: list[Queued]) -> list[Queued]:
         """With a new place for one scan that has resumed or has outrun its rate.
 
         One that is still sending keeps its place. Only its surplus waits for those that would pass it.
@@ -121,10 +121,10 @@ class Admission:
         scan.gives_way_to = {other.id for other in moved[queue.index(scan) : moved.index(scan)]}
         return queue
 
-    def _workers(self, scan: Scan) -> list[WorkerReport]:
+    def _workers(self, scan: Queued) -> list[WorkerReport]:
         return [w.report for w in self._fleet.workers_counted_on() if w.report.engine == scan.header.engine]
 
-    def _outlook(self, scan: Scan, queue: list[Scan], luck: Luck) -> Outlook | None:
+    def _outlook(self, scan: Queued, queue: list[Queued], luck: Luck) -> Outlook | None:
         fleet, key = self._fleet, (scan.header.engine, luck)
         if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
             self._outlooks, self._outlooks_at_s, self._inserted = {}, fleet.now_s, set()
@@ -132,11 +132,11 @@ class Admission:
             self._outlooks[key] = Outlook(fleet, self._config, workers, queue, luck)
         return self._outlooks.get(key)
 
-    def _all_outlooks(self, scan: Scan, queue: list[Scan]) -> list[Outlook]:
+    def _all_outlooks(self, scan: Queued, queue: list[Queued]) -> list[Outlook]:
         return [outlook for luck in LUCKS if (outlook := self._outlook(scan, queue, luck))]
 
     def _check(
-        self, scan: Scan, queue: list[Scan], reserved: Reserved, stored_bytes: Mapping[str, float], unix_s: float
+        self, scan: Queued, queue: list[Queued], reserved: Reserved, stored_bytes: Mapping[str, float], unix_s: float
     ) -> Place:
         if not (workers := self._workers(scan)):
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
@@ -156,7 +156,7 @@ class Admission:
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
-    def _advice(self, scan: Scan, queue: list[Scan], reserved: Reserved) -> Advice | None:
+    def _advice(self, scan: Queued, queue: list[Queued], reserved: Reserved) -> Advice | None:
         def fits(settings: ScanSettings) -> bool:
             """Whether it would have the room and the time, at the back of the queue."""
             other = new_scan(scan.name, scan.header, settings, scan.origin)
@@ -171,7 +171,7 @@ class Admission:
             return advice_for(scan.declared, bool(scan.origin), fits) if self._workers(scan) else None
         return None
 
-    def _quick_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place | None:
+    def _quick_place(self, scan: Queued, queue: list[Queued], outlooks: list[Outlook], unix_s: float) -> Place | None:
         """For a burst of re-runs. Each that passes a long queue would have all of that forecast again for the next.
 
         So those are taken to be at the back, where they cannot be passed, and their work counts against all who are.
@@ -186,9 +186,9 @@ class Admission:
                 return Place([other for other in queue if other not in behind], place.behind)
         return None
 
-    def _find_place(self, scan: Scan, queue: list[Scan], outlooks: list[Outlook], unix_s: float) -> Place:
+    def _find_place(self, scan: Queued, queue: list[Queued], outlooks: list[Outlook], unix_s: float) -> Place:
         """The first place at which it is quick, or else the first at which it meets its deadline."""
-        usual, tried, fitting = outlooks[0], list[Scan](), list[Place]()
+        usual, tried, fitting = outlooks[0], list[Queued](), list[Place]()
         for place in places(scan, queue, outlooks, self._fleet, unix_s):
             tried = [*place.ahead, scan]
             if all(outlook.late_s(tried) <= 0 for outlook in outlooks):
@@ -199,9 +199,9 @@ class Admission:
             return fitting[0]
         raise self._too_late(tried, outlooks)
 
-    def _too_late(self, scans: list[Scan], outlooks: list[Outlook]) -> Problem:
+    def _too_late(self, scans: list[Queued], outlooks: list[Outlook]) -> Problem:
         scan = scans[-1]
-        missing = f"would miss its {scan.settings.deadline_s:g} s deadline for lack of"
+        missing = f"would miss its {scan.declared.deadline_s:g} s deadline for lack of"
         if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):
             outlook = next(outlook for outlook in outlooks if outlook.late_s(scans) > 0)
             resource, short = outlook.scarcest(scans)
@@ -222,17 +222,17 @@ class Admission:
             return _refusal(resource, detail, short, wait_s=_PROBE_WAIT_S, measuring=True)
         return _refusal(resource, detail, short, idle=False)
 
-    def _check_archive(self, scans: list[Scan], outlook: Outlook) -> None:
+    def _check_archive(self, scans: list[Queued], outlook: Outlook) -> None:
         """For the last one. The forecasts leave the archive out, since no other kind of scan waits for it."""
         if not (scan := scans[-1]).reads_archive or self._fleet.meters.archive.rate == math.inf:
             return
         needed_s = [outlook.archive_s(other) for other in scans if other.reads_archive]
-        if sum(needed_s) > (allowed_s := outlook.usable * scan.settings.deadline_s):
-            detail = f"The archive is too slow for this re-run's {scan.settings.deadline_s:g} s deadline."
+        if sum(needed_s) > (allowed_s := outlook.usable * scan.declared.deadline_s):
+            detail = f"The archive is too slow for this re-run's {scan.declared.deadline_s:g} s deadline."
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
             raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
 
-    def _check_room(self, scan: Scan, reserved: Reserved) -> float:
+    def _check_room(self, scan: Queued, reserved: Reserved) -> float:
         """In memory and on disk. Returns the bytes that would be left on the stores."""
         most_mb = max(worker.memory_bytes for worker in self._workers(scan)) / 1e6
         if (row_mb := task_bytes(scan, 1) / 1e6) > most_mb:
@@ -241,15 +241,15 @@ class Admission:
         self._check_stores_memory(scan)
         return self._check_space(scan, reserved)
 
-    def _check_stores_memory(self, scan: Scan) -> None:
-        blob_bytes = max(scan.settings.frame_bytes, 4 * scan.settings.slice_columns**2)
+    def _check_stores_memory(self, scan: Queued) -> None:
+        blob_bytes = max(scan.volume_settings.frame_bytes, 4 * scan.volume_settings.slice_columns**2)
         least_bytes = min((it.report.memory_bytes for it in self._fleet.tier_in_use() if it.report), default=math.inf)
         if blob_bytes > HUGE_BYTES and (needed_bytes := _LARGE_BLOBS_AT_ONCE * blob_bytes) > least_bytes:
             detail = f"Frames or slices this large need {_size(needed_bytes)} of memory on each store"
             short = needed_bytes / 1e6, least_bytes / 1e6, "MB"
             raise _refusal("memory", f"{detail}, and one has {_size(least_bytes)}.", short, idle=False)
 
-    def _check_space(self, scan: Scan, reserved: Reserved) -> float:
+    def _check_space(self, scan: Queued, reserved: Reserved) -> float:
         """Returns the bytes that would be left."""
         if (free_bytes := self._fleet.room_bytes(spare=True)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.", (2, 1, "machines"))
@@ -267,8 +267,8 @@ class Admission:
 
     def _check_shares(
         self,
-        scan: Scan,
-        queue: list[Scan],
+        scan: Queued,
+        queue: list[Queued],
         place: Place,
         outlook: Outlook,
         stored_bytes: Mapping[str, float],
@@ -298,7 +298,7 @@ class Admission:
         if own and (tail_s := outlook.tail_s([*own, scan], share if waiting else 1)) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."
             raise _refusal("share", f"{detail} Wait for its earlier scans.", (tail_s, USUAL_DEADLINE_S, "s"), wait_s=5)
-        deadline_s = scan.settings.deadline_s
+        deadline_s = scan.declared.deadline_s
         if deadline_s > USUAL_DEADLINE_S and (tail_s := outlook.tail_s([scan], share)) > deadline_s:
             detail = (
                 f"Other groups use this cluster, and on its group's share this scan would take over {deadline_s:g} s."
@@ -310,7 +310,7 @@ class Admission:
         return f"Delete scans, or archive them ({archive})"
 
 
-def _rivals(scan: Scan, queue: list[Scan]) -> list[Scan]:
+def _rivals(scan: Queued, queue: list[Queued]) -> list[Queued]:
     """Those that count towards the limits on the number of scans. Re-runs cannot keep a live scan out."""
     return queue if scan.origin else [other for other in queue if not other.origin]
 

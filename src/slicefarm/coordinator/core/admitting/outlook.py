@@ -32,6 +32,7 @@ from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.leases.standing import MOST_GROWING
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
@@ -82,7 +83,7 @@ class Outlook:
     """It remembers its forecasts, so each further question about the same queue is cheap."""
 
     def __init__(
-        self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], queue: list[Scan], luck: Luck
+        self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], queue: list[Queued], luck: Luck
     ) -> None:
         self._luck = luck
         self.bad_data = bad_data = luck == "bad_data"
@@ -101,11 +102,11 @@ class Outlook:
         self._sharing = _Sharing() if config.capacities else _Sharing.of(workers, fleet)
         self._leases = fleet.leases_by_scan()
         self._sending = [scan for scan in queue if scan.unsaved and scan.arrival.flowing]
-        self._demands = WeakKeyDictionary[Scan, Demand]()
+        self._demands = WeakKeyDictionary[Queued, Demand]()
         self._idle: dict[float, Forecast] = {}
-        self._after = WeakKeyDictionary[Scan, dict[Forecast, Forecast]]()
+        self._after = WeakKeyDictionary[Queued, dict[Forecast, Forecast]]()
 
-    def forecasts(self, scans: Iterable[Scan], share: float = 1) -> list[Forecast]:
+    def forecasts(self, scans: Iterable[Queued], share: float = 1) -> list[Forecast]:
         """For each of these scans in this order, on this share of the cluster. The idle cluster's comes first."""
         forecasts = [self._idle.get(share) or self._idle.setdefault(share, Forecast.idle(share))]
         for scan in scans:
@@ -115,15 +116,15 @@ class Outlook:
             forecasts.append(after[before])
         return forecasts
 
-    def tail_s(self, scans: Iterable[Scan], share: float = 1) -> float:
+    def tail_s(self, scans: Iterable[Queued], share: float = 1) -> float:
         """The last one's."""
         return self.forecasts(scans, share)[-1].tail_s
 
-    def late_s(self, scans: list[Scan]) -> float:
+    def late_s(self, scans: list[Queued]) -> float:
         """By how much the last one would be too late, with its slices or with saving its frames."""
         return max(needed_s - allowed_s for needed_s, allowed_s in self._limits_s(scans))
 
-    def may_fit_once_probed(self, scan: Scan) -> bool:
+    def may_fit_once_probed(self, scan: Queued) -> bool:
         """Whether it would meet its deadline alone, if all that probes can correct turned out to cost nothing."""
         lacks_cores = self._meters.starvation.holds or self._meters.store_cores.rate < 1
         sure = ["ledger"] if lacks_cores else ["ledger", "stores"]
@@ -135,7 +136,7 @@ class Outlook:
         at_best = Forecast.idle().then(replace(demand, saving=saving, fetching=fetching, returning=returning))
         return all(needed_s <= allowed_s for needed_s, allowed_s in self._limits_s([scan], at_best))
 
-    def scarcest(self, scans: list[Scan]) -> tuple[Resource, Shortage]:
+    def scarcest(self, scans: list[Queued]) -> tuple[Resource, Shortage]:
         """What makes the last one late."""
         (*_, before, forecast), (tail, saving) = self.forecasts(scans), self._limits_s(scans)
         waits_s, short = forecast.saving_waits_s, saving
@@ -146,10 +147,10 @@ class Outlook:
         return max(waits_s, key=lambda resource: waits_s[resource]), (*short, "s")
 
     def _limits_s(
-        self, scans: list[Scan], forecast: Forecast | None = None
+        self, scans: list[Queued], forecast: Forecast | None = None
     ) -> tuple[tuple[float, float], tuple[float, float]]:
         """The last one's tail and its frames' wait, each with its limit. With a machine lost, frames may wait."""
-        forecast, deadline_s = forecast or self.forecasts(scans)[-1], scans[-1].settings.deadline_s
+        forecast, deadline_s = forecast or self.forecasts(scans)[-1], scans[-1].declared.deadline_s
         saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
         waits_s = dict(forecast.saving_waits_s)
         if waits_s.get("ledger") and self._work_s(scans, "ledger") <= _SURELY_RECORDED_S:
@@ -159,15 +160,15 @@ class Outlook:
             saving_s = DELAY_S
         return (forecast.tail_s, self.usable * deadline_s), (waiting_s, saving_s)
 
-    def _crowds_others(self, scans: list[Scan], waits_s: Mapping[Resource, float]) -> bool:
+    def _crowds_others(self, scans: list[Queued], waits_s: Mapping[Resource, float]) -> bool:
         at_stores = waits_s.get("stores", 0) > DELAY_S and self._work_s(scans, "stores") > _SURELY_SAVED_S
         is_crowded = at_stores or waits_s.get("ledger", 0) > DELAY_S
         return is_crowded and any(scan.unsaved and scan.arrival.flowing for scan in scans[:-1])
 
-    def _work_s(self, scans: list[Scan], supply: Supply) -> float:
+    def _work_s(self, scans: list[Queued], supply: Supply) -> float:
         return sum(self.demand(scan).work_of(supply) for scan in scans)
 
-    def evicted_s(self, new: Scan, queue: list[Scan], passed: Collection[Scan]) -> NDArray[np.float64]:
+    def evicted_s(self, new: Queued, queue: list[Queued], passed: Collection[Queued]) -> NDArray[np.float64]:
         """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""
         wanted = self.demand(new)
         if not passed or self.forecasts(queue)[-1].free_memory[0] >= wanted.sums:
@@ -180,28 +181,30 @@ class Outlook:
             redone_s = redone_s + replace(demand, computed=1 - by_then, returned=1).work_s if by_then else redone_s
         return redone_s
 
-    def archive_s(self, scan: Scan) -> float:
+    def archive_s(self, scan: Queued) -> float:
         """What is left of its reading, if that is from the archive."""
-        settings = scan.settings
+        settings = scan.volume_settings
         tasks, read, _ = self._tasks(scan, (demand := self.demand(scan)).computing_s)
         whole_bytes = reading_bytes(tasks * settings.frames, read * settings.frame_bytes / tasks)
         return (1 - demand.computed) * whole_bytes / self._meters.archive.rate
 
-    def _added(self, scan: Scan) -> list[float]:
+    def _added(self, scan: Queued) -> list[float]:
         """For each worker, the share of the scan's adding that is in its sums."""
+        if not isinstance(scan, Scan):
+            return []
         added = Counter[Worker]()
         for worker, lease in self._leases[scan.id]:
             if not lease.late:
                 added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
         return [each / scan.settings.angles / scan.settings.slices for each in added.values()]
 
-    def demand(self, scan: Scan) -> Demand:
+    def demand(self, scan: Queued) -> Demand:
         if scan not in self._demands:
             self._demands[scan] = self._of_series(scan) if scan.header.is_series else self._demand(scan)
         return self._demands[scan]
 
-    def _of_series(self, series: Scan) -> Demand:
-        one, settings, count = self._demand(series), series.settings, max(1, series.volumes_left)
+    def _of_series(self, series: Queued) -> Demand:
+        one, settings, count = self._demand(series), series.volume_settings, max(1, series.volumes_left)
         windowing, saved = series.declared.windowing, (series.source or series).saved_projections
         needed = max(0, windowing.projections_of(windowing.count - 1).stop - saved) * (series.volumes_due < count)
         coming, unsaved = len(series.unsaved) or needed, len(series.unsaved) / settings.frames
@@ -238,10 +241,10 @@ class Outlook:
         computing_s = max(computing_s, shared_s / left)
         return replace(volume, saving=saving, fetching=fetching, returning=returning, computing_s=computing_s)
 
-    def _demand(self, scan: Scan) -> Demand:
+    def _demand(self, scan: Queued) -> Demand:
         """A full turn without a centre may turn out to be a half acquisition, unless its centre was guessed."""
-        may_widen = self.bad_data and scan.settings.center_guess is UNSET
-        settings, meters = scan.settings if may_widen else _as_guessed(scan.settings), self._meters
+        may_widen = self.bad_data and scan.volume_settings.center_guess is UNSET
+        settings, meters = scan.volume_settings if may_widen else _as_guessed(scan.volume_settings), self._meters
         raw_bytes = settings.frames * settings.frame_bytes
         frame_packing = (scan.source or scan).frame_packing.seen or (1 if self.bad_data else meters.frame_packing)
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
@@ -251,13 +254,14 @@ class Outlook:
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
         is_redone = self.bad_data and settings.center is None  # A centre far from the guess needs the exact pass.
-        in_order = 0 if scan.is_cold or is_redone else scan.ready_angles / settings.angles if self.bad_data else 1
+        ready, final = (scan.ready_angles, scan.final_slices) if isinstance(scan, Scan) else (0, 0)
+        in_order = 0 if scan.is_cold or is_redone else ready / settings.angles if self.bad_data else 1
         loses_sums = workers > 1 and not self.bad_data
         lost = 1 / min(tasks, workers) if loses_sums and self._luck == "lost_at_the_end" else 0
         staged = min(1, tasks / workers) * self._staging_bytes / fetched_bytes
         held = [] if is_redone else self._added(scan)
         added = sum(held) - loses_sums * max(held, default=0)
-        returned = len(scan.publications) / settings.slices
+        returned = final / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy
         sweep = scan.origin and scan.origin.asked.sweep
@@ -292,7 +296,7 @@ class Outlook:
             refilling_s=max(_REFILL_S * fills, min(_SLOW_REFILL_S * fills, _MOST_DOUBTED * computing_s)),
         )
 
-    def _room_in_s(self, scan: Scan) -> tuple[float, ...]:
+    def _room_in_s(self, scan: Queued) -> tuple[float, ...]:
         """For each worker that is full of the sums of detectors which end later: how long until the first ends.
 
         The forecast itself sees to a cluster whose every worker is full, and to memory that is lent.
@@ -310,15 +314,15 @@ class Outlook:
         )
         return full if len(full) < len(self._workers) else ()
 
-    def _share_of_memory(self, scan: Scan, tasks: int) -> float:
+    def _share_of_memory(self, scan: Queued, tasks: int) -> float:
         """As the scheduler allots it: with flats, darks and margins, and only whole rows on each worker."""
-        rows = scan.settings.slices
+        rows = scan.volume_settings.slices
         room_rows = sum(count * fitting_rows(scan, size_bytes) for size_bytes, count in self._memories.items())
         return max(rows / room_rows, (task_bytes(scan, rows) + (tasks - 1) * task_bytes(scan, 0)) / self._memory_bytes)
 
-    def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:
+    def _tasks(self, scan: Queued, computing_s: float) -> tuple[int, float, float]:
         """How many it is cut into, how many times over they read the frames, and their crowding."""
-        settings, usual, workers = scan.settings, self._workers[len(self._workers) // 2], len(self._workers)
+        settings, usual, workers = scan.volume_settings, self._workers[len(self._workers) // 2], len(self._workers)
         most, link = fitting_rows(scan, usual.memory_bytes), self._meters.fetching.rate
         tasks = fewest_shares(scan, settings.slices, most, usual, [0] * workers, link)
         if not settings.margin_rows:  # A busier cluster would give it more workers, at no cost to the link.

@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import DELAY_S, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.loads import Load
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.records import PATIENT_ORDER
 from slicefarm.model.scan import USUAL_DEADLINE_S
@@ -25,27 +26,32 @@ _LARGER = 4
 
 @dataclass(frozen=True)
 class Place:
-    ahead: list[Scan]
-    behind: list[Scan]
+    ahead: list[Queued]
+    behind: list[Queued]
     """Both keep their order."""
-    delays_s: Mapping[Scan, float] = field(default_factory=dict)
+    delays_s: Mapping[Queued, float] = field(default_factory=dict)
     """What some of those behind lose by letting a small scan pass. They give way to no other for that."""
 
     @classmethod
-    def of(cls, queue: list[Scan], behind: Container[Scan]) -> "Place":
+    def of(cls, queue: list[Queued], behind: Container[Queued]) -> "Place":
         return cls([scan for scan in queue if scan not in behind], [scan for scan in queue if scan in behind])
 
 
 def places(
-    new: Scan, queue: list[Scan], outlooks: Sequence[Outlook], fleet: Fleet, unix_s: float, fixed: Container[Scan] = ()
+    new: Queued,
+    queue: list[Queued],
+    outlooks: Sequence[Outlook],
+    fleet: Fleet,
+    unix_s: float,
+    fixed: Container[Queued] = (),
 ) -> Iterator[Place]:
     """Its usual place, and then the furthest forward that it may go if that is too slow. It passes no `fixed` scan."""
     outlook, with_all_machines = outlooks[0], outlooks[-1]
 
-    def due_s(scan: Scan) -> float:
-        return outlook.usable * scan.settings.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
+    def due_s(scan: Queued) -> float:
+        return outlook.usable * scan.declared.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
 
-    def without_memory_in_time(place: Place) -> list[Scan]:
+    def without_memory_in_time(place: Place) -> list[Queued]:
         """A live scan holds its memory until its last frame. These, or some behind them, cannot wait so long."""
         ahead = [*place.ahead, new]
         if not (new.unsaved and place.behind) or outlook.forecasts(ahead)[-1].free_memory[0] > 0:
@@ -54,7 +60,7 @@ def places(
         late = (end for end, (scan, then) in enumerate(passed, 1) if not scan.unsaved and then.finish_s > due_s(scan))
         return place.behind[: max(late, default=0)]
 
-    def passing(patient: set[Scan], silent: set[Scan]) -> Place:
+    def passing(patient: set[Queued], silent: set[Queued]) -> Place:
         behind, work_s = set(silent), outlook.demand(new).work_s + outlook.evicted_s(new, queue, patient)
         for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))) if patient else ():
             if scan in patient and forecast.can_spare(work_s, due_s(scan)):
@@ -70,7 +76,7 @@ def places(
     if not fixed and (quick := _before_large_ones(new, usual, outlooks, fleet, due_s)):
         yield quick
     yield usual
-    long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}
+    long_jobs = {scan for scan in saved if scan.group != new.group and scan.declared.deadline_s > USUAL_DEADLINE_S}
     silent = set() if fleet.meters.stores_are_busy else set(_silent(new, queue))
     silent = silent and _with_time_to_spare(silent, new, queue, with_all_machines)
     if new.origin or long_jobs - patient or silent:
@@ -78,10 +84,10 @@ def places(
 
 
 def _before_large_ones(
-    new: Scan, usual: Place, outlooks: Sequence[Outlook], fleet: Fleet, due_s: Callable[[Scan], float]
+    new: Queued, usual: Place, outlooks: Sequence[Outlook], fleet: Fleet, due_s: Callable[[Queued], float]
 ) -> Place | None:
-    queue, outlook = {each.id: each for each in usual.ahead + usual.behind}, outlooks[0]
-    own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Scan, float]()
+    queue, outlook = {each.id: each for each in usual.ahead + usual.behind if isinstance(each, Scan)}, outlooks[0]
+    own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Queued, float]()
     demands = (each.demand(new) for each in outlooks)  # What it will take, and not what it might.
     own_s = min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
     if own_s > _MOST_DELAY_S or not ahead or ahead[-1].unsaved or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
@@ -90,24 +96,24 @@ def _before_large_ones(
     full = [load for load in loads if load.free_bytes < task_bytes(new, 1)]
     while ahead and not (scan := ahead[-1]).unsaved and outlook.demand(scan).work_s.max() > _LARGER * own_s:
         evicted_s = _eviction_s(scan, full)
-        may_wait = scan.settings.deadline_s > USUAL_DEADLINE_S or scan.delayed_s + own_s + evicted_s <= _MOST_DELAY_S
+        may_wait = scan.declared.deadline_s > USUAL_DEADLINE_S or scan.delayed_s + own_s + evicted_s <= _MOST_DELAY_S
         if not (may_wait and forecasts[len(ahead)].can_spare(own.work_s, due_s(scan) - evicted_s)):
             break
         delays_s[ahead.pop()] = own_s + evicted_s
     return Place(ahead, usual.ahead[len(ahead) :] + usual.behind, delays_s) if delays_s else None
 
 
-def _eviction_s(scan: Scan, full: list[Load]) -> float:
+def _eviction_s(scan: Queued, full: list[Load]) -> float:
     """The most that one of these workers would have to add again of the scan, to make room for another."""
     redone_s = [0.0]
     for load in full:
-        if leases := load.of_scans({scan}):
+        if isinstance(scan, Scan) and (leases := load.of_scans({scan})):
             least = min(leases, key=lambda lease: lease.done)
             redone_s.append(load.worker.report.speed.adding_s(scan.settings, len(least.rows), least.projections))
     return max(redone_s)
 
 
-def take_place(new: Scan, place: Place, catalog: Catalog) -> list[Scan]:
+def take_place(new: Queued, place: Place, catalog: Catalog) -> list[Queued]:
     """Accepts the scan, and returns those that were newly moved back.
 
     Patient scans have orders above all others, so passing any number of them needs no write to the ledger.
@@ -130,7 +136,7 @@ def take_place(new: Scan, place: Place, catalog: Catalog) -> list[Scan]:
     return moved
 
 
-def take_order(before: list[Scan], after: list[Scan], catalog: Catalog) -> list[Scan]:
+def take_order(before: list[Queued], after: list[Queued], catalog: Catalog) -> list[Queued]:
     """Returns the scans that get new orders. A patient one that is now ahead of a live one is no longer patient."""
     first = next((place for place, scan in enumerate(after) if scan is not before[place]), len(after))
     last = max((place for place, scan in enumerate(after) if not scan.header.is_patient), default=0)
@@ -139,19 +145,19 @@ def take_order(before: list[Scan], after: list[Scan], catalog: Catalog) -> list[
     return moved
 
 
-def _waited_s(scan: Scan, now_s: float, unix_s: float) -> float:
+def _waited_s(scan: Queued, now_s: float, unix_s: float) -> float:
     """The leader's own clock starts again at a takeover."""
     since_accepted_s = unix_s - scan.header.accepted_at if scan.origin and scan.header.accepted_at else 0
     return max(now_s - scan.silent_since_s, since_accepted_s)
 
 
-def _with_time_to_spare(silent: set[Scan], new: Scan, queue: list[Scan], outlook: Outlook) -> set[Scan]:
+def _with_time_to_spare(silent: set[Queued], new: Queued, queue: list[Queued], outlook: Outlook) -> set[Queued]:
     """Those that meet their deadlines behind the new scan and all the others, even if their frames begin now."""
-    able, work_s = set[Scan](), outlook.demand(new).work_s
+    able, work_s = set[Queued](), outlook.demand(new).work_s
     for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))):
         demand = outlook.demand(scan)
         if scan in silent and forecast.can_spare(
-            work_s, demand.acquiring_s + outlook.usable * scan.settings.deadline_s
+            work_s, demand.acquiring_s + outlook.usable * scan.declared.deadline_s
         ):
             able.add(scan)
         else:
@@ -164,11 +170,11 @@ def _with_time_to_spare(silent: set[Scan], new: Scan, queue: list[Scan], outlook
     return set() if any(late) else able
 
 
-def _silent(new: Scan, queue: list[Scan]) -> Iterator[Scan]:
+def _silent(new: Queued, queue: list[Queued]) -> Iterator[Queued]:
     """Other groups' scans with no frame: those that are overdue, and for a group with nothing running, all but one."""
     groups, newcomer = set[str](), all(scan.group != new.group for scan in queue)
     for scan in queue:
-        if scan.group != new.group and len(scan.unsaved) == scan.settings.frames:
+        if scan.group != new.group and len(scan.unsaved) == scan.frames:
             if not scan.arrival.flowing or (newcomer and scan.group in groups):
                 yield scan
             groups.add(scan.group)

@@ -4,17 +4,17 @@ from collections.abc import Sequence
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.coordinator.core.costs import DELAY_S
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 
 
 class Reordering:
     """Of one scan. Its methods return the new queue."""
 
-    def __init__(self, scan: Scan, queue: list[Scan], outlooks: Sequence[Outlook], now_s: float) -> None:
+    def __init__(self, scan: Queued, queue: list[Queued], outlooks: Sequence[Outlook], now_s: float) -> None:
         self._scan, self._queue, self._outlooks, self._now_s = scan, queue, outlooks, now_s
         self._place, self._others = queue.index(scan), [other for other in queue if other is not scan]
 
-    def after_resuming(self) -> list[Scan]:
+    def after_resuming(self) -> list[Queued]:
         """It is behind the live scans, and lets pass the re-runs that it would make late.
 
         Otherwise it passes as few later scans as its deadline needs, if they all still meet theirs.
@@ -32,7 +32,7 @@ class Reordering:
                 return moved if max(passed.values()) <= 0 else self._queue
         return self._queue
 
-    def after_outrunning(self) -> list[Scan]:
+    def after_outrunning(self) -> list[Queued]:
         """Later scans counted on its declared rate. It lets pass those that it makes late, or if it can, delays.
 
         Those that have gained about as much stay behind, or they would pass each other in turn. One that has only
@@ -49,22 +49,22 @@ class Reordering:
         up_to_it = kinder[: (place := kinder.index(self._scan)) + 1]
         return kinder if self._late_s(up_to_it, place)[self._scan] <= 0 else plainer
 
-    def _delayed(self, later: list[Scan]) -> dict[Scan, float]:
+    def _delayed(self, later: list[Queued]) -> dict[Queued, float]:
         """Those of them that it delays, and how late they would be."""
         if not later:
             return {}
         late_s, without_s = self._late_s(self._queue, self._place), self._late_s(self._others, self._place)
         return {other: late_s[other] for other in later if late_s[other] > without_s[other] + DELAY_S}
 
-    def _behind(self, passing: list[Scan]) -> list[Scan]:
+    def _behind(self, passing: list[Queued]) -> list[Queued]:
         after = self._others.index(passing[-1]) + 1 if passing else self._place
         return [*self._others[:after], self._scan, *self._others[after:]]
 
-    def _late_s(self, queue: list[Scan], first: int) -> dict[Scan, float]:
+    def _late_s(self, queue: list[Queued], first: int) -> dict[Queued, float]:
         """Of each from this place on, with the worst kind of bad luck."""
         forecasts = [(outlook.usable, outlook.forecasts(queue)) for outlook in self._outlooks]
         return {
-            scan: max(each[place + 1].tail_s - usable * scan.settings.deadline_s for usable, each in forecasts)
+            scan: max(each[place + 1].tail_s - usable * scan.declared.deadline_s for usable, each in forecasts)
             + (0 if scan.unsaved else self._now_s - scan.silent_since_s)
             for place, scan in enumerate(queue[first:], first)
         }

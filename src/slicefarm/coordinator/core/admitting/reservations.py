@@ -27,7 +27,8 @@ class Reserved:
 
 def reserved_in(catalog: Catalog) -> Reserved:
     """Scans that get nowhere count too, since they may go on at any time, and are not admitted again."""
-    in_sectors = (scan for scan in (*catalog.open.values(), *catalog.volumes.values()) if scan.parts.have_room)
+    running = (*catalog.open.values(), *catalog.volumes.values())
+    in_sectors = (scan for scan in running if isinstance(scan, Scan) and scan.parts.have_room)
     return Reserved(
         running_bytes=sum(scan.unwritten_bytes for scan in catalog.open.values()),
         stalled_bytes=sum(totals.reserved_bytes for totals in catalog.indexes.totals.values()),

@@ -18,7 +18,8 @@ from slicefarm.coordinator.core.leases.standing import deal, queued_volumes
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.notes import Notes, Topic
-from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.queued import Containing, Queued
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.work import Failure, Progress, Task
@@ -135,16 +136,18 @@ class Leasing:
         return {other.report.name for other in able_to_take(scan, present)} - self._fleet.draining
 
     def grant(self) -> None:
-        scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
-        scans += self._volumes_to_watch()
-        for scan in (scan for scan in scans if not scan.failures.verdict):
+        active = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
+        active += self._volumes_to_watch()
+        for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
+                if not isinstance(scan, Scan):
+                    continue
                 judge_spilling(scan, self._fleet)
                 if scan.is_cold and not scan.leased_as_cold:  # Smaller tasks let its returning start early.
                     scan.leased_as_cold = True
                     self.revoke(scan, sparing=lambda lease: lease.projections)
-        scans = [scan for scan in scans if not (scan.failures.verdict or scan.header.is_series)]
+        scans = [scan for scan in active if isinstance(scan, Scan) and not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
         queue = sorted(scans + stand_ins, key=self._place)
         grants = first_come(queue, self._fleet, self._containing)
@@ -200,10 +203,10 @@ class Leasing:
         return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.leasable)
 
     def grant_search(self, scan: Scan) -> None:
-        if scan.header.phase == "active" and not scan.declared.is_series:
+        if scan.header.phase == "active":
             self.wake(ask_searchers(scan, self._fleet))
 
-    def revoke(self, scan: Scan, sparing: Callable[[Lease], object] = lambda _: False) -> None:
+    def revoke(self, scan: Queued, sparing: Callable[[Lease], object] = lambda _: False) -> None:
         for worker, lease in self._leases(scan):
             if not sparing(lease):
                 self._end(worker, lease.task)
@@ -212,7 +215,7 @@ class Leasing:
         del worker.leases[task]
         worker.revoked.add(task)
 
-    def wake_holders(self, scan: Scan, row: int | None = None) -> None:
+    def wake_holders(self, scan: Queued, row: int | None = None) -> None:
         """Of this row, or of any."""
         self.wake(worker for worker, lease in self._leases(scan) if row is None or row in lease.task.rows)
 
@@ -248,7 +251,7 @@ class Leasing:
         is_able = self._fleet.is_healthy(worker) and worker.report.engine == scan.header.engine
         return scan.header.phase == "active" and not scan.failures.verdict and is_able
 
-    def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
+    def _leases(self, scan: Queued) -> list[tuple[Worker, Lease]]:
         scan_id, workers = scan.id, self._fleet.workers.values()
         return [(each, each.leases[task]) for each in workers for task in each.leases if task.scan_id == scan_id]
 

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.previews import spare_bytes_per_s
-from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
 

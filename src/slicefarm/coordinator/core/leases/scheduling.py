@@ -32,7 +32,8 @@ from slicefarm.coordinator.core.costs import (
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
-from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
 from slicefarm.model.sectors import BUNDLE, is_corrected_late

@@ -8,7 +8,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import SOFTWARE
 
@@ -43,7 +43,7 @@ class Staffing:
         others = self._engines() - {self.engine}
         return [scan.name for scan in self._catalog.active() if scan.header.engine in others]
 
-    def may_get_workers_back(self, scan: Scan) -> bool:
+    def may_get_workers_back(self, scan: Queued) -> bool:
         """One with its engine has been heard lately."""
         return any(worker.report.engine == scan.header.engine for worker in self._fleet.workers.values())
 
@@ -64,19 +64,19 @@ class Staffing:
         """A probe would disturb no scan."""
         return not any(scan.arrival.flowing or not scan.unsaved for scan in self.moving_scans())
 
-    def moving_scans(self) -> list[Scan]:
+    def moving_scans(self) -> list[Queued]:
         """Those that get nowhere hold up nobody, so forecasts leave them out."""
         sound = [scan for scan in self._catalog.active() if not (scan.blocked or scan.failures.verdict)]
         too_large = self.too_large(sound)
         return [scan for scan in sound if not (self.lacks_workers(scan) or scan in too_large)]
 
-    def lacks_workers(self, scan: Scan) -> bool:
+    def lacks_workers(self, scan: Queued) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
         if scan.header.engine == self.engine or not self.admitting:
             return False
         return self._engines() == {self.engine}
 
-    def lack_of_workers(self, scan: Scan) -> str | None:
+    def lack_of_workers(self, scan: Queued) -> str | None:
         """A draining worker still finishes the rows that it holds."""
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
         if not (able := [worker for worker in workers if worker.report.engine == scan.header.engine]):
@@ -88,7 +88,7 @@ class Staffing:
             return f"Waiting for workers: none has the {task_bytes(scan, 1) / 1e6:.0f} MB that one row needs."
         return None
 
-    def too_large(self, scans: list[Scan]) -> list[Scan]:
+    def too_large(self, scans: list[Queued]) -> list[Queued]:
         """The workers that had the memory for one of their rows have gone, and only smaller ones are left."""
         most_bytes = max((worker.report.memory_bytes for worker in self._fleet.workers_in_use()), default=math.inf)
         unfit = [scan for scan in scans if self.admitting and task_bytes(scan, 1) > most_bytes]

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 
 from slicefarm.coordinator.core.costs import LOOKAHEAD_S, SAMPLED_SPEEDS, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.engine.sectors.bundle import BUNDLE
@@ -23,7 +24,7 @@ MOST_GROWING = 4
 _SHARES_A_WORKER, _ROWS_A_MARGIN = 4, 8
 
 
-def volumes_per_s(scan: Scan, workers: list[Worker]) -> float:
+def volumes_per_s(scan: Queued, workers: list[Worker]) -> float:
     """It is asked with every report of frames, so some workers stand for a crowd."""
     sample = workers[:: len(workers) // SAMPLED_SPEEDS + 1]
     return sum(len(workers) / len(sample) / scan.whole_s(worker.report.speed) for worker in sample)

@@ -5,17 +5,17 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource, ResourceStatus
 
 _IDLE = 0.02
 
 
-def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource, ResourceStatus]:
+def resource_statuses(fleet: Fleet, scans: Mapping[str, Queued]) -> dict[Resource, ResourceStatus]:
     meters, workers, stores = fleet.meters, fleet.healthy_workers(), len(fleet.tier_in_use())
     cores = sum(worker.report.cores for worker in workers)
-    row_bytes = {scan_id: sum_bytes(scan.settings, 1) for scan_id, scan in scans.items()}
+    row_bytes = {scan_id: sum_bytes(scan.volume_settings, 1) for scan_id, scan in scans.items()}
     held_bytes = sum(len(task.rows) * row_bytes[task.scan_id] for worker in workers for task in worker.leases)
     link_flow, link = max(
         zip(meters.link_flows(), (meters.fetching, meters.returning), strict=True), key=lambda way: way[0] / way[1].rate

@@ -4,27 +4,25 @@ from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.unsaved import Unsaved
-from slicefarm.model.api import ScanStatus
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.segments import Kind, kind_and_number
 
 
-class Segment(Scan):
-    """It only holds records. Its `settings` give the sizes of its blobs."""
+class Segment(Stored):
+    """It only holds records."""
 
     def __init__(
         self, name: str, header: Header, settings: ScanSettings, records: Mapping[str, Record], extent: range
     ) -> None:
-        super().__init__(name, header, settings.first_volume, {})
-        self.declared, self.extent = settings, extent
-        """The second has the numbers of its projections, or of its volumes."""
+        self.extent = extent
+        """The numbers of its projections, or of its volumes."""
         self.kind, self.number = kind_and_number(header.id)
         self._rows, has_frames = settings.slices, self.kind is Kind.FRAMES
-        self.unsaved = Unsaved({"projections": extent} if has_frames else {})
+        super().__init__(name, header, settings, Unsaved({"projections": extent} if has_frames else {}))
         self.unpublished = set(() if has_frames else range(extent.start * self._rows, extent.stop * self._rows))
         self.lacking = self.unsaved.lacking if has_frames else bytearray([1]) * len(extent)
         """A byte for each of its extent, which is 0 once that is saved or final."""
@@ -75,8 +73,20 @@ class Segment(Scan):
             self.unpublished = {number for number in self.unpublished if number < extent.stop * self._rows}
 
     @property
+    def volume_settings(self) -> ScanSettings:
+        return self.declared.first_volume
+
+    @property
+    def frames(self) -> int:
+        return self.saved_frames + len(self.unsaved)
+
+    @property
     def course(self) -> tuple[int, int]:
         return self.extent.start, self.extent.stop
+
+    @property
+    def lacks_slices(self) -> bool:
+        return bool(self.unpublished)
 
     @property
     def most_records(self) -> int:
@@ -92,7 +102,9 @@ class Segment(Scan):
 
     @property
     def size_bytes(self) -> float:
-        each_bytes = self.settings.frame_bytes if self.kind is Kind.FRAMES else self.settings.packed_slice_bytes
+        each_bytes = (
+            self.volume_settings.frame_bytes if self.kind is Kind.FRAMES else self.volume_settings.packed_slice_bytes
+        )
         return 0 if self.header.in_archive else len(self.records) * each_bytes
 
     @property
@@ -106,5 +118,5 @@ class Segment(Scan):
     def _told(self) -> tuple[Report, list[str]]:
         return Report(), []
 
-    def status(self, listing_frames: bool = True) -> ScanStatus:
-        return replace(super().status(listing_frames), frames=self.saved_frames + len(self.unsaved))
+    def use_found_center(self) -> None:
+        """Only its series has one."""

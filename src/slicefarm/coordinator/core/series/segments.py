@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.records import Header, Phase
@@ -98,7 +98,7 @@ class Segments:
             series.silent_since_s = self._fleet.now_s
             self._catalog.change_phase(series, "active")
 
-    def scan_loaded(self, scan: Scan) -> None:
+    def scan_loaded(self, scan: Stored) -> None:
         if not (series := self._catalog.series_of(scan.id)):
             return
         for segment in [scan] if isinstance(scan, Segment) else self._catalog.segments_in_memory(series):

@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.arrival import Arrival
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.tally import Course, Tally
@@ -37,8 +37,8 @@ class _UnsavedOfSeries(Unsaved):
         return super().__len__() + self._projections.limit - self._projections.done
 
 
-class Series(Scan):
-    """Its `settings` are those of volume 0, and it has no rows of its own."""
+class Series(Queued):
+    """It has no rows of its own. Workers and readers deal with its volumes."""
 
     def __init__(
         self,
@@ -49,23 +49,22 @@ class Series(Scan):
         origin: Origin | None = None,
         course: Course | None = None,
     ) -> None:
-        super().__init__(name, replace(header, is_series=True), settings.first_volume, {}, origin)
-        self.declared = self.acquired = self.centered = settings
-        """The last has a centre that was searched for, once that is in the ledger."""
         self._course = course or Course(
             Tally(SEGMENT_RECORDS, 0 if origin else settings.angles),
             Tally(volumes_a_segment(settings), settings.windowing.count),
         )
-        self.unpublished = set()
-        self.unsaved = Unsaved({}) if origin else _UnsavedOfSeries(settings, self._course.projections)
-        self.arrival = Arrival(settings.fps, len(self.unsaved))
+        unsaved = Unsaved({}) if origin else _UnsavedOfSeries(settings, self._course.projections)
+        super().__init__(name, replace(header, is_series=True), settings, unsaved, origin)
+        self.centered = settings
+        """As declared, but with a centre that was searched for, once that is in the ledger."""
         self.segments: dict[str, Segment] = {}
         """Those that are active, by id."""
         self.open: dict[int, Volume] = {}
         """The volumes that workers may have."""
         self.volumes: WeakValueDictionary[int, Volume] = WeakValueDictionary()
         """All that anybody holds."""
-        self._recent = deque[Volume](maxlen=min(_MOST_RECENT, 2 + _RECENT_RECORDS // super().most_records))
+        records_a_volume = settings.first_volume.frames + settings.slices
+        self._recent = deque[Volume](maxlen=min(_MOST_RECENT, 2 + _RECENT_RECORDS // records_a_volume))
         self.failed: dict[int, str] = {}
         """Why each of these volumes cannot be made. The next leader tries them again."""
         self.failed_in_a_row = 0
@@ -125,6 +124,10 @@ class Series(Scan):
         return not self.is_wound_up and (self.header.ended or bool(self.unsaved)) and self.header.phase != "deleted"
 
     @property
+    def lacks_slices(self) -> bool:
+        return False
+
+    @property
     def most_records(self) -> int:
         return len(self.records) + _RECENT_RECORDS
 
@@ -149,23 +152,28 @@ class Series(Scan):
         return volume
 
     def use_found_center(self) -> None:
-        if self.search and self.settings.center is None:
+        if self.search and self.centered.center is None:
             self.centered = replace(self.declared, center=self.search.center)
-            self._settings, self._skipping = self.centered.first_volume, None
 
     @property
-    def settings(self) -> ScanSettings:
-        """Each volume skips its frames of zeros for itself."""
-        return self._settings
+    def volume_settings(self) -> ScanSettings:
+        return self.centered.first_volume
 
-    def borrow_frames(self, source: Self, lender: Self | None = None) -> None:
+    @property
+    def is_cold(self) -> bool:
+        return False
+
+    @property
+    def blocked(self) -> bool:
+        """Only its volumes can be."""
+        return False
+
+    @property
+    def _flawed_of(self) -> int:
+        return 0
+
+    def borrow_frames(self, source: Self, lender: Queued | None = None) -> None:
         self.source, self.lender = source, lender
-
-    def _take_angles(self) -> None:
-        """Each volume takes its own."""
-
-    def _inputs(self) -> str | None:
-        return None
 
     @property
     def volumes_left(self) -> int:
@@ -184,14 +192,6 @@ class Series(Scan):
         return end - self._course.projections.stop > _HURRIED_S * self.declared.fps
 
     @property
-    def ready_angles(self) -> int:
-        return 0
-
-    @property
-    def is_cold(self) -> bool:
-        return False
-
-    @property
     def saved_projections(self) -> int:
         return self._course.projections.done
 
@@ -208,25 +208,25 @@ class Series(Scan):
     def final_slices(self) -> int:
         tally = self._course.volumes
         whole = tally.done - sum(each.done for each in tally.partial.values())
-        return whole * self.settings.slices + sum(each.records for each in tally.partial.values())
+        return whole * self.declared.slices + sum(each.records for each in tally.partial.values())
 
     @property
     def size_bytes(self) -> float:
         """With its segments."""
-        frames_bytes = 0 if self.origin else self.saved_frames * self.settings.frame_bytes
-        written_bytes = frames_bytes + self.final_slices * self.settings.packed_slice_bytes
+        frames_bytes = 0 if self.origin else self.saved_frames * self.declared.frame_bytes
+        written_bytes = frames_bytes + self.final_slices * self.volume_settings.packed_slice_bytes
         return 0 if self.header.in_archive else written_bytes + (not self.header.ended) * self.unwritten_bytes
 
     @property
     def unwritten_bytes(self) -> float:
-        slices = self._course.volumes.limit * self.settings.slices - self.final_slices
-        return len(self.unsaved) * self.settings.frame_bytes + slices * self.settings.packed_slice_bytes
+        slices = self._course.volumes.limit * self.declared.slices - self.final_slices
+        return len(self.unsaved) * self.declared.frame_bytes + slices * self.volume_settings.packed_slice_bytes
 
     def missing_frames(self, lost: Collection[str] = ()) -> dict[FrameKind, list[int]]:
         """Of the projections, only the first few. Until the series is finished, none after the last that came."""
         tally, lacking = self._course.projections, {*self.unsaved, *lost}
         gaps = tally.gaps(range(tally.stop if self._course.end is None else tally.limit))
-        missing = {k: [i for i in range(self.settings.count(k)) if slot(k, i) in lacking] for k in FRAME_KINDS[:2]}
+        missing = {k: [i for i in range(self.declared.count(k)) if slot(k, i) in lacking] for k in FRAME_KINDS[:2]}
         missing["projections"] = list(itertools.islice(itertools.chain.from_iterable(gaps), _MOST_LISTED))
         return {kind: some for kind, some in missing.items() if some}
 
@@ -247,7 +247,6 @@ class Series(Scan):
         volumes = self._course.volumes
         return replace(
             super().status(listing_frames),
-            frames=self.frames,
             volumes=volumes.limit,
             final_volumes=volumes.done,
             latest_volume=volumes.stop - 1 if volumes.stop else None,
@@ -258,5 +257,5 @@ class Series(Scan):
         return replace(super().recipe(), settings=self.centered)
 
 
-def new_scan(name: str, header: Header, settings: ScanSettings, origin: Origin | None = None) -> Scan:
+def new_scan(name: str, header: Header, settings: ScanSettings, origin: Origin | None = None) -> Queued:
     return (Series if settings.is_series else Scan)(name, header, settings, {}, origin)

@@ -6,8 +6,10 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.messages.workers import Placing
 from slicefarm.model.records import Record
 from slicefarm.model.report import Report
@@ -22,7 +24,7 @@ class Volume(Scan):
 
     placing: Placing
 
-    def __init__(self, series: Scan, settings: ScanSettings, number: int) -> None:
+    def __init__(self, series: Queued, settings: ScanSettings, number: int) -> None:
         """`settings` are those of the series, with its centre if that is known."""
         header = replace(
             series.header, id=inner_id(series.id, Kind.VOLUME, number), is_series=False, tail_s=None, reason=None
@@ -41,7 +43,7 @@ class Volume(Scan):
         )
         self.home: Segment | None = None
         """The segment of its slices, if that has begun."""
-        self.keepers: dict[Scan, int] = {}
+        self.keepers: dict[Stored, int] = {}
         """While it is open: those that have its frames, and their `moves` when it last looked."""
         self.dealt_s = -math.inf
         self.frames_are_gone = False
@@ -120,7 +122,7 @@ class Volume(Scan):
             self.header = replace(self.header, phase="complete")
         return taken
 
-    def take_frames(self, references: Scan, segments: Iterable[Segment]) -> bool:
+    def take_frames(self, references: Stored, segments: Iterable[Segment]) -> bool:
         """Those that it lacks, and any that have moved. Returns whether it has got a new one."""
         keepers, lacked = {each: each.moves for each in (references, *segments)}, len(self.unsaved)
         has_moved = not self.keepers or any(keepers.get(each, moves) != moves for each, moves in self.keepers.items())

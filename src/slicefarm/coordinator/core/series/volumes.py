@@ -14,7 +14,7 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.standing import AHEAD_S, MOST_GROWING, volumes_per_s
 from slicefarm.coordinator.core.notes import Topic
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
@@ -94,7 +94,7 @@ class Volumes:
         if series.header.phase != "active" or series.failures.verdict or series.id in self._catalog.unsettled_reruns:
             return
         owner, volumes, windowing = series.source or series, series.course.volumes, series.declared.windowing
-        saved, settings = owner.course.projections, series.settings
+        saved, settings = owner.course.projections, series.volume_settings
         for each, kind in ((owner, Kind.FRAMES), (series, Kind.SLICES)):
             for number in each.tally_of(kind).unseen:
                 if segment := self._segments.in_memory(each, kind, number):
@@ -186,7 +186,7 @@ class Volumes:
         return [self._segments.in_memory(owner, Kind.FRAMES, number) for number in numbers]
 
     def _feed(self, series: Series, volume: Volume) -> None:
-        references: Scan = series.lender or series.source or series
+        references: Queued = series.lender or series.source or series
         was_open = bool(volume.keepers)
         if volume.take_frames(references, filter(None, self._keepers(series, volume.projections))):
             volume.silent_since_s = self._fleet.now_s

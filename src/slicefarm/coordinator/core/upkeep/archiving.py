@@ -11,8 +11,8 @@ from dataclasses import dataclass
 import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, BLOB_PATTERN
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
@@ -37,27 +37,27 @@ def require_archive(config: ClusterConfig) -> None:
         raise Problem(409, "no_archive", "This cluster has no archive. Set archive_dir in its configuration.")
 
 
-def described(scan: Scan) -> bytes:
+def described(scan: Stored) -> bytes:
     """Its `scan.json`. That follows from its manifest, so a damaged one is known by being different."""
     blobs = {slot: blob_name(slot, record.digest) for slot, record in sorted(scan.records.items())}
     return msgspec.json.encode({"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs})
 
 
-def has_more_of(scan: Scan, archived: Collection[str]) -> bool:
+def has_more_of(scan: Stored, archived: Collection[str]) -> bool:
     """Whether these files of the archive show that the scan went on after the ledger's backup was taken."""
     slots = {blob_slot(file) for file in archived if re.fullmatch(BLOB_PATTERN, file)}
     return ARCHIVE_DESCRIPTION in archived and not slots <= {*scan.records, MANIFEST_SLOT}
 
 
-def how_far(scan: Scan) -> tuple[int, bool]:
+def how_far(scan: Stored) -> tuple[int, bool]:
     """It orders the states that one scan has had."""
     in_segments = sum(tally.done for tally in scan.tallies) if isinstance(scan, Series) else 0
     return len(scan.records) + in_segments, scan.header.phase == "complete"
 
 
-def size_in(scan: Scan) -> Callable[[str], float]:
+def size_in(scan: Stored) -> Callable[[str], float]:
     """A blob's bytes at most, by its slot or name."""
-    frame_bytes, slice_bytes = scan.settings.frame_bytes, scan.settings.packed_slice_bytes
+    frame_bytes, slice_bytes = scan.volume_settings.frame_bytes, scan.volume_settings.packed_slice_bytes
     return lambda slot: slice_bytes if slot.startswith("slices") else frame_bytes
 
 

@@ -11,7 +11,8 @@ from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
@@ -50,7 +51,7 @@ class Upkeep:
     def spaces(self) -> dict[str, Space]:
         return spaces_of(self._fleet, self._catalog)
 
-    def archiving_requested(self, scan: Scan) -> None:
+    def archiving_requested(self, scan: Stored) -> None:
         require_archive(self._config)
         if not scan.header.ended:
             raise Problem(409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Let it complete, or cancel it.")
@@ -64,14 +65,14 @@ class Upkeep:
         else:
             self.archive_troubles.pop(scan_id, None)
 
-    def scan_archived(self, scan: Scan) -> None:
+    def scan_archived(self, scan: Stored) -> None:
         """Every blob was checked in the archive."""
         if scan.header.phase != "deleted":
             self._catalog.mark_archived(scan)
             self._findings.archived_id = scan.id
             self._notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
 
-    def scan_found_in_archive(self, scan: Scan, ended: Scan) -> None:
+    def scan_found_in_archive(self, scan: Stored, ended: Stored) -> None:
         """The ledger is from a backup. `ended` is the scan as archived. If `scan` is running, that is complete."""
         self._findings.ended_in_archive.discard(scan.id)
         self._restoring.stop(scan.id)
@@ -90,18 +91,18 @@ class Upkeep:
             text = f"Scan {name!r} was deleted in a run of the ledger without {news}, so its data is kept there."
             self._notes.add("unconfirmed_deletions", text, logging.WARNING, scan=name)
 
-    def scan_halted(self, scan: Scan) -> None:
+    def scan_halted(self, scan: Stored) -> None:
         """The stores have a manifest of it, so it is running only because the ledger is from a backup."""
         if scan.header.phase == "active":
             self._catalog.change_phase(scan, "stalled")
             self._lifecycle.release(scan)
 
-    def scan_resumed(self, halted: Scan) -> None:
+    def scan_resumed(self, halted: Stored) -> None:
         if halted.header.phase == "stalled":
             halted.silent_since_s = self._fleet.now_s
             self._catalog.change_phase(halted, "active")
 
-    def scan_found(self, scan: Scan, manifest: Record) -> None:
+    def scan_found(self, scan: Stored, manifest: Record) -> None:
         """It takes the place of any beginning of it that the ledger's backup had."""
         if known := self._catalog.in_memory(scan.id):
             self.scan_halted(known)
@@ -111,6 +112,7 @@ class Upkeep:
         self._losses.forget(scan.name)
         self._catalog.take_back(scan, manifest)
         for user in users:
+            assert isinstance(scan, Queued)
             user.source, user.lender = (scan if each is known else each for each in (user.source, user.lender))
         if users:  # A takeover finds all that it needs in the ledger.
             self._catalog.recall(scan)
@@ -143,7 +145,9 @@ class Upkeep:
             raise Problem(409, "conflict", f"{min(running)!r} is running. Drain it and stop it first.")
         self._logbook.retire(workers)
 
-    def copies_moved(self, scan: Scan, records: Mapping[str, Record], manifest_too: bool, awaits_a_store: bool) -> None:
+    def copies_moved(
+        self, scan: Stored, records: Mapping[str, Record], manifest_too: bool, awaits_a_store: bool
+    ) -> None:
         """An audit has found these new holders."""
         if manifest_too:
             scan.compacted = False  # It returns to the ledger, and is written anew once all else is repaired.
@@ -151,30 +155,30 @@ class Upkeep:
             scan.remember(slot, record)
         self._audits.awaits_a_store |= awaits_a_store
 
-    def holders_found(self, scan: Scan, slots: Iterable[str], knows_all: bool) -> None:
+    def holders_found(self, scan: Stored, slots: Iterable[str], knows_all: bool) -> None:
         """Saves what `copies_moved` took in. An audit `knows_all` records if the scan had ended before it began."""
         if knows_all:
             self._catalog.compact(scan)
         else:
             self._catalog.save_records(scan, slots)
 
-    def layout_found(self, scan: Scan, layout: str | None) -> None:
+    def layout_found(self, scan: Stored, layout: str | None) -> None:
         self._catalog.change_header(scan, layout=layout)
 
-    def manifest_spared(self, scan: Scan, values: Mapping[str, bytes]) -> None:
+    def manifest_spared(self, scan: Stored, values: Mapping[str, bytes]) -> None:
         """It could not be written as a blob, so the ledger keeps a copy."""
         self._catalog.keep_spare(scan, values)
 
-    def manifest_written(self, scan: Scan, manifest: Record) -> None:
+    def manifest_written(self, scan: Stored, manifest: Record) -> None:
         self._catalog.moved_out(scan, manifest)
 
-    def manifest_doubted(self, scan: Scan) -> None:
+    def manifest_doubted(self, scan: Stored) -> None:
         self._catalog.recall(scan)
 
     def archive_claimed(self, identity: str) -> None:
         self._catalog.archive_claimed(identity)
 
-    def scan_archived_twice(self, scan: Scan) -> None:
+    def scan_archived_twice(self, scan: Stored) -> None:
         self._catalog.change_header(scan, archived_twice=True)
 
     def store_emptied(self, store: str) -> None:

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Header
@@ -38,7 +39,7 @@ class Losses:
     def __contains__(self, name: str) -> bool:
         return name in self.lost or name in self.unreachable
 
-    def found(self, scan: Scan, lost: Collection[str], unreachable: Collection[str], hindrance: str = "") -> None:
+    def found(self, scan: Stored, lost: Collection[str], unreachable: Collection[str], hindrance: str = "") -> None:
         """These are all such slots of the scan. `hindrance` says why its lost slices are not being recomputed."""
         if scan.header.phase == "deleted":
             return
@@ -116,14 +117,14 @@ class Losses:
         if any(slot.startswith(("flats/", "darks/")) for slot in self.to_do_without(lender, incomplete=True)):
             raise Problem(409, "frames_missing", f"Some flats or darks of {lender!r} are lost.")
 
-    def loss_to(self, rerun: Scan) -> str | None:
+    def loss_to(self, rerun: Queued) -> str | None:
         """Why it can never finish, if frames that it needs are lost. It waits for those that are only out of reach."""
         if isinstance(rerun, Series):
             return self._loss_to_volumes(rerun)
         if not rerun.origin or not any(source.name in self._lost_slots for source in rerun.sources):
             return None
-        references = rerun.settings.position("projections", 0)
-        for position, slot in enumerate(rerun.origin.frame_slots(rerun.settings)):
+        references = rerun.volume_settings.position("projections", 0)
+        for position, slot in enumerate(rerun.origin.frame_slots(rerun.volume_settings)):
             owner = rerun.lender if rerun.lender and position < references else rerun.source
             if owner and slot in self._lost_slots.get(owner.name, ()):
                 return (

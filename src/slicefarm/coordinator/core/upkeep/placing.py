@@ -13,7 +13,8 @@ from dataclasses import dataclass, field
 from slicefarm.coordinator.core.catalog_view import CatalogView
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.meters import serving_s
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.api import Accepted
 from slicefarm.model.placement import LISTED_STORES, pairs_of
 from slicefarm.model.segments import is_inner, outer_id
@@ -36,11 +37,11 @@ class Placing:
     """By scan, how many stores it keeps busy."""
     _usable: set[str] = field(default_factory=set)
 
-    def ingest(self, scan: Scan | None) -> Accepted:
+    def ingest(self, scan: Stored | None) -> Accepted:
         """Its homes come first, and then those that can stand in. A scan that does not run has no homes."""
         fleet = self._fleet
         names = [name for name in fleet.members.in_zone("tier") if name not in fleet.draining]
-        homes = self._place(scan) if scan and scan.id in self._catalog.open else []
+        homes = self._place(scan) if isinstance(scan, Queued) and scan.id in self._catalog.open else []
         if len(fleet.members.in_zone("tier")) > LISTED_STORES:
             spares = itertools.chain(*self._ranked(scan.id if scan else "", self._usable_stores()), names)
             names = list(dict.fromkeys([*homes, *spares]))[: max(LISTED_STORES, len(homes))]
@@ -48,7 +49,8 @@ class Placing:
         return Accepted([fleet.members[name].url for name in names], preferred=len(homes) or None)
 
     def time_passed(self) -> None:
-        fleet, scans = self._fleet, {outer_id(scan.id): scan for scan in self._catalog.leasable.values()}
+        fleet, catalog = self._fleet, self._catalog
+        scans = {outer_id(scan.id): scan for scan in (*catalog.open.values(), *catalog.leasable.values())}
         for scan_id in fleet.homes.keys() - scans.keys():
             del fleet.homes[scan_id], self._demands[scan_id]
         if scans:
@@ -58,13 +60,13 @@ class Placing:
         closing = (scan_id for scan_id, scan in scans.items() if self._is_closing(scan))
         self.closing = {store for scan_id in closing for store in fleet.homes[scan_id] or fleet.stores}
 
-    def _is_closing(self, scan: Scan) -> bool:
+    def _is_closing(self, scan: Queued) -> bool:
         """Not for long, or a queue of scans would keep each other's third copies away."""
         if scan.origin or scan.declared.is_series or is_inner(scan.id):
             return False
-        return len(scan.unsaved) <= scan.settings.fps and self._fleet.now_s - scan.silent_since_s < _SLICES_WITHIN_S
+        return len(scan.unsaved) <= scan.declared.fps and self._fleet.now_s - scan.silent_since_s < _SLICES_WITHIN_S
 
-    def _place(self, scan: Scan) -> list[str]:
+    def _place(self, scan: Queued) -> list[str]:
         """Keeps the homes that it has, as far as they are usable, and adds pairs until they are enough."""
         fleet, scan_id, usable = self._fleet, outer_id(scan.id), self._usable_stores()
         self._demands[scan_id] = demand = self._demand_of(scan)
@@ -101,8 +103,8 @@ class Placing:
         able = (it for it in self._fleet.tier_in_use() if it.report and it.report.takes_writes and it.free_bytes)
         return {store.node.name for store in able if self._fleet.is_up(store.node.name)}
 
-    def _demand_of(self, scan: Scan) -> float:
-        settings, meters, cores = scan.settings, self._fleet.meters, min(self._fleet.store_cores(), default=1)
+    def _demand_of(self, scan: Queued) -> float:
+        settings, meters, cores = scan.volume_settings, self._fleet.meters, min(self._fleet.store_cores(), default=1)
         fps = 0 if scan.origin else max(settings.fps, settings.frames / _FRAMES_WITHIN_S)
         volumes_per_s = fps / scan.declared.windowing.stride * scan.declared.is_series + 1 / _SLICES_WITHIN_S
         bytes_per_s = fps * settings.frame_bytes + volumes_per_s * settings.slices * settings.packed_slice_bytes

@@ -16,7 +16,7 @@ from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.coordinator.core.catalog_view import CatalogView
 from slicefarm.coordinator.core.fleet import STORE_LOST_S, Fleet
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.balancing import Balancing
 from slicefarm.coordinator.core.upkeep.findings import Findings
@@ -114,7 +114,7 @@ class Planner:
         self._balancing.found_whole(whole)
         return differing
 
-    def running_scan_listed(self, scan: Scan, lacking: set[str], silent: Collection[str]) -> None:
+    def running_scan_listed(self, scan: Stored, lacking: set[str], silent: Collection[str]) -> None:
         """`lacking` are the holders that did not list a sound copy of one of its records."""
         falls_short = lacking - self.just_stopped(silent) or not self._fleet.are_spread(scan.records.values())
         if (falls_short or scan.name in self._losses) and scan.id in self._catalog.running:

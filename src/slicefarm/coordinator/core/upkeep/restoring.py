@@ -20,10 +20,12 @@ from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.pacing import Pacing
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.messages.work import Result
-from slicefarm.model.segments import is_inner, outer_id
+from slicefarm.model.segments import outer_id
 
 SCANS_AT_ONCE = 16
 _MOST_MISMATCHES = 2
@@ -44,11 +46,11 @@ class Restoring:
 
     def audited(
         self,
-        scan: Scan,
-        source: Scan | None,
+        scan: Stored,
+        source: Stored | None,
         lost: Collection[str],
         unreachable: Collection[str],
-        lender: Scan | None = None,
+        lender: Stored | None = None,
         unfound: Collection[str] = (),
         volumes: Mapping[Volume, Volume] = {},
     ) -> bool:
@@ -77,7 +79,7 @@ class Restoring:
             hindrance = f"They were made by the engine {scan.header.engine}, and now come out with other bytes. "
             hindrance += f"Re-run {source.name!r}."
         self._losses.found(scan, lost, unreachable, hindrance)
-        twins: Mapping[Any, Scan] = volumes if is_inner(scan.id) else {scan: scan}
+        twins: Mapping[Any, Scan] = {scan: scan} if isinstance(scan, Scan) else volumes
         twins = {each: twin for each, twin in twins.items() if each.header.ended}
         if not (rows and source and twins) or hindrance or self._losses.lacks_frames(source.name):
             self.stop(scan.id)
@@ -104,13 +106,13 @@ class Restoring:
             self._strike(stand_in, {result.row})
         return True
 
-    def scan_deleted(self, scan: Scan) -> None:
+    def scan_deleted(self, scan: Stored) -> None:
         self._losses.forget(scan.name)
         for stand_in in list(self._stand_ins.values()):
             if outer_id(stand_in.id) == scan.id or scan.name in (stand_in.header.rerun_of, stand_in.header.flats_from):
                 self._end(stand_in)
 
-    def _start(self, scan: Scan, twin: Scan, sources: list[Scan], rows: set[int]) -> None:
+    def _start(self, scan: Scan, twin: Scan, sources: list[Stored], rows: set[int]) -> None:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
         stand_in = copy.copy(twin)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._staffing.engine)
@@ -118,7 +120,7 @@ class Restoring:
         stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
         stand_in.pacing, stand_in.publishers = Pacing(), {}
         if sources:
-            stand_in.borrow_frames(*sources)
+            link_rerun(stand_in, {source.name: source for source in sources})
         self._stand_ins[scan.id], self._originals[scan.id] = stand_in, scan
         self._mismatches.setdefault(scan.home_id, 0)
 

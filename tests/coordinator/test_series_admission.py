@@ -110,7 +110,7 @@ def test_volumes_return_sectors_only_as_far_as_their_surplus_fits_beside_what_is
     stage = Stage(workers=32, link_mb_s=100)
     scan, fleet = stage.accept("g/a", series(6, deadline_s=600)), stage.farm.fleet
     save(stage, scan, 1500)
-    surplus_bytes = (SECTORS_FACTOR - 1) * 500 * scan.settings.packed_slice_bytes
+    surplus_bytes = (SECTORS_FACTOR - 1) * 500 * scan.volume_settings.packed_slice_bytes
     stage.free_gb *= (scan.unwritten_bytes + (spare_volumes + 0.5) * surplus_bytes) / fleet.room_bytes(spare=True)
     stage.wait(0.5)
     with_sectors = [volume for volume in scan.open.values() if fleet.windows_of(volume).early]

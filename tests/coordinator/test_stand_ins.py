@@ -17,6 +17,6 @@ async def test_scans_that_cannot_be_loaded_in_time_are_passed_over():
     async def scan(name):
         return {"g/live": live, "g/earlier": earlier}.get(name) or await asyncio.Event().wait()
 
-    term = SimpleNamespace(history=SimpleNamespace(names=names), scan=scan)
+    term = SimpleNamespace(history=SimpleNamespace(names=names), scan_or_series=scan)
     found = await asyncio.wait_for(_stand_ins(term, live), 5)
     assert (found.center, found.center_source) == (7.0, "that of g/earlier")

@@ -131,7 +131,7 @@ class Queued(Stored):
             self.unsaved.strike(position)
 
     def whole_s(self, speed: Speed) -> float:
-        """For one volume on one worker. It is remembered until the next tick, since a series asks again for each volume."""
+        """For one volume on one worker. It is kept until the next tick, since a series asks for each volume."""
         return self._whole_s.get(speed) or self._whole_s.setdefault(speed, speed.whole_scan_s(self.volume_settings))
 
     @property

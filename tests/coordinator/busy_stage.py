@@ -44,6 +44,9 @@ class BusyStage(Stage):
         self.settle()
         return scan
 
+    def begin_sums_again(self, scan):
+        self._added = Counter({key: count for key, count in self._added.items() if key[1].scan_id != scan.id})
+
     def run(self, seconds):
         """Or until every scan is complete."""
         for _ in range(round(seconds / TICK_S)):

@@ -14,6 +14,9 @@ from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.report import RowCheck
 from slicefarm.model.segments import outer_id
 
+_LOADING_WAITS, _LOADING_WAIT_S = 40, 0.025
+"""For the segments of volumes that a worker has from the last leader. Orders without them would end its sums."""
+
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     term.read_clock()
@@ -24,6 +27,10 @@ async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
 
 async def hear_worker(term: Term, report: WorkerReport) -> object:
     """This is how a worker pulls work: the answer is held for a moment, unless there is news that cannot wait."""
+    for _ in range(_LOADING_WAITS):
+        if term.farm.volumes.open_inherited(report):
+            break
+        await term.changed(report.boot, _LOADING_WAIT_S)
     worker = term.farm.worker_reported(report)
     if not worker.has_news:
         await term.changed(report.boot, term.farm.fleet.hold_of(worker))

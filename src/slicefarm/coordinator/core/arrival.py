@@ -26,6 +26,9 @@ class Arrival:
         """When it was first observed, and when it last gained."""
         self.due = 0.0
         """The projections that it would have by now, and a little later, had it never been faster than it declared."""
+        self.has_just_lost = False
+        """The last observation found it some seconds further behind the declared rate."""
+        self._end_s = math.inf
         self._first_projections, self._least_lead_s, self._lowest_lead_s = 0, 0.0, 0.0
 
     def observe(self, now_s: float, unsaved: int, projections: int) -> None:
@@ -39,6 +42,9 @@ class Arrival:
         self._least_lead_s = min(self._least_lead_s, lead_s)
         self._lowest_lead_s = min(self._lowest_lead_s, lead_s)
         self.due = projections + self._fps * (self._lowest_lead_s - lead_s + _SILENCE_S)
+        end_s = now_s + unsaved / self._fps
+        self.has_just_lost = bool(unsaved) and end_s - self._end_s > enough_s
+        self._end_s = end_s if self.has_just_lost else min(self._end_s, end_s)
         if not changes or unsaved != changes[-1][1]:
             changes.append((now_s, unsaved))
         while len(changes) > 2 and changes[-1][0] - changes[1][0] >= _WINDOW_S:

@@ -14,11 +14,13 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.accepting import Accepting
 from slicefarm.coordinator.core.admitting.admission import Admission
+from slicefarm.coordinator.core.admitting.rescuing import Rescuing
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.containment import containing
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.frames import Frames
+from slicefarm.coordinator.core.health.headway import Headway
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.health.slowness import Slowness
@@ -101,6 +103,8 @@ class Farm:
         self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
         self.staffing = Staffing(catalog, fleet, logbook, engine)
+        self._rescuing = Rescuing(config, catalog, fleet, self.staffing, self.tails, notes)
+        self.headway = Headway(fleet, self.staffing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, self.staffing)
         self.segments = Segments(catalog, fleet, audits)
         self.volumes = Volumes(catalog, fleet, leasing, self.segments, self.changed, lambda: self.staffing.may_lease)
@@ -185,6 +189,9 @@ class Farm:
         if self.staffing.admitting:
             with self.notes.surviving("reordering scans"):
                 self.accepting.reorder()
+                self._rescuing.time_passed()
+            with self.notes.surviving("watching the scans' progress"):
+                self.headway.time_passed()
         if self.staffing.may_lease:
             self.placing.time_passed()
             self.accepting.grant()
@@ -277,6 +284,7 @@ class Farm:
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
+        self.volumes.open_inherited(report)
         for part in report.parts:
             scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)
             if isinstance(scan, Scan) and part.holders and all(store in self.fleet.stores for store in part.holders):
@@ -286,7 +294,7 @@ class Farm:
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))
 
     def store_orders(self, members: str = "") -> StoreOrders:
-        fleet, scans = self.fleet, self.catalog.active()
+        fleet, scans = self.fleet, sorted(self.catalog.active(), key=lambda scan: scan.rescue)
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
         unhurried = unhurried.union(
             *(scan.segments for scan in scans if isinstance(scan, Series) and scan.is_unhurried)
@@ -308,7 +316,7 @@ class Farm:
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        orders = orders_for(worker, self._catalog.leasable, self.fleet, self._term, self.containing)
+        orders = orders_for(worker, self._catalog.leasable, self._catalog.open, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
         return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members)

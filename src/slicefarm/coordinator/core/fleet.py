@@ -256,8 +256,10 @@ class Fleet:
         """Returns whether a store has just been given up on. `held_up` says that some frames are hard to read."""
         self.now_s += elapsed_s
         self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
+        # If most reports are overdue, it is the leader or the network that is slow.
+        usual_s = min(self.now_s, statistics.median_high([w.due_s for w in self.healthy_workers()] or [math.inf]))
         for worker in self.workers.values():
-            worker.is_silent = self.now_s > worker.due_s + LATENCY_S
+            worker.is_silent = usual_s > worker.due_s + LATENCY_S
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self._judge_crowding(elapsed_s)
         busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.

@@ -55,6 +55,10 @@ class Queued(Stored):
         """By small scans that it has let pass. An earlier leader who moved it may have used up all that is allowed."""
         self.gives_way_to: set[str] = set()
         """The ids of later scans that go before its surplus, since it outruns its rate."""
+        self.overran_s, self.has_overrun = -math.inf, False
+        """When it last began sums again or lost time, and whether a later scan was admitted before it did so."""
+        self.rescue = math.inf
+        """Scans with a lower one go first, whatever their places in the queue."""
         self.frame_packing, self.slice_packing = Packing(), Packing()
         self.arrival = Arrival(declared.fps, len(unsaved))
         self._whole_s: dict[Speed, float] = {}

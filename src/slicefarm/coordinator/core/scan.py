@@ -40,6 +40,7 @@ class Scan(ScanRecords):
         """If its sums are in files, workers take so many times the rows that their memory would hold."""
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
+        self.readers_go_first = True
         self.put_off: dict[int, tuple[str, ...]] = {}
         """Rows whose slices were returned to stores that this leader cannot count as two machines, and those stores."""
         self.publishers: dict[int, str] = {}
@@ -60,13 +61,25 @@ class Scan(ScanRecords):
         """Its work may be killing workers, so it shares none with other scans."""
         return self.failures.is_suspect and not self.blocked
 
-    def order_of(self, tasks: Iterable[Progress], scans: Mapping[str, Queued]) -> float:
-        """Its own, unless all these tasks have got beyond what it declared. `scans` are by id."""
-        done = (task.fetched if self.is_cold else task.projections for task in tasks)
-        if not self.gives_way_to or min(done, default=0) <= self.arrival.due:
-            return self.header.order
-        passing = (scans[scan_id].header.order + 0.5 for scan_id in self.gives_way_to if scan_id in scans)
-        return max([self.header.order, *passing])
+    @property
+    def queued(self) -> Queued:
+        """The one that was admitted, and has the place in the queue."""
+        return self
+
+    @property
+    def first_projection(self) -> int:
+        """Its number among those of `queued`."""
+        return self.placing.first_projection if self.placing else 0
+
+    def order_of(self, tasks: Iterable[Progress], scans: Mapping[str, Queued]) -> tuple[float, float, bool]:
+        """Its place, unless all these tasks have got beyond what its detector declared. `scans` are by id.
+
+        Volumes share their series' place. Those that wait for frames go last, and so give the others their memory.
+        """
+        own, done = self.queued, (task.fetched if self.is_cold else task.projections for task in tasks)
+        is_surplus = own.gives_way_to and self.first_projection + min(done, default=0) > own.arrival.due
+        passing = (scans[each].header.order + 0.5 for each in own.gives_way_to if is_surplus and each in scans)
+        return own.rescue, max([self.header.order, *passing]), self.waits
 
     @property
     def can_be_sketched(self) -> bool:

@@ -4,6 +4,7 @@ There is an outlook for each kind of bad luck. In the first, the fastest worker 
 are like those seen lately. The second is the same, but each scan loses that worker's sums only at its last frame. In
 the third all machines run, but whatever is not known of a scan turns out badly: its first missing frame comes last,
 its data packs no better than it must, and a slow detector picks up its declared rate.
+With no luck at all, everything goes on as it does now.
 """
 
 import math
@@ -83,13 +84,13 @@ class Outlook:
     """It remembers its forecasts, so each further question about the same queue is cheap."""
 
     def __init__(
-        self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], queue: list[Queued], luck: Luck
+        self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], queue: list[Queued], luck: Luck | None
     ) -> None:
         self._luck = luck
-        self.bad_data = bad_data = luck == "bad_data"
-        if not bad_data and (rack := rack_to_spare(worker.rack for worker in workers)):  # One more is lost below.
+        self.bad_data, self._loses = luck == "bad_data", luck in ("lost_now", "lost_at_the_end")
+        if self._loses and (rack := rack_to_spare(worker.rack for worker in workers)):  # One more is lost below.
             workers = [it for it in workers if it.rack != rack] + [next(it for it in workers if it.rack == rack)]
-        self.usable = 0.95 if bad_data else USABLE
+        self.usable = 0.95 if self.bad_data else USABLE
         """Of a deadline."""
         self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"
         self._workers = sorted(workers, key=lambda worker: worker.speed.gups(columns=2048))
@@ -97,7 +98,7 @@ class Outlook:
         self._memories = Counter(self._left_of(sorted(worker.memory_bytes for worker in workers)))
         self._memory_bytes = sum(self._memories.elements())
         self._staging_bytes = sum(self._left_of(sorted(worker.staging_bytes for worker in workers)))
-        self._stores = max(2, len(fleet.tier_in_use()) - fleet.stores_in_a_rack() * (not bad_data))
+        self._stores = max(2, len(fleet.tier_in_use()) - fleet.stores_in_a_rack() * self._loses)
         self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
         self._sharing = _Sharing() if config.capacities else _Sharing.of(workers, fleet)
         self._leases = fleet.leases_by_scan()
@@ -254,9 +255,11 @@ class Outlook:
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
         is_redone = self.bad_data and settings.center is None  # A centre far from the guess needs the exact pass.
+        if self.bad_data and _has_two_passes_in_its_tail(scan):
+            is_redone, computing_s = True, computing_s * (1 + adding)
         ready, final = (scan.ready_angles, scan.final_slices) if isinstance(scan, Scan) else (0, 0)
         in_order = 0 if scan.is_cold or is_redone else ready / settings.angles if self.bad_data else 1
-        loses_sums = workers > 1 and not self.bad_data
+        loses_sums = workers > 1 and self._loses
         lost = 1 / min(tasks, workers) if loses_sums and self._luck == "lost_at_the_end" else 0
         staged = min(1, tasks / workers) * self._staging_bytes / fetched_bytes
         held = [] if is_redone else self._added(scan)
@@ -349,7 +352,7 @@ class Outlook:
         able, row_bytes = self._workers, sum_bytes(settings, 1)
         if row_bytes > self._least_memory_bytes:
             able = [worker for worker in able if worker.memory_bytes >= row_bytes] or able
-        count = max(1, len(able) - (not self.bad_data))
+        count = max(1, len(able) - self._loses)
         sample = [worker.speed for worker in able[: count : math.ceil(count / SAMPLED_SPEEDS)]]
         one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
         usual = sample[len(sample) // 2]
@@ -357,7 +360,21 @@ class Outlook:
         return one_worker_s / count, count * math.ceil(settings.slices / count) / settings.slices, adding
 
     def _left_of(self, ascending: list[float]) -> list[float]:
-        return ascending if self.bad_data else ascending[:-1] or ascending
+        return ascending[:-1] or ascending if self._loses else ascending
+
+
+def _has_two_passes_in_its_tail(scan: Queued) -> bool:
+    """Under phase retrieval, closing flats need the exact pass as often as not. Other late corrections seldom do."""
+    is_likely = isinstance(scan, Scan) and scan.settings.margin_rows and scan.late_flats
+    return bool(is_likely and (scan.origin or scan.is_cold))
+
+
+def is_wider_than_guessed(scan: Queued) -> bool:
+    """Its centre has been found so far from its guess that its slices take longer than was forecast."""
+    declared, settings = scan.declared, scan.volume_settings
+    if declared.center is not None or settings.center is None or declared.center_guess is UNSET:
+        return False
+    return settings.slice_columns > _as_guessed(declared.first_volume if declared.is_series else declared).slice_columns
 
 
 def _as_guessed(settings: ScanSettings) -> ScanSettings:

@@ -27,6 +27,10 @@ _ALARMS = {
         "See that they can reach every store, and the stores the archive.",
     ),
     "scan_too_large": ("No worker that is left has the memory for {scan}.", "Start one with more memory."),
+    "scan_stuck": (
+        "No progress is made with {scan}, although the frames are saved.",
+        "Restart the workers, and then the leader. Please report it, with their logs.",
+    ),
     "missed_deadline": (
         "The deadline was missed by {scan} in the last hour.",
         "Look for nodes that failed then, and for the resource that is the limit.",

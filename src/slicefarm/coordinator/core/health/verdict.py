@@ -65,6 +65,7 @@ def judge(farm: Farm, leader: str) -> Health:
         "data_unreachable": farm.losses.unreachable,
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
         "scan_too_large": [scan.name for scan in farm.staffing.too_large(farm.catalog.active())],
+        "scan_stuck": farm.headway.stuck,
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
         "moved_store_runs": [

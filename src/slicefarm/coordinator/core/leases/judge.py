@@ -14,7 +14,7 @@ import itertools
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import astuple
@@ -44,6 +44,8 @@ _TRYING_OTHERS = 0.25
 class Judge:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet, self._at_s = fleet, 0.0
+        self._done: dict[Worker, tuple[float, float]] = {}
+        """For any scan, at each stage, by the last look."""
 
     def look(self, queue: Sequence[Scan]) -> Iterator[tuple[Worker, Lease]]:
         """Marks the late leases. Yields those whose backups have caught up, which would only take the link."""
@@ -59,8 +61,15 @@ class Judge:
         load_of = functools.cache(lambda worker: Load(worker, by_id))
         races = [_Race(scan, fleet, held[scan.id], load_of) for scan in queue if held[scan.id] or scan.blocked]
         used_s = defaultdict[tuple[Worker, int], float](float)
+        before = self._done
+        self._done = {
+            w: (w.report.usage.updates, w.report.usage.returned_bytes) for w in fleet.workers.values() if w.leases
+        }
+        moving = {
+            (w, stage) for w, now in self._done.items() for stage in (0, 1) if now[stage] > before.get(w, now)[stage]
+        }
         for race in races:
-            race.observe(elapsed_s, used_s)
+            race.observe(elapsed_s, used_s, moving)
         overall = [[pace.slowness() for race in races for pace in race.tried(stage)] for stage in (0, 1)]
         usual = [statistics.median_low(each) if len(each) > 2 else 1 for each in overall]
         speeds = [worker.report.speed for worker in fleet.healthy_workers()] if races else []
@@ -105,9 +114,16 @@ class _Race:
             if fleet.is_healthy(worker):
                 self._own.setdefault(worker, []).append(lease)
         self._left_s, self._usual, self._rates = scan.arrival.left_s, [1.0, 1.0], fleet.transfer_rates()
+        self._patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
 
-    def observe(self, elapsed_s: float, used_s: dict[tuple[Worker, int], float]) -> None:
-        """`used_s` is how much of that time each worker's stages have given to earlier scans."""
+    def observe(
+        self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], moving: Container[tuple[Worker, int]]
+    ) -> None:
+        """`used_s` is how much of that time each worker's stages have given to earlier scans.
+
+        That misses the volumes which are not judged, or end between two looks. So a young volume that a `moving` stage
+        has done nothing for is taken to wait its turn.
+        """
         scan, fleet, pacing = self._scan, self._fleet, self._pacing
         before, pacing.slices = pacing.slices, Counter(scan.publishers.values())
         references = scan.settings.position("projections", 0)
@@ -134,7 +150,9 @@ class _Race:
             (pacing.returning.add if any(e.is_summed(scan) for e in leases) else pacing.returning.discard)(boot)
             for stage, done in enumerate([(summed_s, step_s or math.inf), (returned_s, slice_s)]):
                 is_timed = is_due[stage] and not scan.blocked
-                pacing.paces[boot][stage].observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
+                (pace := pacing.paces[boot][stage]).observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
+                if scan.placing and (worker, stage) in moving and pace.total_s < self._patience_s:
+                    pace.idle_s = 0
                 used_s[worker, stage] += elapsed_s if is_timed and not scan.reads_archive else done[0]
         if not scan.unsaved:
             tasks = [lease.progress for _, lease in self._held]
@@ -203,7 +221,6 @@ class _Race:
         runners = {w: self._runner(w, leases) for w, leases in sound.items() if leases and may_be_slow(w)}
         waiting_rows = len(scan.unpublished - self._covered()) if runners else 0
         in_time_s = USABLE * scan.settings.deadline_s - (0 if scan.unsaved else fleet.now_s - scan.silent_since_s)
-        patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
         field = functools.cache(functools.partial(self._rivals, sound))
         # Their pace is unknown, so they put the deadline at risk only once the others could soon no longer save it.
         halted = {w for w in runners if any(pace.idle_s > LATENCY_S for pace in self._pacing.paces[w.report.boot])}
@@ -215,12 +232,14 @@ class _Race:
             is_at_risk &= not held_up and any(self._pacing.repeated.isdisjoint(lease.rows) for lease in leases)
             if is_at_risk and worker in halted and max(pace.idle_s for pace in paces) < USUAL_DEADLINE_S:
                 spare_rows = (
-                    each.more_rows_by(left_s + in_time_s - patience_s, left_s) for each in field(True, False)[0]
+                    each.more_rows_by(left_s + in_time_s - self._patience_s, left_s) for each in field(True, False)[0]
                 )
                 is_at_risk = waiting_rows + sum(runners[other].rows for other in halted) > sum(spare_rows)
-            view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > patience_s
+            view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > self._patience_s
             rivals, best = field(*view)
-            at_best = self._runner(worker, leases, least_slowness(worker))
+            at_best = self._runner(worker, leases, least := least_slowness(worker))
+            if max(least) == 1 and at_best.end_s(left_s) - left_s <= _SOONER_S:
+                continue  # Only latency makes its tail seem long.
             if not best.outruns(at_best, times := _SLOWER_AT_RISK if is_at_risk else _SLOWER):
                 continue
             quicker = [rival for rival in rivals if rival.outruns(at_best, times)]

@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import LATENCY_S, Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.judge import Judge
+from slicefarm.coordinator.core.leases.readers import Readers
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import ask_searchers
 from slicefarm.coordinator.core.leases.spilling import judge_spilling
@@ -39,7 +40,7 @@ class Leasing:
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
-        self._slack, self._judge = Slack(), Judge(fleet)
+        self._slack, self._judge, self._readers = Slack(), Judge(fleet), Readers()
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
@@ -96,6 +97,8 @@ class Leasing:
         worker.revoked.intersection_update(progress.task for progress in report.tasks)
         for progress in report.tasks:
             if lease := worker.leases.get(task := progress.task):
+                if progress.projections < lease.projections:
+                    self._catalog.leasable[task.scan_id].queued.overran_s = self._fleet.now_s
                 lease.progress = progress
             elif (
                 task not in worker.revoked
@@ -141,6 +144,8 @@ class Leasing:
         for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
+                if scan.arrival.has_just_lost and not self._fleet.meters.stores_are_busy:
+                    scan.overran_s = self._fleet.now_s
                 if not isinstance(scan, Scan):
                     continue
                 judge_spilling(scan, self._fleet)
@@ -149,7 +154,8 @@ class Leasing:
                     self.revoke(scan, sparing=lambda lease: lease.projections)
         scans = [scan for scan in active if isinstance(scan, Scan) and not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
-        queue = sorted(scans + stand_ins, key=self._place)
+        held = self._fleet.leases_by_scan()
+        queue = sorted(scans + stand_ins, key=lambda scan: self._place(scan, held[scan.id]))
         grants = first_come(queue, self._fleet, self._containing)
         with self._notes.surviving("judging leases"):
             queued = queued_volumes(queue, self._fleet)
@@ -160,6 +166,7 @@ class Leasing:
             reserved_bytes = reserved.running_bytes + reserved.stalled_bytes
             self._fleet.windows = grant_windows(queue, self._fleet, self._slack, reserved_bytes)
             grants = iter(schedule(queue, self._fleet, self._task_rows))
+            self._readers.take_turns(queue, self._fleet)
         for scan in queue:
             if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):
                 self.wake_holders(scan)
@@ -182,9 +189,15 @@ class Leasing:
         """It has no leases yet."""
         volume.dealt_s = self._fleet.now_s
         volume.arrival.observe(self._fleet.now_s, len(volume.unsaved), volume.saved_projections)
+        if self._is_passed(volume):
+            return  # It gets only what a round of scheduling leaves.
         for worker, task in deal(volume, self._fleet, self._catalog.leasable):
             worker.leases[task], volume.leased_as_cold = Lease(Progress(task), worker.report), volume.is_cold
             self.wake([worker])
+
+    def _is_passed(self, volume: Volume) -> bool:
+        rescue, order, _ = volume.order_of((), scans := self._catalog.open)
+        return order > volume.header.order or any(scan.rescue < rescue for scan in scans.values())
 
     def _volumes_to_watch(self) -> Iterator[Volume]:
         """Most of those that are one task are final before judging them could tell anything."""
@@ -197,10 +210,9 @@ class Leasing:
             if not is_one_task or volume.unsaved or self._fleet.now_s - volume.dealt_s > LATENCY_S:
                 yield volume
 
-    def _place(self, scan: Scan) -> tuple[bool, bool, float]:
-        leases = self._leases(scan) if scan.gives_way_to else []
+    def _place(self, scan: Scan, leases: list[tuple[Worker, Lease]]) -> tuple[object, ...]:
         sound = (lease.progress for _, lease in leases if not lease.late)
-        return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.leasable)
+        return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.open), scan.first_projection
 
     def grant_search(self, scan: Scan) -> None:
         if scan.header.phase == "active":

@@ -2,27 +2,33 @@
 
 import math
 from collections import ChainMap, defaultdict
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.previews import spare_bytes_per_s
-from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.queued import Containing, Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
 
 
 def orders_for(
-    worker: Worker, open_scans: ChainMap[str, Scan], fleet: Fleet, term: str, containing: Containing
+    worker: Worker,
+    open_scans: ChainMap[str, Scan],
+    queue: Mapping[str, Queued],
+    fleet: Fleet,
+    term: str,
+    containing: Containing,
 ) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
-    def urgency(task: Task) -> tuple[bool, float, bool, int]:
+    def urgency(task: Task) -> tuple[object, ...]:
         """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
         scan, progress = scans[task.scan_id], worker.leases[task].progress
         unawaited = not scan.awaited or scan.awaited.keys().isdisjoint(task.rows)
-        return scan.blocked, scan.order_of([progress], open_scans), unawaited, -progress.projections
+        return scan.blocked, scan.order_of([progress], queue), unawaited, scan.first_projection, -progress.projections
 
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
@@ -81,7 +87,7 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         frames=frames,
         cursor=(scan.feed_id, next_cursor),
         published=list(rows - scan.unpublished),
-        awaited=[row for row in scan.awaited if row in rows],
+        awaited=[row for row in scan.awaited if row in rows and scan.readers_go_first],
         to_preview=to_preview,
         origin=scan.origin if cursor is None else None,
         placing=scan.placing if cursor is None else None,

@@ -113,8 +113,10 @@ def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Work
 
 
 def _only_gives_way(scan: Scan, to: Scan) -> bool:
-    """Its surplus waits, but it keeps its place, and so its memory."""
-    return bool(scan.gives_way_to) and scan.header.order < to.header.order
+    """It waits, but keeps its place, and so its memory. A rescued scan may take that of one that has overrun."""
+    own = scan.queued
+    is_waiting = not own.has_overrun if to.queued.rescue < own.rescue else bool(own.gives_way_to)
+    return is_waiting and scan.header.order < to.header.order
 
 
 def _on_link(loads: Iterable[Load]) -> int:

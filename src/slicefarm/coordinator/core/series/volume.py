@@ -56,6 +56,10 @@ class Volume(Scan):
         return False
 
     @property
+    def queued(self) -> Queued:
+        return self.series
+
+    @property
     def reads_archive(self) -> bool:
         return self._reads_archive
 

@@ -20,7 +20,8 @@ from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.segments import Kind
+from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.segments import Kind, kind_and_number, outer_id
 
 _OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS = 16, 256, 100_000
 _MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
@@ -122,12 +123,33 @@ class Volumes:
         series.look_from = min(number, limit)
         if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
             for number in windowing.volumes_with(saved.stop - 1)[:MOST_GROWING]:
-                is_final = volumes.next_lacking(number, unseen_lack=False) != number
-                if number < limit and number not in series.open and number not in series.failed and not is_final:
+                if number < limit and self._is_to_make(series, number):
                     self.open(series, number)
 
     def open(self, series: Series, number: int) -> Volume | None:
         """Of a volume that is not final. None until the segments that it needs are in memory."""
+        volume = self._open_unleased(series, number)
+        if volume and self._may_lease() and volume.has_center and not volume.failures.verdict:
+            self._leasing.grant_standing(volume)
+        return volume
+
+    def open_inherited(self, report: WorkerReport) -> bool:
+        """Those that a worker has from an earlier leader, so that its tasks are adopted. False while some must load."""
+        are_open = True
+        for scan_id in () if report.boot in self._fleet.workers else {each.task.scan_id for each in report.tasks}:
+            series = self._catalog.open.get(outer_id(scan_id))
+            if isinstance(series, Series) and series.header.phase == "active" and not series.failures.verdict:
+                _, number = kind_and_number(scan_id)
+                if self._is_to_make(series, number):
+                    are_open &= bool(self._open_unleased(series, number))
+        return are_open
+
+    def _is_to_make(self, series: Series, number: int) -> bool:
+        volumes = series.course.volumes
+        is_lacking = number < volumes.limit and volumes.next_lacking(number, unseen_lack=False) == number
+        return is_lacking and number not in series.open and number not in series.failed
+
+    def _open_unleased(self, series: Series, number: int) -> Volume | None:
         tally = series.course.volumes
         if not tally.has_begun(at := number // tally.size):
             self._segments.begin(series, Kind.SLICES, at)
@@ -138,8 +160,6 @@ class Volumes:
         volume = series.open[number] = series.volume(number, home)
         self._catalog.volumes[volume.id], volume.silent_since_s = volume, self._fleet.now_s
         self._feed(series, volume)
-        if self._may_lease() and volume.has_center and not volume.failures.verdict:
-            self._leasing.grant_standing(volume)
         return volume
 
     def preview_requested(self, series: Series, volume: Volume) -> None:

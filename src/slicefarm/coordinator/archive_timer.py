@@ -3,7 +3,6 @@
 import asyncio
 import contextvars
 import logging
-import math
 import random
 import time
 
@@ -39,16 +38,13 @@ class ArchiveTimer:
         self._fleet.meters.archive.probed(task.result())
 
     async def _settled_rate(self, source: Stored) -> float:
-        """A slow first reading may only have woken the archive.
-
-        One that gives nothing at all has a fault and not a speed. A re-run waits for that to heal, as for any other.
-        """
+        """A slow first reading may only have woken the archive. It is 0 if no read ended, which admits nothing."""
         began = time.monotonic()
         if (rate := await self._rate(source)) and time.monotonic() - began > _ANSWER_WITHIN_S:
             rate = max(rate, await self._rate(source))
         if rate:
             log.info("The archive gives %.0f MB/s of %r.", rate / 1e6, source.name, extra={"event": "archive_measured"})
-        return rate or math.inf
+        return rate
 
     async def _rate(self, source: Stored) -> float:
         """All stores read at once, as for workers. Frames are drawn at random, so a cache counts for what it has."""

@@ -7,7 +7,7 @@ import math
 from collections.abc import Mapping
 
 from slicefarm.blobs.format import HUGE_BYTES
-from slicefarm.coordinator.core.admitting.advice import Advice, advice_for
+from slicefarm.coordinator.core.admitting.advice import Advice, advice_for, remedies
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage
 from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
@@ -210,10 +210,10 @@ class Admission:
         resource, short = outlook.scarcest([scan])
         detail = f"Even alone, this scan {missing} {_IN_WORDS.get(resource, resource)}."
         if resource == "compute" and scan.unsaved and not scan.header.is_series:
-            detail += " Raise deadline_s or add machines. The deadline must allow for all its computing, since a frame"
+            detail += f" {remedies(scan, 'add machines')} The deadline must allow for all its computing, since a frame"
             detail += " that comes last would hold that up."
         else:
-            detail += " Lower fps, raise deadline_s or add machines."
+            detail += f" {remedies(scan, 'add machines', slower=True)}"
         if resource == "ledger" and self._fleet.meters.records.gauge.rate < MOST_PER_S:
             detail += " The ledger has lately been slow, and is trusted with more as time passes."
             return _refusal(resource, detail, short, wait_s=30, measuring=True)
@@ -226,11 +226,14 @@ class Admission:
         """For the last one. The forecasts leave the archive out, since no other kind of scan waits for it."""
         if not (scan := scans[-1]).reads_archive or self._fleet.meters.archive.rate == math.inf:
             return
+        if not self._fleet.meters.archive.rate:
+            detail = "The archive gave no frame when it was timed, so it is away or too slow for any re-run."
+            raise _refusal("disk", detail, (1, 0, "archives"), wait_s=10, measuring=True)
         needed_s = [outlook.archive_s(other) for other in scans if other.reads_archive]
         if sum(needed_s) > (allowed_s := outlook.usable * scan.declared.deadline_s):
             detail = f"The archive is too slow for this re-run's {scan.declared.deadline_s:g} s deadline."
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
-            raise _refusal("disk", f"{detail} Raise deadline_s.", short, wait_s, idle=needed_s[-1] <= allowed_s)
+            raise _refusal("disk", f"{detail} {remedies(scan)}", short, wait_s, idle=needed_s[-1] <= allowed_s)
 
     def _check_room(self, scan: Queued, reserved: Reserved) -> float:
         """In memory and on disk. Returns the bytes that would be left on the stores."""
@@ -303,7 +306,7 @@ class Admission:
             detail = (
                 f"Other groups use this cluster, and on its group's share this scan would take over {deadline_s:g} s."
             )
-            raise _refusal("share", f"{detail} Raise deadline_s.", (tail_s, deadline_s, "s"), idle=False)
+            raise _refusal("share", f"{detail} {remedies(scan)}", (tail_s, deadline_s, "s"), idle=False)
 
     def _to_free_space(self) -> str:
         archive = "`slicefarm archive`" if self._config.archive_dir else "after configuring an archive_dir"

@@ -7,7 +7,8 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from slicefarm.model.scan import ScanSettings
+from slicefarm.coordinator.core.queued import Queued
+from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
 
 Fits = Callable[[ScanSettings], bool]
 
@@ -18,6 +19,18 @@ _WITHIN = 1.1
 class Advice(NamedTuple):
     text: str
     fields: dict[str, float]
+
+
+def remedies(scan: Queued, *others: str, slower: bool = False) -> str:
+    """For one that would be late: only what its sender can still change. `slower` is whether a lower rate may help."""
+    offers = {
+        "send the flats first": scan.header.is_series and scan.is_cold,
+        "lower fps": slower and not scan.origin,
+        "raise deadline_s": scan.declared.deadline_s < MAX_DEADLINE_S,
+        "ask for fewer slices": bool(scan.origin) or scan.declared.deadline_s >= MAX_DEADLINE_S,
+    }
+    *first, last = *(words for words, is_open in offers.items() if is_open), *others
+    return (f"{', '.join(first)} or {last}." if first else f"{last}.").capitalize()
 
 
 def advice_for(declared: ScanSettings, is_rerun: bool, fits: Fits) -> Advice | None:

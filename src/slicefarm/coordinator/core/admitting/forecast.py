@@ -14,6 +14,7 @@ from typing import Literal, get_args
 import numpy as np
 from numpy.typing import NDArray
 
+from slicefarm.coordinator.core.admitting.timetable import Timetable
 from slicefarm.coordinator.core.costs import LOOKAHEAD_S
 from slicefarm.model.api import Resource
 
@@ -74,14 +75,14 @@ class Demand:
     """For each of its workers that has no memory for it yet, how long that will last."""
     refilling_s: float = 0
     """For how long the cores may stand idle while that memory passes from task to task."""
-    volumes: int = 1
-    due: float = 0
-    """A series has so many volumes left, and this share of them have their frames. All costs but saving are for one."""
-    span: tuple[float, float] = (0, 1)
-    """The other volumes lie between these shares of the frames that are to come."""
+    timetable: Timetable | None = None
+    """That of a series. All costs but saving are then for one volume."""
     open_volumes: float = 1
-    next_volume_s: float = 0
-    """How many usually hold memory at once, and how long until the next one has its frames."""
+    """How many usually hold memory at once."""
+
+    @property
+    def volumes(self) -> int:
+        return self.timetable.count if self.timetable else 1
 
     @functools.cached_property
     def work_s(self) -> NDArray[np.float64]:
@@ -112,6 +113,8 @@ class Forecast:
     free_memory: Curve
     lendable: Curve
     """The share of the memory with slow detectors' sums, while those could still be made again twice over."""
+    unseen_s: Curve
+    """A scan that ends then may wait so long for a series' volume, since no step shows which of them ends first."""
     tail_s: float = 0
     finish_s: float = 0
     waits_s: Mapping[Resource, float] = field(default_factory=dict)
@@ -121,15 +124,15 @@ class Forecast:
 
     @classmethod
     def idle(cls, share: float = 1) -> "Forecast":
-        return cls(np.tile(share * _TIMES_S, (len(_SUPPLIES), 1)), np.ones_like(_TIMES_S), np.zeros_like(_TIMES_S))
+        return cls(np.tile(share * _TIMES_S, (len(_SUPPLIES), 1)), np.ones_like(_TIMES_S), 0 * _TIMES_S, 0 * _TIMES_S)
 
     def then(self, demand: Demand) -> "Forecast":
         """With one more scan, behind all others.
 
         It borrows memory only if that is lent until it has ended, with the margin that `Load.can_wait` asks for.
         """
-        if demand.volumes > 1:
-            return self._then_series(demand)
+        if demand.timetable:
+            return self._then_series(demand, demand.timetable)
         lent = (self.lendable >= _NEARLY_ALL) & (self.free_memory <= 0)
         lent[: _step_at(demand.acquiring_s)] = False
         if not lent.any():
@@ -160,40 +163,61 @@ class Forecast:
             computed = flow.queue("memory", with_room_s, demand.computing_s, computed, demand.computed)
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
+        if unseen_s := float(self.unseen_s[end]):
+            behind_it_s = unseen_s + Forecast.idle().then(demand).tail_s
+            flow.waits_s["compute"] = flow.waits_s.get("compute", 0) + max(0, behind_it_s - tail_s)
+            tail_s = max(tail_s, behind_it_s)
         wanted = demand.sums * (1 - returned)
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - wanted,
             lendable=self._lending(wanted, demand.acquiring_s - 2 * demand.redoing_s),
+            unseen_s=self.unseen_s,
             tail_s=tail_s,
             finish_s=demand.acquiring_s + tail_s,
             waits_s=flow.waits_s,
             saving_waits_s=saving_waits_s,
         )
 
-    def _then_series(self, demand: Demand) -> "Forecast":
+    def _then_series(self, demand: Demand, timetable: Timetable) -> "Forecast":
         """Its volumes flow through while its frames still come. Its tail is the longest of any volume's."""
-        end, count = _step_at(demand.acquiring_s), demand.volumes
-        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]), max(1, demand.unevenness / count), 1)
-        taken = np.minimum(1, _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
-        saved = flow.through({s: cost_s * (1 - demand.saved) for s, cost_s in demand.saving.items()}, taken, 0)
-        saving_waits_s = flow.lags_s()
-        due, ready = (np.interp(each, demand.span, (demand.due, 1)) for each in (taken, saved))
-        with_room = np.maximum.accumulate(ready * (self.free_memory > 0))
-        passed, waits_s = with_room, saving_waits_s.copy()
-        waits_s["memory"] = _lag_s(ready, with_room)
-        computing: Costs = {"compute": demand.computing_s + demand.refilling_s}
-        for costs in demand.fetching, computing, demand.returning:
-            passed = flow.through({s: count * cost_s for s, cost_s in costs.items()}, passed, 0)
+        end_s, count = timetable.acquiring_s, demand.volumes
+        flow = _Flow(self.supplies_s.copy(), 0, max(1, demand.unevenness / max(1, count)), 1)
+        taken = np.minimum(1, _TIMES_S / end_s) if end_s else 1 + 0 * _TIMES_S
+        saved = flow.through(demand.saving, taken, 0)
+        saving_waits_s, saved_s = flow.lags_s(), max(end_s, flow.finish_s)
+        if not count:
+            return Forecast(
+                flow.supplies_s, self.free_memory, self.lendable, self.unseen_s, 0, saved_s, {}, saving_waits_s
+            )
+        frames_s = np.where(saved < _WHOLE, saved * end_s, max(end_s, timetable.last_end_s))
+        addable, whole = timetable.addable(frames_s) / count, timetable.whole(frames_s) / count
+        passed = np.maximum.accumulate(addable * (self.free_memory > 0))
+        waits_s, flow.finish_s = saving_waits_s.copy(), 0
+        waits_s["memory"] = _lag_s(addable, passed)
+        computing_s = demand.computing_s + demand.refilling_s
+        stages: list[tuple[Costs, Curve, float]] = [
+            (demand.fetching, addable, demand.computed),
+            ({"compute": computing_s}, whole + demand.early * (addable - whole), demand.computed),
+            (demand.returning, whole, demand.returned),
+        ]
+        for costs, most, done in stages:
+            passed = flow.through({s: count * cost_s for s, cost_s in costs.items()}, np.minimum(passed, most), done)
             waits_s |= {each: lag_s + waits_s.get(each, 0) for each, lag_s in flow.lags_s().items()}
-        one = Forecast.idle().then(replace(demand, volumes=1, acquiring_s=0, saved=1))
+        ages_s = np.where(passed < _WHOLE, _TIMES_S - timetable.ends_s(passed * count), 0)
+        lag_s = max(ages_s.max(), flow.finish_s - timetable.last_end_s, self.unseen_s[: _step_at(end_s) + 1].max())
+        # A late frame leaves all of a volume for its end. That takes the place of the part which is always left.
+        one = Forecast.idle().then(replace(demand, timetable=None, acquiring_s=0, saved=1, computed=0, returned=0))
+        summing_s = max(computing_s, *demand.fetching.values())
+        left_s = max(summing_s - timetable.window_s, (1 - demand.early) * computing_s, *demand.returning.values())
         wanted = np.where(passed < _WHOLE, demand.open_volumes * demand.sums, 0.0)
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - wanted,
-            lendable=self._lending(wanted, demand.next_volume_s - 2 * demand.redoing_s),
-            tail_s=_lag_s(due, passed) + one.tail_s,
-            finish_s=flow.finish_s - float(_TIMES_S[end]) + demand.acquiring_s + one.tail_s,
+            lendable=self._lending(wanted, timetable.next_end_s * bool(timetable.coming) - 2 * demand.redoing_s),
+            unseen_s=self.unseen_s + left_s * np.minimum(1, count * _rise_about(whole)),
+            tail_s=float(max(0, lag_s - left_s)) + one.tail_s,
+            finish_s=max(saved_s, max(flow.finish_s - left_s, timetable.last_end_s) + one.tail_s),
             waits_s=waits_s | {each: wait_s + waits_s.get(each, 0) for each, wait_s in one.waits_s.items()},
             saving_waits_s=saving_waits_s,
         )
@@ -263,6 +287,12 @@ def _lag_s(ready: Curve, passed: Curve) -> float:
     rising = slice(max(0, int((ready > ready[0]).argmax()) - 1), int(ready.argmax()) + 1)
     since_s = np.where(passed < ready[0], 0, np.interp(passed, ready[rising], _TIMES_S[rising]))
     return float(np.where(passed < ready * _WHOLE, _TIMES_S - since_s, 0).max())
+
+
+def _rise_about(shares: Curve) -> Curve:
+    """From the step before each to the step after it."""
+    padded = np.concatenate([shares[:1], shares, shares[-1:]])
+    return padded[2:] - padded[:-2]
 
 
 def _step_at(time_s: float) -> int:

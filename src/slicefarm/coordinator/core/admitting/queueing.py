@@ -9,12 +9,14 @@ from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
+from slicefarm.coordinator.core.admitting.timetable import Timetable
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import DELAY_S, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.records import PATIENT_ORDER
 from slicefarm.model.scan import USUAL_DEADLINE_S
 
@@ -57,20 +59,27 @@ def places(
         if not (new.unsaved and place.behind) or outlook.forecasts(ahead)[-1].free_memory[0] > 0:
             return []
         passed = zip(place.behind, outlook.forecasts(ahead + place.behind)[len(ahead) + 1 :], strict=True)
-        late = (end for end, (scan, then) in enumerate(passed, 1) if not scan.unsaved and then.finish_s > due_s(scan))
+        late = (end for end, (it, then) in enumerate(passed, 1) if not _is_sending(it) and then.tail_s > due_s(it))
         return place.behind[: max(late, default=0)]
+
+    def keeps_up(follower: Queued, behind: Container[Queued]) -> bool:
+        """Each of its volumes has a deadline of its own, so the time of its end says nothing."""
+        ahead = [scan for scan in queue if scan is not follower and scan not in behind]
+        return outlook.tail_s([*ahead, new, follower]) < due_s(follower)
 
     def passing(patient: set[Queued], silent: set[Queued]) -> Place:
         behind, work_s = set(silent), outlook.demand(new).work_s + outlook.evicted_s(new, queue, patient)
         for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))) if patient else ():
-            if scan in patient and forecast.can_spare(work_s, due_s(scan)):
+            if scan in patient and (
+                keeps_up(scan, behind) if _followed(scan) else forecast.can_spare(work_s, due_s(scan))
+            ):
                 behind.add(scan)
             elif scan not in silent:
                 work_s = work_s + outlook.demand(scan).work_s
         return Place.of(queue, behind.difference(without_memory_in_time(Place.of(queue, behind))))
 
     # One that is acquiring keeps its place, since it holds memory.
-    saved = [scan for scan in queue if not scan.unsaved and scan not in fixed]
+    saved = [scan for scan in queue if not _is_sending(scan) and scan not in fixed]
     patient = {scan for scan in saved if scan.origin or (scan.header.is_patient and scan.group != new.group)}
     usual = Place(queue, []) if new.origin else passing(patient, set())
     if not fixed and (quick := _before_large_ones(new, usual, outlooks, fleet, due_s)):
@@ -90,11 +99,11 @@ def _before_large_ones(
     own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Queued, float]()
     demands = (each.demand(new) for each in outlooks)  # What it will take, and not what it might.
     own_s = min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
-    if own_s > _MOST_DELAY_S or not ahead or ahead[-1].unsaved or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
+    if own_s > _MOST_DELAY_S or not ahead or _is_sending(ahead[-1]) or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
         return None
     forecasts, loads = outlook.forecasts(ahead), (Load(worker, queue) for worker in fleet.workers_in_use())
     full = [load for load in loads if load.free_bytes < task_bytes(new, 1)]
-    while ahead and not (scan := ahead[-1]).unsaved and outlook.demand(scan).work_s.max() > _LARGER * own_s:
+    while ahead and not _is_sending(scan := ahead[-1]) and outlook.demand(scan).work_s.max() > _LARGER * own_s:
         evicted_s = _eviction_s(scan, full)
         may_wait = scan.declared.deadline_s > USUAL_DEADLINE_S or scan.delayed_s + own_s + evicted_s <= _MOST_DELAY_S
         if not (may_wait and forecasts[len(ahead)].can_spare(own.work_s, due_s(scan) - evicted_s)):
@@ -145,10 +154,25 @@ def take_order(before: list[Queued], after: list[Queued], catalog: Catalog) -> l
     return moved
 
 
+def _is_sending(scan: Queued) -> bool:
+    return bool(scan.unsaved) and not scan.has_stopped
+
+
+def _followed(rerun: Queued) -> Queued | None:
+    """The series whose further frames it waits for."""
+    source = rerun.source
+    return source if source and source.header.is_series and source.unsaved and not source.header.ended else None
+
+
 def _waited_s(scan: Queued, now_s: float, unix_s: float) -> float:
     """The leader's own clock starts again at a takeover."""
     since_accepted_s = unix_s - scan.header.accepted_at if scan.origin and scan.header.accepted_at else 0
-    return max(now_s - scan.silent_since_s, since_accepted_s)
+    waited_s = max(now_s - scan.silent_since_s, since_accepted_s)
+    if isinstance(scan, Series) and (source := _followed(scan)):  # As long as its oldest volume has had its frames.
+        timetable = Timetable.of(scan)
+        age_s = now_s - source.silent_since_s + max(0, timetable.due * timetable.stride_s - timetable.next_end_s)
+        return min(waited_s, age_s) if timetable.due else 0
+    return waited_s
 
 
 def _with_time_to_spare(silent: set[Queued], new: Queued, queue: list[Queued], outlook: Outlook) -> set[Queued]:

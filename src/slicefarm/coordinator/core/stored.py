@@ -36,6 +36,8 @@ class Stored(ABC):
         self.last_frame = LastFrame()
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
+        self.has_stopped = False
+        """A series whose frames, or whose source's, no longer come. It does not stall while it has work or a source."""
 
     @property
     @abstractmethod
@@ -160,6 +162,7 @@ class Stored(ABC):
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
         settings, origin, (report, warnings) = self.volume_settings, self.origin, self._told()
+        is_quiet = self.has_stopped or self.header.phase != "active"
         return ScanStatus(
             state=self.state,
             rows=settings.slices,
@@ -167,7 +170,7 @@ class Stored(ABC):
             final_slices=self.final_slices,
             frames=self.frames,
             saved_frames=self.saved_frames,
-            missing_frames=self.missing_frames() if listing_frames and self.header.phase != "active" else {},
+            missing_frames=self.missing_frames() if listing_frames and is_quiet else {},
             name=self.name,
             accepted_at=self.header.accepted_at,
             center=settings.center,

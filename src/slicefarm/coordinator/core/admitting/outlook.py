@@ -20,6 +20,7 @@ from msgspec import UNSET, structs
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
+from slicefarm.coordinator.core.admitting.timetable import Timetable
 from slicefarm.coordinator.core.costs import (
     DELAY_S,
     LOOKAHEAD_S,
@@ -35,6 +36,7 @@ from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
@@ -186,7 +188,8 @@ class Outlook:
         """What is left of its reading, if that is from the archive."""
         settings = scan.volume_settings
         tasks, read, _ = self._tasks(scan, (demand := self.demand(scan)).computing_s)
-        whole_bytes = reading_bytes(tasks * settings.frames, read * settings.frame_bytes / tasks)
+        frames = settings.frames - settings.angles * (not (scan.source and scan.source.header.in_archive))
+        whole_bytes = demand.volumes * reading_bytes(tasks * frames, read * settings.frame_bytes / tasks)
         return (1 - demand.computed) * whole_bytes / self._meters.archive.rate
 
     def _added(self, scan: Queued) -> list[float]:
@@ -199,33 +202,36 @@ class Outlook:
                 added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
         return [each / scan.settings.angles / scan.settings.slices for each in added.values()]
 
+    def _kept(self, scan: Queued) -> float:
+        """The share of its adding that need not be done again."""
+        held = self._added(scan)
+        return sum(held) - (self._loses and len(self._workers) > 1) * max(held, default=0)
+
     def demand(self, scan: Queued) -> Demand:
         if scan not in self._demands:
-            self._demands[scan] = self._of_series(scan) if scan.header.is_series else self._demand(scan)
+            self._demands[scan] = self._of_series(scan) if isinstance(scan, Series) else self._demand(scan)
         return self._demands[scan]
 
-    def _of_series(self, series: Queued) -> Demand:
-        one, settings, count = self._demand(series), series.volume_settings, max(1, series.volumes_left)
-        windowing, saved = series.declared.windowing, (series.source or series).saved_projections
-        needed = max(0, windowing.projections_of(windowing.count - 1).stop - saved) * (series.volumes_due < count)
-        coming, unsaved = len(series.unsaved) or needed, len(series.unsaved) / settings.frames
-        first, last = (min(1, frames / max(1, coming)) for frames in (max(0, windowing.first - saved), needed))
+    def _of_series(self, series: Series) -> Demand:
+        one, settings = self._demand(series), series.volume_settings
+        timetable = Timetable.of(series, one.acquiring_s)
+        unsaved = 0 if series.has_stopped else len(series.unsaved) / settings.frames
         one = self._doubted(one, unsaved) if self.bad_data else one
-        growing = min(MOST_GROWING, math.ceil(windowing.window / windowing.stride)) if needed else 1
-        stride_s = windowing.stride / settings.fps
-        finishing = 1 if series.volumes_due > 1 else min(1, (one.computing_s + LOOKAHEAD_S) / stride_s)
-        next_end = windowing.projections_of(windowing.within(saved).count).stop
+        growing = min(MOST_GROWING, math.ceil(timetable.window_s / timetable.stride_s)) if timetable.coming else 1
+        finishing = 1 if timetable.due > 1 else min(1, (one.computing_s + LOOKAHEAD_S) / timetable.stride_s)
+        returned = sum(volume.final_slices for volume in series.open.values()) / settings.slices
+        computed = returned + one.early * sum(self._kept(volume) for volume in series.open.values())
+        is_like_a_scan = timetable.count == 1 and timetable.last_end_s >= timetable.acquiring_s
         return replace(
             one,
-            acquiring_s=one.acquiring_s or coming / settings.fps,
-            span=(first, last) if first < last else (0, 1),
+            acquiring_s=timetable.acquiring_s,
             saved=0,
+            computed=min(1, computed / max(1, timetable.count)),
+            returned=min(1, returned / max(1, timetable.count)),
             saving={supply: cost_s * unsaved for supply, cost_s in one.saving.items()},
             returning={**one.returning, **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_VOLUME)},
-            volumes=count,
-            due=min(1, series.volumes_due / count),
+            timetable=None if is_like_a_scan else timetable,
             open_volumes=growing + finishing,
-            next_volume_s=min(needed, next_end - saved) / settings.fps,
         )
 
     def _doubted(self, volume: Demand, unsaved: float) -> Demand:
@@ -262,8 +268,7 @@ class Outlook:
         loses_sums = workers > 1 and self._loses
         lost = 1 / min(tasks, workers) if loses_sums and self._luck == "lost_at_the_end" else 0
         staged = min(1, tasks / workers) * self._staging_bytes / fetched_bytes
-        held = [] if is_redone else self._added(scan)
-        added = sum(held) - loses_sums * max(held, default=0)
+        added = 0 if is_redone else self._kept(scan)
         returned = final / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy

@@ -37,7 +37,9 @@ class Timetable:
         if series.has_stopped and all(volume.unsaved for volume in series.open.values()):
             due = 0  # Each lacks some frame.
         frame_s = acquiring_s / frames if acquiring_s and frames else 1 / series.declared.fps
-        references = 0 if owner.is_cold else max(0, frames - (owner.course.projections.limit - saved))
+        if series.source and not series.is_cold:  # A re-run is over with its last volume.
+            frames = min(frames, max(0, windowing.projections_of(windowing.count - 1).stop - saved))
+        references = 0 if series.is_cold else max(0, frames - (owner.course.projections.limit - saved))
         return cls(
             due=due,
             coming=series.volumes_left - due if frames else 0,
@@ -45,7 +47,7 @@ class Timetable:
             window_s=frame_s * windowing.window,
             stride_s=frame_s * windowing.stride,
             acquiring_s=frame_s * frames,
-            held_s=frame_s * frames * owner.is_cold,
+            held_s=frame_s * frames * series.is_cold,
         )
 
     @property

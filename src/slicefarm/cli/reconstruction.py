@@ -29,6 +29,7 @@ from slicefarm.model.recipe import (
     Recipe,
     Rerun,
     Sweep,
+    by_volume,
     incomplete_first,
     pretty_json,
     warnings_about,
@@ -64,21 +65,22 @@ class Reconstruction:
             self.scan.settings, search = self._with_center(source if len(band) == scan.settings.rows else None)
             settings = self.scan.volume(0).settings
             slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append)
-            later = (image for number in range(1, count) for image in self._volume(number, rows, band))
+            of_later = dict[int, list[str]]()
+            later = (image for number in range(1, count) for image in self._volume(number, rows, band, of_later))
             _write(itertools.chain(slices, later), len(rows), self.scan.settings, npy)
             total, report = total_flaws(flaws), report_of(checks, settings, rows)
             report = listing_frames(report, total, len(rows))
-            made = self._write_recipe(npy, self.scan.settings, rows, search, total, report)
+            made = self._write_recipe(npy, self.scan.settings, rows, search, total, report, by_volume(of_later))
         self._tell(made)
 
-    def _volume(self, number: int, rows: range, band: range) -> Iterator[np.ndarray]:
-        """A later one of a series. The recipe tells of the first, so the flaws of this one are told here."""
+    def _volume(self, number: int, rows: range, band: range, warnings: dict[int, list[str]]) -> Iterator[np.ndarray]:
+        """A later one of a series. It adds its own `warnings`."""
         scan, flaws = self.scan.volume(number), list[Flaws]()
         with self._by_bands(scan, band) as source:
             yield from engine.reconstruct(scan.settings, source.read_band, self.threads, rows, flaws.append)
         shared = warnings_about(self.scan.settings.volume(number), None, total_flaws([]), len(rows))
         own = warnings_about(scan.settings, None, total_flaws(flaws), len(rows))
-        warn([f"Volume {number}: {warning}" for warning in own if warning not in shared])
+        warnings[number] = [warning for warning in own if warning not in shared]
 
     def sweep(
         self, row: int, listed: tuple[str, tuple[float, ...]] | None, around: float | None, width: float, step: float
@@ -158,6 +160,7 @@ class Reconstruction:
         search: CenterSearch | None,
         flaws: Flaws,
         report: Report,
+        of_volumes: Iterable[str] = (),
     ) -> Recipe:
         """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
         size, count = settings.bin, len(part.numbers if isinstance(part, Sweep) else part)
@@ -173,7 +176,7 @@ class Reconstruction:
             flaws=flaws.of_pixels,
             left_out=flaws.left_out,
             report=report,
-            warnings=incomplete_first(settings, report.warnings + found),
+            warnings=incomplete_first(settings, [*report.warnings, *found, *of_volumes]),
         )
         with whole_file(recipe_path(npy)) as stream:
             stream.write(pretty_json(recipe))

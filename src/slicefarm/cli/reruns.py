@@ -16,7 +16,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.places import even_angles
 from slicefarm.model.recipe import Rerun
-from slicefarm.model.scan import MAX_DEADLINE_S
+from slicefarm.model.scan import MAX_DEADLINE_S, series_name
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
@@ -110,7 +110,11 @@ async def sweep(
     if around is not None and (listed or "center" in recipe):
         raise invalid("--around is the middle of a sweep of centres. Leave it out, or leave out --center and the list.")
     around = around if listed else recipe.pop("center", around)
-    made, (group, _, own_name) = await client.recipe(scan), scan.partition("/")
+    made, whole, first = await client.recipe(scan := await client.pinned(scan)), series_name(scan), None
+    group, _, own_name = scan.partition("/")
+    if whole != scan:
+        first = (await client.recipe(whole)).settings.windowing.projections_of(int(scan.rpartition("/")[2])).start
+        own_name = own_name.replace("/", "-")
     if row is None:
         is_sweep = made.origin and made.origin.asked.sweep
         row = made.first_slice * made.settings.bin + (0 if is_sweep else made.settings.rows // 2)
@@ -119,7 +123,8 @@ async def sweep(
     pictures = Pictures(folder, f"{scan} ({made.id})", planned, recipe | {"incomplete": incomplete})
     name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"
     try:
-        done = await _run_again(client, scan, name, Rerun(**recipe, sweep=planned, incomplete=incomplete))
+        asked = Rerun(**recipe, sweep=planned, incomplete=incomplete, first_projection=first)
+        done = await _run_again(client, whole, name, asked)
         with progress_bars() as bars:
             await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
     finally:

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from slicefarm.client.asynchronous import AsyncClient
 from slicefarm.model.errors import invalid
 from slicefarm.model.flips import LEFT_TO_RIGHT, require_same_flips
-from slicefarm.model.recipe import Recipe, without_center_doubts
-from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+from slicefarm.model.recipe import Recipe, lent_note, without_center_doubts
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, series_name
 from slicefarm.net.tasks import all_of
 
 _AT_ONCE = 8
@@ -44,12 +44,12 @@ class Reuse:
         if self.center_from:
             earlier = await client.recipe(self.holder(self.center_from))
             changes["center"] = _center(self.center_from, earlier, own)
-            notes.append(f"The centre is that of {self.center_from}.")
+            notes.append(f"{lent_note('centre')}{self.center_from}.")
             notes += earlier.center_doubts
             own = replace(own, notes=without_center_doubts(own.notes))
         for kind, lender in self.lenders.items():
             changes |= _lender_settings(lender, await client.recipe(self.holder(lender)), own, kind).lending(kind)
-            notes.append(f"The {kind} are those of {lender}.")
+            notes.append(f"{lent_note(kind)}{lender}.")
         return replace(own, notes=(*notes, *own.notes)[:MAX_NOTES], **changes)
 
     async def send_frames(
@@ -65,7 +65,7 @@ class Reuse:
         async def copy() -> None:
             for kind, lender, index in frames:
                 if only is None or (kind, index) in only:
-                    pixels = await client.frame(self.holder(lender), kind, index, settings)
+                    pixels = await client.frame(series_name(self.holder(lender)), kind, index, settings)
                     await client.put_frame(scan, kind, index, pixels)
 
         await all_of(copy() for _ in range(_AT_ONCE))

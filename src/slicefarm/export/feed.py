@@ -23,6 +23,7 @@ from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.looking import Tally
 from slicefarm.model.recipe import Recipe
+from slicefarm.model.scan import volume_name
 
 T = TypeVar("T")
 
@@ -107,10 +108,17 @@ class Feed:
             return await asyncio.wrap_future(self._writers.submit(work, levels, region.tally(tally, span)))
 
 
-async def sized_recipe(client: AsyncClient, scan: str) -> Recipe:
-    """Waits until the slices' width is known. Raises if they never will all be there."""
-    require_slices_to_come(scan, status := await fresh_status(client, scan))
-    await client.slice_columns(scan, status, functools.partial(require_slices_to_come, scan))
+async def sized_recipe(client: AsyncClient, scan: str, volumes: slice | None = None) -> Recipe:
+    """Waits until the slices' width is known. Raises if they never will all be there.
+
+    With some `volumes` of a series, the last one stands for them. Each other is judged when its turn comes.
+    """
+    judged, status = scan, await fresh_status(client, scan)
+    if volumes and volumes.stop is not None and status.volumes is not None:
+        judged = volume_name(scan, (await volumes_of(client, scan, volumes))[1] - 1)
+        status = await fresh_status(client, judged)
+    require_slices_to_come(judged, status)
+    await client.slice_columns(judged, status, functools.partial(require_slices_to_come, judged))
     return await client.recipe(scan)
 
 

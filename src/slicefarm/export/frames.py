@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import itertools
-import math
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -24,9 +23,12 @@ from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request,
 from slicefarm.export.pieces import Piece, Receipt, write_piece
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, volume_name
+from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, series_name, volume_name
+from slicefarm.net.tasks import all_of
 from slicefarm.sources.dxchange import FLAT_VALUE, MAX_STORED_FRAMES, lay_out_dxchange
 from slicefarm.sources.hdf5_output import hdf5_in
+
+_ASKED_AT_ONCE = 16
 
 
 async def export_frames_async(
@@ -62,20 +64,33 @@ async def export_frames_async(
     if lender:
         await client.status(lender)  # It may be deleted.
         whole = whole.changed(recipe.settings.lending("flats") | recipe.settings.lending("darks"))
-    missing = {} if span else origin.missing_frames if origin else status.missing_frames
+    missing = left_out = (await client.recipe(own)).missing_frames
+    if span:
+        unsaved = await _never_came(client, owner, span)
+        missing = {
+            kind: sorted(
+                {*left_out.get(kind, ()), *(() if lender and kind != "projections" else unsaved.get(kind, ()))}
+            )
+            for kind in FRAME_KINDS
+        }
+    elif not origin:
+        missing = status.missing_frames
     every = {kind: span if span and kind == "projections" else range(whole.count(kind)) for kind in FRAME_KINDS}
     saved = {kind: sorted(set(every[kind]) - set(missing.get(kind, []))) for kind in FRAME_KINDS}
     if not saved["projections"]:
         raise Problem(409, "not_saved", f"No projection of {scan} was saved, so its frames cannot make a scan's file.")
 
-    never_came = 0 if origin else sum(map(len, missing.values()))
+    lacking = {kind: sorted(set(some).difference(left_out.get(kind, ()))) for kind, some in missing.items()}
+    never_came = sum(map(len, lacking.values()))
     lost = recipe.settings.lost_frames + never_came
     ends = (span.start, span.stop) if span else None
     request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost, projections=ends)
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
-    settings = recipe.settings if origin or span else _as_saved(recipe.settings, missing)
-    if span and settings.is_series:
-        settings = _part_of(settings, span)
+    if span and recipe.settings.is_series:
+        settings = _part_of(recipe.settings, span, lacking)
+    else:
+        places = [index - (span.start if span else 0) for index in lacking.get("projections", ())]
+        settings = _as_saved(recipe.settings, lacking | {"projections": places})
     settings = replace(
         settings,
         lost_frames=lost,
@@ -91,7 +106,11 @@ async def export_frames_async(
             return await asyncio.to_thread(unchanged, Path(out), draft, Hdf5)
         laying_out = thread.submit(_lay_out, draft, settings, bool(whole.flats and not saved["flats"]))
         for kind, start in (await asyncio.wrap_future(laying_out)).items():
-            offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(saved[kind])}
+            places = every[kind] if settings.is_series and kind == "projections" else saved[kind]
+            offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(places)}
+            for index in offsets.keys() - set(saved[kind]):
+                zeros = Piece("", [memoryview(bytes(settings.frame_bytes))], offsets.pop(index))
+                receipts.append(await asyncio.wrap_future(thread.submit(write_piece, draft.root, zeros)))
             holder = lender if lender and kind != "projections" else owner
             with contextlib.closing(client.fetcher(holder, kind, whole.frame_bytes)) as fetcher:
                 write = functools.partial(_write, draft.root, whole, rows, offsets, receipts)
@@ -105,7 +124,7 @@ async def _wanted(
     client: AsyncClient, scan: str, volumes: slice | None, on_progress: OnProgress
 ) -> tuple[ScanStatus, str, range | None]:
     """Waits for the frames. Gives the status, the scan's name or its series', and which projections of a series."""
-    status, own = await client.status(scan), "/".join(scan.split("/")[:2])
+    status, own = await client.status(scan), series_name(scan)
     if volumes and (status.volumes is None or own != scan):
         raise invalid(f"{scan} is not a series, so it has no volumes to choose from.")
     chosen = range(*await volumes_of(client, scan, volumes)) if volumes else None
@@ -125,11 +144,36 @@ async def _wanted(
     return status, own, span
 
 
-def _part_of(series: ScanSettings, span: range) -> ScanSettings:
-    """The series of just these projections. Whole turns before them are left out of the angles."""
-    turned_deg = math.fmod(span.start * (series.angle_step_deg or 0), 360)
-    start_deg = (series.angle_start_deg or 0) + turned_deg
-    return replace(series, angle_start_deg=start_deg, max_projections=len(span), first_projection=UNSET, volumes=UNSET)
+async def _never_came(client: AsyncClient, series: str, span: range) -> dict[FrameKind, list[int]]:
+    """The flats and darks that a stalled or ended series lacks, and those of these projections."""
+    status = await fresh_status(client, series)
+    if status.state not in ("stalled", "cancelled", "failed"):
+        return {}
+    listed = status.missing_frames.get("projections", [])
+    missing = [index for index in listed if index in span]
+    lists_all = status.saved_frames + sum(map(len, status.missing_frames.values())) == status.frames
+    if not lists_all and (listed or not await client.is_saved(series, "projections", span[-1])):
+        unlisted = iter(range(max(span.start, max(listed, default=-1) + 1), span.stop))
+
+        async def ask() -> None:
+            missing.extend([index for index in unlisted if not await client.is_saved(series, "projections", index)])
+
+        await all_of(ask() for _ in range(_ASKED_AT_ONCE))
+    return status.missing_frames | {"projections": missing}
+
+
+def _part_of(series: ScanSettings, span: range, missing: dict[FrameKind, list[int]]) -> ScanSettings:
+    """The series of just these projections. A missing one keeps its place, as zeros, which are skipped."""
+    saved = _as_saved(series.first_volume, missing | {"projections": []})
+    of_references = ("flats", "darks", "skip_flats", "skip_darks", "flat_value", "notes")
+    return replace(
+        series,
+        **{name: getattr(saved, name) for name in of_references},
+        max_projections=len(span),
+        earlier_projections=(series.earlier_projections or 0) + span.start,
+        first_projection=series.first_projection if not span.start and series.windowing.within(span.stop).count else 0,
+        volumes=UNSET if span.start else series.volumes,
+    )
 
 
 def _as_saved(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:

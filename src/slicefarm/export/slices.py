@@ -26,7 +26,7 @@ from slicefarm.export.stack import Stack, depth_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.looking import Tally
 from slicefarm.model.paths import exists
-from slicefarm.model.recipe import Recipe
+from slicefarm.model.recipe import Recipe, by_volume
 from slicefarm.model.scan import volume_name
 from slicefarm.net.tasks import all_of, together
 
@@ -66,7 +66,7 @@ async def export_slices_async(
     if ngff not in (None, *get_args(Ngff)) or (ngff and kind is not OmeZarr):
         raise invalid("The version of OME-Zarr is 0.4 or 0.5, and is for an OUT that ends in .zarr.")
     names = [await client.pinned(name) for name in ([scan] if isinstance(scan, str) else scan.scans)]
-    recipes = {name: await sized_recipe(client, name) for name in names}
+    recipes = {name: await sized_recipe(client, name, volumes) for name in names}
     layers = () if isinstance(scan, str) else await replace(scan, scans=names).layers(client, recipes)
     recipe = recipes[name := layers[0].scan if layers else names[0]]
     if volumes and not recipe.settings.is_series:
@@ -124,12 +124,24 @@ class _Export:
         if clipped := sum(slab.clipped for slab in slabs):
             warnings.append(f"{clipped:,} voxels lie outside the grey range, and were clipped to its ends.")
         final_recipe = await self.client.recipe(self.request.scan)  # The centre and the flaws come late.
+        warnings += await self._warnings_of_volumes(final_recipe.warnings)
         metadata = metadata_of(
             self.request, final_recipe, _receipts(slabs), self.draft.grey_range, _value_range(slabs), warnings
         )
         await self._in_thread(self._volume().describe, self.draft.root, metadata)
         await self._in_thread(self.draft.finish)
         return metadata
+
+    async def _warnings_of_volumes(self, shared: list[str]) -> list[str]:
+        numbers, warnings = iter(range(*self.request.volumes or (0, 0))), dict[int, list[str]]()
+
+        async def ask() -> None:
+            for number in numbers:
+                own = await self.client.recipe(volume_name(self.request.scan, number))
+                warnings[number] = [text for text in own.warnings if text not in shared]
+
+        await all_of(ask() for _ in range(_THREADS))
+        return by_volume(warnings)
 
     async def _write_in_one_grey_range(self) -> list[Slab]:
         """A range guessed from some rows usually spares a pass. If it clips anything, the true one takes its place."""

@@ -3,7 +3,7 @@
 import importlib.metadata
 import math
 import numbers
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -199,8 +199,9 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             }
         if self.remove_rings is False and not self.ring_strength and later.remove_rings:
             recipe["ring_strength"] = 1.0  # The original's was dropped, but leaving it out would bring it back.
+        windows = {name: value for name, value in self.windows.items() if not (later.sweep and name == "volumes")}
         return Rerun(
-            **merged(recipe | self.windows, given(later) | later.windows),
+            **merged(recipe | windows, given(later) | later.windows),
             row_range=row_range if sweep else row_range or self.row_range,
             sweep=sweep,
             incomplete=self.incomplete or later.incomplete,
@@ -289,6 +290,11 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         return detector_of(self.settings, self.origin)
 
     @property
+    def missing_frames(self) -> dict[FrameKind, list[int]]:
+        """Those of the original that an incomplete re-run does without."""
+        return self.origin.missing_frames if self.origin else {}
+
+    @property
     def first_slice(self) -> int:
         """Its number in the whole volume."""
         return self.origin.first_row // self.settings.bin if self.origin else 0
@@ -310,8 +316,24 @@ def pretty_json(value: object) -> bytes:
 
 
 def without_center_doubts(notes: Iterable[str]) -> tuple[str, ...]:
-    """For when another centre is given."""
-    return tuple(note for note in notes if not note.endswith(CHECK_THE_CENTER))
+    """For when another centre is given. The note of where the old one came from goes too."""
+    return tuple(
+        note for note in notes if not (note.endswith(CHECK_THE_CENTER) or note.startswith(lent_note("centre")))
+    )
+
+
+def lent_note(what: FrameKind | Literal["centre"]) -> str:
+    """How the note begins that names the scan from which this was taken."""
+    return "The centre is that of " if what == "centre" else f"The {what} are those of "
+
+
+def by_volume(warnings: Mapping[int, Iterable[str]]) -> list[str]:
+    """Those of a series' volumes. Each is told once, with the numbers of the volumes that have it."""
+    volumes = dict[str, list[int]]()
+    for number in sorted(warnings):
+        for text in warnings[number]:
+            volumes.setdefault(text, []).append(number)
+    return [f"Volume{'s' * (len(numbers) > 1)} {runs(numbers)}: {text}" for text, numbers in volumes.items()]
 
 
 def incomplete_first(settings: ScanSettings, warnings: Iterable[str]) -> list[str]:

@@ -94,6 +94,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """Of volume 0."""
     volumes: int | UnsetType = UNSET
     """Make no more than so many."""
+    earlier_projections: int | UnsetType = UNSET
+    """It is cut from a longer series, and `angle_start_deg` is the angle so many steps before its projection 0."""
 
     def __post_init__(self) -> None:
         self._take_python_values()
@@ -166,7 +168,9 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def angle_deg(self, projection: int) -> float:
         if self.is_series:
-            return (self.angle_start_deg or 0) + projection * (self.angle_step_deg or 0)
+            step_deg = self.angle_step_deg or 0
+            turned_deg = math.fmod((self.earlier_projections or 0) * step_deg, 360)
+            return (self.angle_start_deg or 0) + turned_deg + projection * step_deg
         return self.angles_deg[projection]
 
     def volume(self, number: int) -> "ScanSettings":
@@ -421,6 +425,11 @@ def scan_name(group: str, name: str) -> str:
 def volume_name(series: str, volume: int | Literal["latest"]) -> str:
     """The client takes this in place of a scan's name, wherever it reads slices, previews or a status."""
     return f"{series}/volumes/{volume}"
+
+
+def series_name(name: str) -> str:
+    """That of a volume's series. Any other name stays as it is."""
+    return "/".join(name.split("/")[:2])
 
 
 def group_of(name: str) -> str:

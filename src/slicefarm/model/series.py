@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 
 MAX_PROJECTIONS = 100_000_000
 _NEEDED = ("angle_start_deg", "angle_step_deg", "max_projections", "window")
-SERIES_FIELDS = (*_NEEDED, "stride", "first_projection", "volumes")
+SERIES_FIELDS = (*_NEEDED, "stride", "first_projection", "volumes", "earlier_projections")
 _REFUSED = ("skip_projections", "pick_projections", "closing_flats")
 
 
@@ -35,7 +35,9 @@ def check_series(series: "ScanSettings", most_window: int) -> None:
     require_within("stride", series.stride or 0, 1, MAX_PROJECTIONS)
     require_within("first_projection", series.first_projection or 0, 0, series.angles - (series.window or 0))
     require_within("volumes", 1 if series.volumes is UNSET else series.volumes, 1, MAX_PROJECTIONS)
-    force_setattr(series, "first_projection", series.first_projection or UNSET)
+    require_within("earlier_projections", series.earlier_projections or 0, 0, MAX_PROJECTIONS)
+    for name in ("first_projection", "earlier_projections"):
+        force_setattr(series, name, getattr(series, name) or UNSET)
     for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats"):  # That checks and tidies the rest.
         force_setattr(series, name, getattr(series.first_volume, name))
 
@@ -56,7 +58,8 @@ def later_volume_of(series: "ScanSettings", number: int) -> "ScanSettings":
 
 def _start_deg(series: "ScanSettings", volume: int) -> float:
     """Whole turns are left out, so the angles keep their precision, and volumes can share the engine's tables."""
-    turned_deg = series.windowing.projections_of(volume).start * (series.angle_step_deg or 0)
+    steps = (series.earlier_projections or 0) + series.windowing.projections_of(volume).start
+    turned_deg = steps * (series.angle_step_deg or 0)
     return (series.angle_start_deg or 0) + math.fmod(round(math.fmod(turned_deg, 360), 7), 360)
 
 

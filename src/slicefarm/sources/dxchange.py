@@ -10,6 +10,7 @@ from msgspec import UNSET, UnsetType
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.processing import Numbers, Processing
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.series import SERIES_FIELDS
 from slicefarm.sources.hdf5_output import hdf5_in
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
@@ -37,6 +38,8 @@ class Recorded(Processing, frozen=True, kw_only=True):
     blank_projections: Numbers | UnsetType = UNSET
     """Only the files of 0.7.0 and earlier lack it."""
     keep_blanks: bool | UnsetType = UNSET
+    series: dict[str, int | float] | UnsetType = UNSET
+    """The settings that make it one."""
 
 
 def is_simulated(path: Path) -> bool:
@@ -58,7 +61,9 @@ def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind,
     """Writes all but the pixels. Each dataset is contiguous, and has its place in the file already."""
     file[THETA] = list(map(settings.angle_deg, range(settings.angles)))
     file[THETA].attrs["units"] = "degrees"
-    recorded = {name: getattr(settings, name) for name in Recorded.__struct_fields__}
+    recorded = {name: getattr(settings, name) for name in Recorded.__struct_fields__ if name != "series"}
+    if settings.is_series:
+        recorded["series"] = {name: value for name in SERIES_FIELDS if (value := getattr(settings, name)) is not UNSET}
     recorded["blank_projections"] = settings.blank_projections or ()
     file[RECORDED] = msgspec.json.encode(Recorded(**recorded))
     if settings.flat_value is not None:

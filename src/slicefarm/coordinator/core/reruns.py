@@ -16,7 +16,15 @@ from slicefarm.model.old_formats import (
     undone_in_reruns,
 )
 from slicefarm.model.processing import QUANTITIES, given
-from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
+from slicefarm.model.recipe import (
+    CHECK_THE_CENTER,
+    INCOMPLETE,
+    KeptCenter,
+    Origin,
+    Rerun,
+    lent_note,
+    without_center_doubts,
+)
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 
@@ -35,7 +43,7 @@ def plan_rerun(
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.acquired, source.blanks)
-    # A centre that was found with other angles or flats, or another tilt, is searched for again.
+    # A centre that was found with other projections, angles or flats, or another tilt, is searched for again.
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
@@ -60,11 +68,7 @@ def plan_rerun(
     if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
         changes[sweep.name] = sweep.values[0]
     settings = skipping_blanks(requested := settings.changed(changes), () if settings.is_series else blanks)
-    if (
-        isinstance(source, Series)
-        and (end := source.course.end) is not None
-        and not settings.windowing.within(end).count
-    ):
+    if isinstance(source, Series) and (end := source.length) is not None and not settings.windowing.within(end).count:
         raise invalid(f"{source.name!r} has {end:,} projections, which is too few for one such window.")
     if missing:
         _require_lost_for_good(source, asked)
@@ -129,7 +133,8 @@ def _tries_centers(asked: Rerun) -> bool:
 
 def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
-    return bool(has_other_flats or asked.angles_deg or tilts)
+    chooses = given(asked).keys() & {"turn", "pick_projections", "skip_projections"}
+    return bool(has_other_flats or asked.angles_deg or tilts or chooses)
 
 
 def _center_doubts(scan: Queued) -> list[str]:
@@ -161,6 +166,7 @@ def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tu
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
     fields = theirs.lending("flats") | theirs.lending("darks")
+    fields["notes"] = tuple(note for note in own.notes if not note.startswith((lent_note("flats"), lent_note("darks"))))
     settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}

@@ -40,7 +40,15 @@ from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
 from slicefarm.sources.files.pixels import are_unsigned, pixel_type
 from slicefarm.sources.files.readings import choose
-from slicefarm.sources.files.series import LONG_FILE, as_series, chosen_projections, in_places, one_volume
+from slicefarm.sources.files.series import (
+    LONG_FILE,
+    as_series,
+    chosen_projections,
+    in_places,
+    one_volume,
+    recorded_steps,
+    with_recorded_windows,
+)
 from slicefarm.sources.files.views import on_other_darks, viewed
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
@@ -62,6 +70,7 @@ def assemble(
     """`stored` are the projections, and that `part` of their stack. `angles` and `borrowed` replace the file's own."""
     recorded = contents.recorded()
     own = recorded or Recorded()
+    choices = with_recorded_windows(choices, own.series or {})
     if (spare := _spare(contents, stored, choices)) and _is_picked(len(stored) - spare - 1, len(stored), choices):
         stored, spare = stored[:-spare], 0  # No projection follows the closing flats or darks.
     picked = _picked(choices, len(stored), contents.notes)
@@ -136,6 +145,7 @@ def assemble(
     chosen = None
     if choices.window:
         series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), reading.planned, choices, notes)
+        series |= recorded_steps(own.series or {}, choices, places)
     elif is_picking:
         in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
         chosen = in_the_file[as_taken[chosen_projections(reading.degrees[as_taken], recipe)]]

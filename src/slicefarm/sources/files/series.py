@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.processing import require_within
@@ -29,6 +30,25 @@ _SPARSEST = 8
 """A series may have this many places for each frame of its file."""
 _LOST_AT_THE_END = 0.1
 """A file that ends short of its plan by more than this share of a window was stopped, and did not just lose frames."""
+
+
+def with_recorded_windows(choices: Choices, recorded: Mapping[str, Any]) -> Choices:
+    """A file that was written from a series is one, unless one volume is picked. Another window is its own stride."""
+    if not recorded or choices.pick_projections or choices.turn is not None:
+        return choices
+    kept = ["first_projection"]
+    if choices.window in (None, recorded.get("window")):
+        kept += ["window", "stride"]
+        kept += ["volumes"] * (choices.stride in (None, recorded.get("stride")))
+    return replace(choices, **{name: recorded.get(name) for name in kept if getattr(choices, name) is None})
+
+
+def recorded_steps(recorded: Mapping[str, Any], choices: Choices, places: Indexes) -> dict[str, Any]:
+    """Steps that are fitted to a file's angles differ in their last digits, and so would the volumes."""
+    is_whole = np.array_equal(places, np.arange(recorded.get("max_projections", 0)))
+    if not is_whole or choices.angles or choices.angle_range or choices.angle_units == "radians":
+        return {}
+    return {name: recorded.get(name, UNSET) for name in ("angle_start_deg", "angle_step_deg", "earlier_projections")}
 
 
 def as_series(

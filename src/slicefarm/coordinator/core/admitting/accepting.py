@@ -15,7 +15,7 @@ from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.reruns import plan_rerun
-from slicefarm.coordinator.core.series.series import new_scan
+from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.errors import Problem, unavailable
@@ -76,6 +76,8 @@ class Accepting:
         )
         scan = new_scan(name, header, settings, origin)
         scan.borrow_frames(source, lender)
+        if isinstance(scan, Series) and scan.source and (length := scan.source.length) is not None:
+            scan.end_at(length)
         self._accept(scan)
 
     def reruns_settled(self, scan_ids: set[str]) -> None:

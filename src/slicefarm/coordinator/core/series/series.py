@@ -120,6 +120,12 @@ class Series(Queued):
         return self.has_ended_segments or self.compacted or self.header.phase == "complete"
 
     @property
+    def length(self) -> int | None:
+        """In projections, once it is finished or can get no more."""
+        course = self._course
+        return course.projections.stop if course.end is None and self.is_wound_up else course.end
+
+    @property
     def may_have_unseen_frames(self) -> bool:
         return not self.is_wound_up and (self.header.ended or bool(self.unsaved)) and self.header.phase != "deleted"
 
@@ -202,7 +208,9 @@ class Series(Queued):
 
     @property
     def saved_frames(self) -> int:
-        return self.frames - len((self.source or self).unsaved)
+        if self.source:
+            return len((self.lender or self.source).records) + self.source.saved_projections
+        return self.frames - len(self.unsaved)
 
     @property
     def final_slices(self) -> int:

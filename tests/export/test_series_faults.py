@@ -1,0 +1,70 @@
+"""Exports and files of series that are spoilt, cut short, or begin late."""
+
+import json
+
+import numpy as np
+import pytest
+
+from slicefarm import Problem
+from slicefarm.export import export_frames, export_slices
+from slicefarm.model.scan import volume_name
+from slicefarm.sources.companions import recipe_path
+from tests.system.commands import succeeds
+from tests.system.test_series import begin, finish, random_series, send
+
+
+def whole(farm, series, count):
+    begin(farm, series)
+    send(farm, series, range(count))
+    assert finish(farm, series, count).ok
+    farm.wait(series)
+    return series.name
+
+
+def reconstructed(file, *flags):
+    succeeds("reconstruct", file, "--out", out := file.with_suffix(".npy"), "--trust-angles", *flags)
+    return np.load(out), json.loads(recipe_path(out).read_text())["warnings"]
+
+
+def test_results_record_the_warnings_of_later_volumes(farm, client, tmp_path):
+    (series := random_series(36)).frames["projections"][26:30] = 0
+    name = whole(farm, series, 36)
+    export_frames(client, name, raw := tmp_path / "raw.h5")
+    for warnings in export_slices(client, name, tmp_path / "all.h5").warnings, reconstructed(raw, "--window", 12)[1]:
+        assert [text[:10] for text in warnings if "nothing but zeros" in text] == ["Volume 2: "]
+    assert "zeros" not in str(export_slices(client, name, tmp_path / "some.h5", volumes=np.s_[:2]).warnings)
+
+
+@pytest.mark.parametrize("volumes", [None, np.s_[3:7]])
+def test_exported_frames_give_the_same_volumes_with_no_flags(farm, client, tmp_path, volumes):
+    name = whole(farm, random_series(400, columns=64, window=61, stride=45, first_projection=20), 400)
+    export_frames(client, name, raw := tmp_path / "raw.h5", volumes=volumes)
+    assert np.array_equal(reconstructed(raw)[0], client.volumes(name)[volumes or slice(None)])
+
+
+def test_a_simulated_file_keeps_its_windows(tmp_path):
+    shape = "--rows", 2, "--columns", 32, "--angles", 30, "--projections", 90
+    succeeds("simulate", "--out", file := tmp_path / "foam.h5", *shape, "--window", 30, "--stride", 15)
+    assert reconstructed(file)[0].shape == (5, 2, 32, 32)
+    assert reconstructed(file, "--window", 45)[0].shape[0] == 2
+    assert reconstructed(file, "--pick-projections", "0-29")[0].shape == (2, 32, 32)
+
+
+def test_a_cancelled_series_gives_the_volumes_and_frames_that_it_has(farm, client, tmp_path):
+    begin(farm, series := random_series(36))
+    send(farm, series, [index for index in range(36) if index != 30])
+    assert finish(farm, series, 36).ok
+    final = client.volumes(series.name, range(2))
+    client.cancel(series.name)
+
+    export_slices(client, series.name, out := tmp_path / "final.npy", volumes=np.s_[:2])
+    assert np.array_equal(np.load(out), final)
+    with pytest.raises(Problem, match="volumes/2 was cancelled"):
+        export_slices(client, series.name, tmp_path / "more.npy", volumes=np.s_[:3])
+
+    raw, third = tmp_path / "raw.h5", tmp_path / "third.h5"
+    assert export_frames(client, series.name, raw).incomplete
+    volumes, warnings = reconstructed(raw)
+    assert np.array_equal(volumes[:2], final) and warnings[0].startswith("INCOMPLETE: 1 of")
+    assert export_frames(client, volume_name(series.name, 2), third).incomplete
+    assert np.array_equal(reconstructed(third)[0], volumes[2])

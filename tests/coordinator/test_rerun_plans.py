@@ -16,7 +16,9 @@ def two_turns(stage, name, **fields):
     return scan
 
 
-@pytest.mark.parametrize("choice", [{"turn": 1}, {"pick_projections": (40, 50, 60)}, {"skip_projections": (0, 1)}])
+@pytest.mark.parametrize(
+    "choice", [{"turn": 1}, {"pick_projections": (40, 50, 60)}, {"skip_projections": (*range(36),)}]
+)
 def test_a_searched_centre_is_searched_again_in_other_projections(choice):
     scan = two_turns(stage := Stage(), "g/a")
     stage.farm.lifecycle.search_ended(scan, CenterSearch(center=31, spread=0))

@@ -43,22 +43,6 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "A series' volumes can be misdescribed": [
-        *shared(
-            """
-            inputs/series_recipe_forgets_spoilt_volumes commands/series_export_drops_warnings
-            series/exported_frames_give_other_volumes unattended/exported_series_forgets_first_projection
-            commands/simulated_file_forgets_its_windows
-            """
-        ),
-    ],
-    "Slices and previews can be wrong": [
-        *shared(
-            """
-            commands/rerun_of_one_turn_keeps_blended_centre
-            """
-        ),
-    ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
@@ -116,10 +100,9 @@ OPEN_BUGS = {
         *shared(
             """
             series/late_frame_deadlocks_the_workers
-            series/ended_series_cannot_be_exported unattended/ended_series_cannot_be_exported
-            series/one_lost_frame_stops_export_of_frames suspected/eight_failed_volumes_end_a_series
-            suspected/volume_lacking_a_frame_cannot_be_made series/rerun_of_short_series_refused
-            series/sweep_of_series_rerun_fails series/preview_keeps_series_from_stalling
+            suspected/eight_failed_volumes_end_a_series
+            suspected/volume_lacking_a_frame_cannot_be_made
+            series/preview_keeps_series_from_stalling
             detectors/client_volumes_never_returns
             """
         ),
@@ -153,7 +136,7 @@ OPEN_BUGS = {
             history/late_finish_counts_as_missed_deadline history/takeover_gives_series_a_false_tail
             viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
             history/finish_beside_delete_hits_assertion copies/deletion_logs_a_false_restore
-            commands/rerun_names_replaced_sources commands/volume_commands_give_no_reason
+            commands/volume_commands_give_no_reason
             """
         ),
     ],

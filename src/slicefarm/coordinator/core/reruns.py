@@ -28,6 +28,9 @@ from slicefarm.model.recipe import (
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 
+_FEW_SKIPS = 0.1
+"""Doing without this share of the projections leaves a centre as it was."""
+
 
 def plan_rerun(
     source: Queued,
@@ -47,7 +50,7 @@ def plan_rerun(
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
-    elif not _moves_center(asked, lender is not None):
+    elif not _moves_center(asked, settings, lender is not None):
         settings = replace(
             settings, center=source.volume_settings.center, center_guess=source.volume_settings.center_guess
         )
@@ -113,7 +116,9 @@ def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
 def keeps_center(earlier: Queued, later: Rerun) -> bool:
     """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
     has_other_flats = later.flats_from not in (None, earlier.header.flats_from)
-    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), has_other_flats)
+    return bool(_center_of(earlier)) and not _moves_center(
+        replace(later, sweep=None), earlier.declared, has_other_flats
+    )
 
 
 def _center_of(rerun: Queued) -> KeptCenter | None:
@@ -131,10 +136,11 @@ def _tries_centers(asked: Rerun) -> bool:
     return bool(asked.sweep and (asked.sweep.centers or asked.sweep.moves_center))
 
 
-def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:
+def _moves_center(asked: Rerun, settings: ScanSettings, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
-    chooses = given(asked).keys() & {"turn", "pick_projections", "skip_projections"}
-    return bool(has_other_flats or asked.angles_deg or tilts or chooses)
+    chooses = given(asked).keys() & {"turn", "pick_projections"}
+    skips = () if asked.skip_projections is None else {*asked.skip_projections} ^ {*settings.skip_projections}
+    return bool(has_other_flats or asked.angles_deg or tilts or chooses or len(skips) > _FEW_SKIPS * settings.angles)
 
 
 def _center_doubts(scan: Queued) -> list[str]:

@@ -5,7 +5,10 @@ new centre and flats still named their first lender.
 
 **Cause.** Only other angles, flats or tilt counted as moving a searched centre, and notes were copied whole.
 
-**Fix.** A turn, a pick or a skip of projections has the centre searched for again. A note of a lender goes with the thing that it lent.
+**Fix.** A turn, a pick or a skip that changes over a tenth of the projections
+has the centre searched for again. A note of a lender goes with the thing that it lent.
+
+A first try searched after any pick. That would move the centre of a re-run that only drops a few bad frames.
 
 **Cost.** One more search in such re-runs.
 

@@ -1,6 +1,6 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -27,9 +27,10 @@ from slicefarm.model.recipe import (
 )
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
+from slicefarm.model.selection import turns
 
-_FEW_SKIPS = 0.1
-"""Doing without this share of the projections leaves a centre as it was."""
+_FEW_OTHERS = 0.1
+"""Changing this share of the projections leaves a centre as it was."""
 
 
 def plan_rerun(
@@ -50,7 +51,7 @@ def plan_rerun(
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
-    elif not _moves_center(asked, settings, lender is not None):
+    elif not _moves_center(asked, source, lender is not None):
         settings = replace(
             settings, center=source.volume_settings.center, center_guess=source.volume_settings.center_guess
         )
@@ -116,9 +117,7 @@ def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
 def keeps_center(earlier: Queued, later: Rerun) -> bool:
     """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
     has_other_flats = later.flats_from not in (None, earlier.header.flats_from)
-    return bool(_center_of(earlier)) and not _moves_center(
-        replace(later, sweep=None), earlier.declared, has_other_flats
-    )
+    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), earlier, has_other_flats)
 
 
 def _center_of(rerun: Queued) -> KeptCenter | None:
@@ -136,11 +135,29 @@ def _tries_centers(asked: Rerun) -> bool:
     return bool(asked.sweep and (asked.sweep.centers or asked.sweep.moves_center))
 
 
-def _moves_center(asked: Rerun, settings: ScanSettings, has_other_flats: bool) -> bool:
+def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
-    chooses = given(asked).keys() & {"turn", "pick_projections"}
-    skips = () if asked.skip_projections is None else {*asked.skip_projections} ^ {*settings.skip_projections}
-    return bool(has_other_flats or asked.angles_deg or tilts or chooses or len(skips) > _FEW_SKIPS * settings.angles)
+    return bool(has_other_flats or asked.angles_deg or tilts or _takes_other_projections(asked, scan))
+
+
+def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
+    """More than a few. They are compared by their numbers in the original, as a request gives them."""
+    settings, chosen = scan.acquired, given(asked).keys() & {"turn", "pick_projections", "skip_projections"}
+    if settings.is_series or not chosen:
+        return False
+
+    def numbers(indexes: Sequence[int]) -> set[int]:
+        return set(scan.origin.numbers("projections", indexes) if scan.origin else indexes)
+
+    before, skipped = numbers(settings.used("projections")), numbers(settings.skip_projections)
+    if asked.turn is not None:
+        picked = numbers(dict(enumerate(turns(settings.angles_deg))).get(asked.turn, ()))
+    elif "pick_projections" in chosen:
+        picked = set(asked.pick_projections or numbers(range(settings.angles)))
+    else:
+        picked = before | skipped
+    after = picked.difference(skipped if asked.skip_projections is None else asked.skip_projections)
+    return len(before ^ after) > _FEW_OTHERS * len(before)
 
 
 def _center_doubts(scan: Queued) -> list[str]:

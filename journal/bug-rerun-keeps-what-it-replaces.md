@@ -8,7 +8,8 @@ new centre and flats still named their first lender.
 **Fix.** A turn, a pick or a skip that changes over a tenth of the projections
 has the centre searched for again. A note of a lender goes with the thing that it lent.
 
-A first try searched after any pick. That would move the centre of a re-run that only drops a few bad frames.
+A first try searched after any pick. That would move the centre of a re-run that only drops a few bad frames,
+and search in arcs that are too short for that. So half a turn must be left.
 
 **Cost.** One more search in such re-runs.
 

@@ -17,7 +17,7 @@ def two_turns(stage, name, **fields):
 
 
 @pytest.mark.parametrize(
-    "choice", [{"turn": 1}, {"pick_projections": (40, 50, 60)}, {"skip_projections": (*range(36),)}]
+    "choice", [{"turn": 1}, {"pick_projections": (*range(40, 60),)}, {"skip_projections": (*range(36),)}]
 )
 def test_a_searched_centre_is_searched_again_in_other_projections(choice):
     scan = two_turns(stage := Stage(), "g/a")

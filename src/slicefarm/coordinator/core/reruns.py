@@ -28,6 +28,7 @@ from slicefarm.model.recipe import (
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 from slicefarm.model.selection import turns
+from slicefarm.model.wedges import missing_wedges
 
 _FEW_OTHERS = 0.1
 """Changing this share of the projections leaves a centre as it was."""
@@ -141,7 +142,7 @@ def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
 
 
 def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
-    """More than a few. They are compared by their numbers in the original, as a request gives them."""
+    """More than a few, and with the half turn that a search needs. A request gives their numbers in the original."""
     settings, chosen = scan.acquired, given(asked).keys() & {"turn", "pick_projections", "skip_projections"}
     if settings.is_series or not chosen:
         return False
@@ -157,7 +158,9 @@ def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
     else:
         picked = before | skipped
     after = picked.difference(skipped if asked.skip_projections is None else asked.skip_projections)
-    return len(before ^ after) > _FEW_OTHERS * len(before)
+    every = zip(sorted(numbers(range(settings.angles))), settings.angles_deg, strict=True)
+    angles = [angle for number, angle in every if number in after]
+    return len(before ^ after) > _FEW_OTHERS * len(before) and len(angles) > 1 and not missing_wedges(angles)
 
 
 def _center_doubts(scan: Queued) -> list[str]:

@@ -106,8 +106,8 @@ async def export_frames_async(
             return await asyncio.to_thread(unchanged, Path(out), draft, Hdf5)
         laying_out = thread.submit(_lay_out, draft, settings, bool(whole.flats and not saved["flats"]))
         for kind, start in (await asyncio.wrap_future(laying_out)).items():
-            places = every[kind] if settings.is_series and kind == "projections" else saved[kind]
-            offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(places)}
+            placed = every[kind] if settings.is_series and kind == "projections" else saved[kind]
+            offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(placed)}
             for index in offsets.keys() - set(saved[kind]):
                 zeros = Piece("", [memoryview(bytes(settings.frame_bytes))], offsets.pop(index))
                 receipts.append(await asyncio.wrap_future(thread.submit(write_piece, draft.root, zeros)))

@@ -99,7 +99,6 @@ OPEN_BUGS = {
     "A series can get stuck": [
         *shared(
             """
-            series/late_frame_deadlocks_the_workers
             suspected/eight_failed_volumes_end_a_series
             suspected/volume_lacking_a_frame_cannot_be_made
             series/preview_keeps_series_from_stalling
@@ -146,13 +145,10 @@ OPEN_BUGS = {
     "Accepted scans can be late": [
         *shared(
             """
-            admission/fast_series_delays_others admission/reader_of_later_scan_takes_the_link
-            admission/sectors_take_the_link_unforeseen admission/second_pass_delays_others
-            sectors/second_pass_misses_the_deadline admission/frames_of_zeros_delay_others
-            admission/slow_cold_scan_delays_others admission/series_with_gaps_delays_others
+            admission/series_with_gaps_delays_others
             admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
             admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
-            outside/slowest_archive_counts_as_instant admission/takeover_restarts_a_series
+            outside/slowest_archive_counts_as_instant
             admission/series_backlog_is_backed_up
             """
         ),

@@ -3,6 +3,7 @@
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.scan import MAX_DEADLINE_S
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_progress import play
 
@@ -113,3 +114,17 @@ def test_a_rerun_from_the_archive_that_is_late_for_another_cause_raises_the_alar
     stage, _, _ = rerunning()
     play(stage, 70, lambda _, __, now_s: {"projections": int(now_s / 2), "fetched": int(now_s / 2) + 20})
     assert stage.farm.tails.overdue_scans() == ["g/first"]
+
+
+@pytest.mark.parametrize("short", ["archive", "compute"])
+@pytest.mark.parametrize("deadline_s", [60, MAX_DEADLINE_S])
+def test_a_refused_rerun_is_told_only_what_it_can_change(short, deadline_s):
+    stage, source, first = rerunning()
+    stage.farm.lifecycle.scan_cancelled(first)
+    stage.farm.fleet.meters.archive.probed(1)
+    stage.workers = {name: {"gups": 1e-5 if short == "compute" else 50} for name in stage.workers}
+    stage.wait(0.2)
+    with pytest.raises(Problem, match=short) as raised:
+        stage.rerun("g/same", source, deadline_s=deadline_s)
+    told = raised.value.detail.lower()
+    assert "fewer slices" in told and "fps" not in told and ("deadline_s" in told) == (deadline_s < MAX_DEADLINE_S)

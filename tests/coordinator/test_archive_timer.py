@@ -1,5 +1,6 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -31,3 +32,18 @@ async def test_a_rerun_gets_its_answer_once_the_archive_is_timed(band_s, answers
         except Problem as problem:
             got[problem.status] = problem
     assert list(got) == answers
+
+
+@pytest.mark.parametrize("answer", [0.0, TimeoutError()], ids=["no_read_ends", "no_store_answers"])
+async def test_an_archive_that_cannot_be_timed_admits_nothing_until_it_can(answer):
+    stage, source, first = rerunning()
+    stage.farm.lifecycle.scan_cancelled(first)
+    probe = AsyncMock(side_effect=[each for each in (answer, 100.0) for _ in stage.config.stores])
+    timer = ArchiveTimer(stage.farm.fleet, SimpleNamespace(probe_bands=probe))
+    await timer.require_rate(source)
+    with pytest.raises(Problem, match="archive gave no frame") as raised:
+        stage.rerun("g/again", source)
+    assert raised.value.status == 429 and raised.value.extra["waiting_may_help"]
+    await asyncio.sleep(raised.value.extra["retry_after_s"] + 0.1)
+    await timer.require_rate(source)
+    assert stage.rerun("g/again", source)

@@ -14,6 +14,7 @@ from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
+from slicefarm.model.scan import FRAME_KINDS
 
 log = logging.getLogger(__name__)
 
@@ -49,7 +50,7 @@ class ArchiveTimer:
     async def _rate(self, source: Stored) -> float:
         """All stores read at once, as for workers. Frames are drawn at random, so a cache counts for what it has."""
         settings, tier = source.declared, self._fleet.running_tier()
-        saved = [place for place in source.records if place.startswith("projections/")]
+        saved = [place for place in source.records if place.startswith(FRAME_KINDS)]
         drawn = random.sample(saved, min(len(saved), _SAMPLED_FRAMES))
         blobs = [blob_name(place, source.records[place].digest) for place in drawn]
         rows = min(settings.rows, _SAMPLED_ROWS)

@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import (
     BUNDLE,
@@ -70,7 +71,8 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
 
     def whole_scan_s(self, settings: ScanSettings) -> float:
         slices, angles = settings.slices, settings.angles
-        by_engine_s = Speed(self.samples_per_s).adding_s(settings, slices, angles) + slices * self.finishing_s(settings)
+        uncapped = type(self)(self.samples_per_s)
+        by_engine_s = uncapped.adding_s(settings, slices, angles) + slices * self.finishing_s(settings)
         return max(by_engine_s, _LEAST_TASK_S + slices * _LEAST_SLICE_S, self.adding_s(settings, slices, angles))
 
     def gups(self, columns: int) -> float:
@@ -78,3 +80,13 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
 
     def times(self, factor: float) -> "Speed":
         return Speed(self.samples_per_s * factor, self.updates_per_s * factor)
+
+    def on(self, sweep: Sweep | None) -> "Speed":
+        return _RowByRow(self.samples_per_s, self.updates_per_s) if sweep and sweep.setting else self
+
+
+class _RowByRow(Speed, frozen=True):
+    """In a sweep of a setting each slice has a sum of its own, so it shares no margins and no bundle with another."""
+
+    def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
+        return rows * super().adding_s(settings, 1, angles)

@@ -44,10 +44,11 @@ class Costs:
     bytes_per_s: float
 
     @classmethod
-    def of(cls, settings: ScanSettings, worker: WorkerReport, link_bytes_per_s: float = math.inf) -> "Costs":
+    def of(cls, scan: Queued, worker: WorkerReport, link_bytes_per_s: float = math.inf) -> "Costs":
         """For a worker that has so much of the link, if it is behind it."""
         path_bytes_per_s = link_bytes_per_s if worker.behind_link else math.inf
-        return cls(settings, worker.speed, min(CORE_BYTES_PER_S * worker.cores, path_bytes_per_s))
+        bytes_per_s = min(CORE_BYTES_PER_S * worker.cores, path_bytes_per_s)
+        return cls(scan.volume_settings, worker.speed.on(scan.sweep), bytes_per_s)
 
     def fetching_s(self, rows: int, angles: float) -> float:
         band_bytes = self.settings.band_rows(rows) * self.settings.row_bytes * FRAME_PACKING
@@ -113,12 +114,12 @@ def fewest_shares(
     workers, they take turns.
     """
     settings, left_s, is_cold = scan.volume_settings, scan.arrival.left_s, scan.is_cold
-    alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
+    alone, total_ahead_s = Costs.of(scan, usual), list(accumulate(ahead_s))
     returned = _PARTED_TAIL if isinstance(scan, Scan) and goes_in_parts(scan, link_bytes_per_s) else 1
 
     def tail_s(shares: int, spare_adding: float = _SPARE_ADDING, spare_returning: float = _SPARE_RETURNING) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)
-        turns, together = math.ceil(shares / workers), Costs.of(settings, usual, link_bytes_per_s / workers)
+        turns, together = math.ceil(shares / workers), Costs.of(scan, usual, link_bytes_per_s / workers)
         adding_s = total_ahead_s[workers - 1] / workers + turns * alone.summing_s(height, settings.angles)
         fetching_s = _SPARE_FETCHING * turns * together.fetching_s(height, settings.angles)
         staged = usual.staging_bytes / (turns * settings.band_rows(height) * settings.row_bytes * settings.frames)

@@ -17,7 +17,7 @@ from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.engine.footprint import Footprint
 from slicefarm.model.blanks import blank_digest
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import CenterSearch, Origin, incomplete_first, warnings_about
+from slicefarm.model.recipe import CenterSearch, Origin, Sweep, incomplete_first, warnings_about
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
@@ -109,12 +109,12 @@ class Queued(Stored):
     def in_sectors(self) -> bool:
         """Its rows are summed without their centre and their closing flats."""
         if self._sectors_of[0] is not (settings := self.volume_settings):
-            self._sectors_of = settings, in_sectors(settings) and not (self.origin and self.origin.asked.sweep)
+            self._sectors_of = settings, in_sectors(settings) and not self.sweep
         return self._sectors_of[1]
 
     @property
     def late_flats(self) -> int:
-        return 0 if self.origin and self.origin.asked.sweep else late_flats(self.volume_settings)
+        return 0 if self.sweep else late_flats(self.volume_settings)
 
     def take_new(self, frames: Mapping[str, Record]) -> Mapping[str, Record]:
         new = {place: record for place, record in frames.items() if place in self.unsaved}
@@ -134,9 +134,15 @@ class Queued(Stored):
                 self.blanks.add(position)
             self.unsaved.strike(position)
 
+    @property
+    def sweep(self) -> Sweep | None:
+        return self.origin.asked.sweep if self.origin else None
+
     def whole_s(self, speed: Speed) -> float:
         """For one volume on one worker. It is kept until the next tick, since a series asks for each volume."""
-        return self._whole_s.get(speed) or self._whole_s.setdefault(speed, speed.whole_scan_s(self.volume_settings))
+        if speed not in self._whole_s:
+            self._whole_s[speed] = speed.on(self.sweep).whole_scan_s(self.volume_settings)
+        return self._whole_s[speed]
 
     @property
     def whole_footprint(self) -> Footprint:

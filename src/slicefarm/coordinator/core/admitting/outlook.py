@@ -43,6 +43,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.output import MAX_SIDE
 from slicefarm.model.placement import rack_to_spare
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import MOST_SHIFT, assumed_center
 
@@ -257,7 +258,7 @@ class Outlook:
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
         frames_bytes = raw_bytes * frame_packing
         slices_bytes = settings.slices * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
-        computing_s, unevenness, adding = self._computing(settings)
+        computing_s, unevenness, adding = self._computing(settings, sweep := scan.sweep)
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
         is_redone = self.bad_data and settings.center is None  # A centre far from the guess needs the exact pass.
@@ -272,7 +273,6 @@ class Outlook:
         returned = final / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy
-        sweep = scan.origin and scan.origin.asked.sweep
         searches = len(set(sweep.values)) if sweep and sweep.moves_center else 1
         fills = tasks * task_bytes(scan, math.ceil(settings.slices / tasks)) / self._memory_bytes
         back: Supply = "fetching" if meters.link_is_shared else "returning"
@@ -336,7 +336,7 @@ class Outlook:
         if not settings.margin_rows:  # A busier cluster would give it more workers, at no cost to the link.
             return tasks, 1, 1
         height, detector_rows = math.ceil(settings.slices / tasks), scan.origin.rows if scan.origin else settings.rows
-        longest_s = math.ceil(tasks / workers) * usual.speed.adding_s(settings, height, settings.angles)
+        longest_s = math.ceil(tasks / workers) * usual.speed.on(scan.sweep).adding_s(settings, height, settings.angles)
         read_rows = tasks * min(settings.band_rows(height), detector_rows)
         return tasks, read_rows / settings.rows, max(1, longest_s / computing_s)
 
@@ -352,13 +352,13 @@ class Outlook:
     def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
         return self._meters.cpu_s(frames, bands, moved_bytes) / self._store_cores
 
-    def _computing(self, settings: ScanSettings) -> tuple[float, float, float]:
+    def _computing(self, settings: ScanSettings, sweep: Sweep | None) -> tuple[float, float, float]:
         """Its time on all workers, how unevenly its rows go to them, and the share of it that is adding."""
         able, row_bytes = self._workers, sum_bytes(settings, 1)
         if row_bytes > self._least_memory_bytes:
             able = [worker for worker in able if worker.memory_bytes >= row_bytes] or able
         count = max(1, len(able) - self._loses)
-        sample = [worker.speed for worker in able[: count : math.ceil(count / SAMPLED_SPEEDS)]]
+        sample = [worker.speed.on(sweep) for worker in able[: count : math.ceil(count / SAMPLED_SPEEDS)]]
         one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
         usual = sample[len(sample) // 2]
         adding = usual.adding_s(settings, settings.slices, settings.angles) / usual.whole_scan_s(settings)

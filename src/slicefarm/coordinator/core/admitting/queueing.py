@@ -118,7 +118,8 @@ def _eviction_s(scan: Queued, full: list[Load]) -> float:
     for load in full:
         if isinstance(scan, Scan) and (leases := load.of_scans({scan})):
             least = min(leases, key=lambda lease: lease.done)
-            redone_s.append(load.worker.report.speed.adding_s(scan.settings, len(least.rows), least.projections))
+            speed = load.worker.report.speed.on(scan.sweep)
+            redone_s.append(speed.adding_s(scan.settings, len(least.rows), least.projections))
     return max(redone_s)
 
 

@@ -48,7 +48,7 @@ class Headway:
 
     def _longest_step_s(self, scan: Queued) -> float:
         workers, settings = self._fleet.workers_in_use(), scan.volume_settings
-        costs = Costs.of(settings, workers[0].report, self._fleet.link_bytes_per_s() / len(workers))
+        costs = Costs.of(scan, workers[0].report, self._fleet.link_bytes_per_s() / len(workers))
         return _SLICES_AT_ONCE * costs.returning_s + _SEARCHING_S * (settings.center is None)
 
 

@@ -184,7 +184,7 @@ class _Race:
             if boot in pacing.shunned_s:  # Otherwise the verdict soon lapses.
                 pacing.shunned_s[boot] = now_s + FORGET_S
         for worker, leases in self._own.items():
-            speed, settings = worker.report.speed, scan.settings
+            speed, settings = worker.report.speed.on(scan.sweep), scan.settings
             ready_s, all_s = (
                 sum(
                     speed.adding_s(settings, len(e.rows), angles - e.projections)
@@ -317,4 +317,4 @@ class _Race:
         windows = self._fleet.windows_of(self._scan, worker)
         granted_bytes = windows.returning if stage else windows.fetching
         share = self._rates[stage] / max(1, len(self._own))
-        return Costs.of(self._scan.settings, worker.report, granted_bytes / WINDOW_S if granted_bytes > 1 else share)
+        return Costs.of(self._scan, worker.report, granted_bytes / WINDOW_S if granted_bytes > 1 else share)

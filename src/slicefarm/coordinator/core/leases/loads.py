@@ -65,7 +65,7 @@ class Load:
         """The leases that could be begun again after so long, with a wide margin, before their scans' last frames."""
 
         def has_time(lease: Lease, scan: Scan) -> bool:
-            costs = Costs.of(scan.settings, self.worker.report, link_bytes_per_s)
+            costs = Costs.of(scan, self.worker.report, link_bytes_per_s)
             redo_s = costs.summing_s(len(lease.rows), scan.settings.angles)
             return scan.arrival.left_s > 1.5 * wait_s + 2 * (LOOKAHEAD_S + redo_s)
 

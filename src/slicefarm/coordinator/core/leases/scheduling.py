@@ -71,7 +71,8 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
     grants, set_apart = list[Grant](), set[Worker]()
     speeds = [load.worker.report.speed for load in loads.values()] or [Speed(math.inf)]
     backlog_s = {
-        s: speeds[0].adding_s(s.settings, len(rows), s.ready_angles) / len(speeds) for s, rows in waiting.items()
+        s: speeds[0].on(s.sweep).adding_s(s.settings, len(rows), s.ready_angles) / len(speeds)
+        for s, rows in waiting.items()
     }
     for place, scan in enumerate(itertools.takewhile(lambda _: backlog_s, scans)):
         backlog_s.pop(scan, None)
@@ -156,7 +157,7 @@ class _Deal:
         team, height = self._pick_team(len(rows), ahead_s)
         self._share = min(self._share, self._link / _on_link(team))
         unit, group, most = self._task_sizes(
-            height, Costs.of(settings, team[len(team) // 2].worker.report, self._share)
+            height, Costs.of(self._scan, team[len(team) // 2].worker.report, self._share)
         )
         unit, most = min(unit, fixed_rows or unit), fixed_rows or most
         for load, units in zip(team, self._quotas(team, ahead_s, rows.units(unit), unit), strict=True):
@@ -198,7 +199,7 @@ class _Deal:
         return max(by_the_end_s, LOOKAHEAD_S - load.ahead_of(self._scan, LOOKAHEAD_S) - self._ready_s[load] - coming_s)
 
     def _costs(self, load: Load) -> Costs:
-        return Costs.of(self._settings, load.worker.report, self._share)
+        return Costs.of(self._scan, load.worker.report, self._share)
 
     def _count(self, load: Load, rows: int, added: int = 0) -> None:
         self._own_rows[load] += rows
@@ -229,7 +230,10 @@ class _Deal:
 
     def _slower_s(self, loads: list[Load], rows: int) -> dict[Load, float]:
         """What these rows would take each beyond the fastest one's time, with a margin so that noise moves none."""
-        times_s = {x: x.worker.report.speed.adding_s(self._settings, rows, self._settings.angles) for x in loads}
+        times_s = {
+            x: x.worker.report.speed.on(self._scan.sweep).adding_s(self._settings, rows, self._settings.angles)
+            for x in loads
+        }
         usual_s = _CLEARLY_SLOWER * min(times_s.values())
         return {load: max(0, time_s - usual_s) for load, time_s in times_s.items()}
 
@@ -237,7 +241,10 @@ class _Deal:
         """The unit in which rows are shared out, the group that is cheapest to add, and the most rows in a task."""
         if (settings := self._settings).margin_rows:
             return height, height, height
-        rows_s = {n: usual.speed.adding_s(settings, n, settings.angles) / n for n in (_GROUP_ROWS, BUNDLE)}
+        rows_s = {
+            n: usual.speed.on(self._scan.sweep).adding_s(settings, n, settings.angles) / n
+            for n in (_GROUP_ROWS, BUNDLE)
+        }
         is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.
         unit = group = min(rows_s, key=rows_s.__getitem__) if is_tall else _GROUP_ROWS
         least = _GROUP_ROWS // 2 if self._scan.in_sectors else 1  # A lower bundle takes nearly as long.
@@ -256,7 +263,7 @@ class _Deal:
     def _quotas(self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int) -> list[int]:
         """So that all would finish together. While workers keep up, only returning is left to even out."""
         by_speed = unit >= BUNDLE and is_corrected_late(self._settings)  # Noise is too small to move a whole bundle.
-        costs = [Costs.of(self._settings, load.worker.report, self._share * (1 + by_speed)) for load in team]
+        costs = [Costs.of(self._scan, load.worker.report, self._share * (1 + by_speed)) for load in team]
         returning_s, not_before_s = self._returning_s(team, by_speed), self._left_s * self._scan.is_cold
         summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
         held_s = returning_s * np.array([self._own_rows[load] for load in team])
@@ -283,7 +290,9 @@ class _Deal:
     ) -> NDArray[np.float64]:
         """The most for each. Admission counts on even shares of the adding, in case a frame comes last."""
         settings = self._settings
-        unit_s = np.array([x.worker.report.speed.adding_s(settings, unit, settings.angles) for x in team])
+        unit_s = np.array(
+            [x.worker.report.speed.on(self._scan.sweep).adding_s(settings, unit, settings.angles) for x in team]
+        )
         own_s = unit_s * [self._own_rows[load] / unit for load in team]
         safe = np.floor((AT_RISK * settings.deadline_s - own_s) / unit_s).clip(0, room)
         if (safe >= np.minimum(room, units)).all():
@@ -301,7 +310,7 @@ class _Deal:
     def _returning_s(self, team: list[Load], by_speed: bool) -> NDArray[np.float64]:
         """For each one's slices. Unless `by_speed`, only a clearly slower one differs, so that noise moves no rows."""
         share = self._share / (LAST_PART if goes_in_parts(self._scan, self._link) else 1)
-        costs = [Costs.of(self._settings, load.worker.report, share) for load in team]
+        costs = [Costs.of(self._scan, load.worker.report, share) for load in team]
         usual_s = statistics.median_low(cost.finishing_s for cost in costs)
         if by_speed:
             return np.array([cost.finishing_s * max(cost.returning_s / usual_s, _CLEARLY_SLOWER) for cost in costs])
@@ -330,7 +339,7 @@ class _Deal:
         elif any(holder is load for holder, _ in self._leases):
             lenders = []
         else:
-            wait_s = load.worker.report.speed.whole_scan_s(self._settings) / self._sharers
+            wait_s = self._scan.whole_s(load.worker.report.speed) / self._sharers
             wait_s *= len(self._scan.unpublished) / self._settings.slices
             lenders = load.of_scans(self._yielding) + load.can_wait(wait_s, self._share)
         return list({lease.task: lease for lease in load.blocked + lenders}.values())

@@ -65,7 +65,7 @@ def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
         def busy(worker: Worker) -> tuple[bool, int, bool, float]:
             own = [task for task in worker.leases if task.scan_id == scan.id]
             is_awaited = any(not scan.awaited.keys().isdisjoint(task.rows) for task in own)
-            took_s = worker.report.speed.whole_scan_s(scan.settings)
+            took_s = scan.whole_s(worker.report.speed)
             return worker.late, len(worker.leases) - len(own), is_awaited, took_s
 
         unasked = (worker for boot, worker in able.items() if boot not in scan.searchers)

@@ -67,7 +67,7 @@ def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[
             free_bytes -= task_bytes(other := scans[task.scan_id], len(lease.rows))
             if other.header.order < volume.header.order and not other.blocked:
                 angles = max(0, other.ready_angles - lease.projections)
-                busy_s += worker.report.speed.adding_s(other.settings, len(lease.rows), angles)
+                busy_s += worker.report.speed.on(other.sweep).adding_s(other.settings, len(lease.rows), angles)
         if free_bytes >= share_bytes and busy_s + share_s < 2 * AHEAD_S:
             offers.append((busy_s + share_s, place, share_s, int(free_bytes / share_bytes)))
     heapq.heapify(offers)

@@ -43,9 +43,10 @@ def queue(stage):
 
 def follower_of(stage, projections):
     source = stage.accept("g/series", narrow(20_000, 20, 90, stride=1800))
-    send(stage, source, projections)
+    send(stage, source, projections[:10])
     follower = stage.rerun("g/fine", source, stride=90)
     stage.settle()
+    send(stage, source, projections[10:])
     return source, follower
 
 
@@ -73,7 +74,8 @@ def test_a_series_with_a_backlog_that_waits_for_one_frame_lets_other_groups_pass
     long = stage.accept("g/series", narrow(1000, 200, 90, stride=5, deadline_s=MAX_DEADLINE_S))
     send(stage, long, (k for k in range(1000) if k != lacking))
     stage.wait(1)
-    assert refusal(stage, "h/small", small := settings(6, 256, 100, fps=50))
+    small = settings(6, 256, 100, fps=50)
+    assert refusal(stage, "h/small", small)
     stage.wait(15)
     stage.accept("h/small", small)
     assert queue(stage) == ["h/small", "g/series"] and long.status().missing_frames == listed

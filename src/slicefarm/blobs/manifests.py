@@ -18,10 +18,10 @@ MANIFEST_MISSING = "manifest_missing"
 _USUAL_BYTES = 100_000
 
 
-def pack_manifest(values: Mapping[str, bytes]) -> tuple[str, BlobBatch]:
+def pack_manifest(values: Mapping[str, bytes], slot: str = MANIFEST_SLOT) -> tuple[str, BlobBatch]:
     """Its digest, and the blob."""
     payload = zlib.compress(msgspec.msgpack.encode(values), 1)
-    name = blob_name(MANIFEST_SLOT, digest := digest_of(payload))
+    name = blob_name(slot, digest := digest_of(payload))
     return digest, BlobBatch.of({name: pack_blocks(name, payload, len(payload), 1)})
 
 
@@ -30,10 +30,10 @@ class ManifestReader:
         self._stores = stores
         self._from_disks, self._from_archive = Hedger(), Hedger()
 
-    async def read(self, scan_id: str, manifest: Record, running: list[str] | None = None) -> dict[str, bytes]:
+    async def read(self, scan_id: str, manifest: Record, running: list[str] | None = None, slot: str = MANIFEST_SLOT) -> dict[str, bytes]:
         """Raises a 503, whose code is `MANIFEST_MISSING` if every store that is `running` says that it has no copy."""
         stores, lacking = self._stores.members.in_zone("tier") if running is None else running, set[str]()
-        name = blob_name(MANIFEST_SLOT, manifest.digest)
+        name = blob_name(slot, manifest.digest)
         hedger = self._from_disks if manifest.holders else self._from_archive
 
         async def read_from(store: str) -> dict[str, bytes]:

@@ -24,6 +24,7 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
+from slicefarm.model.sidecars import Declaration
 from slicefarm.net.convoys import Sharing
 from slicefarm.net.front import Convoy, Pieces, Request, route
 from slicefarm.net.server import SCAN_PATH, parse, requested_scan, require_still_in_force
@@ -144,7 +145,7 @@ class Ingest:
             leave()
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
         if phase not in ("active", "stalled"):
-            self._scans.pop(name, None)
+            self._forget(name)
         _compare(name, slots, digests, angles, records, phase)
         if isinstance(request, Convoy):
             statuses = [201 if saved.claim([slot]) else 200 for slot in slots]
@@ -187,7 +188,7 @@ class Ingest:
         try:
             header, values = await self._read(name, slots)
         except Problem:
-            self._scans.pop(name, None)
+            self._forget(name)
             raise
         records = RecordSet(header.id).records_in(values, only={*slots})
         for home in {frame_home(header.id, slot) for slot in slots if header.is_series} - {header.id}:
@@ -227,9 +228,14 @@ class Ingest:
         self._urgency.meet(header.id, header.order)
         if not header.ended:
             self._scans[name] = scan
+            self._saver.declare(Declaration.of(name, header, settings))
             if len(self._scans) > _REMEMBERED_SCANS:
-                self._scans.popitem(last=False)
+                self._forget(next(iter(self._scans)))
         return scan
+
+    def _forget(self, name: str) -> None:
+        if scan := self._scans.pop(name, None):
+            self._saver.forget(scan.header.id)
 
     async def _read(self, name: str, slots: Sequence[str] = ()) -> tuple[Header, dict[str, bytes]]:
         """The scan's header, and values that include its settings and any records of those slots."""

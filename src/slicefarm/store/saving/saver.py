@@ -2,6 +2,7 @@
 
 Small frames of a scan go together, so a whole batch costs one request to a peer and one append on each disk.
 A frame that has set out is saved even if its sender leaves, so that a resend finds it done.
+Its sidecars are synced before its record is written, so the stores alone can bring it back.
 """
 
 import asyncio
@@ -13,8 +14,11 @@ from typing import NoReturn
 
 from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
 from slicefarm.blobs.sending import Frame
+from slicefarm.blobs.sidecars import pack_declaration, pack_records
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
+from slicefarm.model.segments import outer_id
+from slicefarm.model.sidecars import Declaration
 from slicefarm.net.loops import Bell
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.saving.commits import Commit, Saved
@@ -44,9 +48,19 @@ class Saver:
     def __init__(self, writer: CopyWriter, commit: Callable[[Commit], Awaitable[Saved]], strain: Strain) -> None:
         self._writer, self._commit, self._strain = writer, commit, strain
         self._gathering: dict[str, _PendingBatch] = {}
+        self._declarations: dict[str, Declaration] = {}
+        self._declaring: dict[str, asyncio.Task[Problem | None]] = {}
         self._wanted = asyncio.Event()
         self._unrecorded_frames, self._recorded, self._in_turn = 0, Bell(), asyncio.Lock()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
+
+    def declare(self, declaration: Declaration) -> None:
+        """It goes with the scan's next frames."""
+        self._declarations[declaration.header.id] = declaration
+
+    def forget(self, scan_id: str) -> None:
+        self._declarations.pop(scan_id, None)
+        self._declaring.pop(scan_id, None)
 
     async def save(
         self, scan_id: str, frames: list[Frame], written: Callable[[], object] = lambda: None, may_wait: bool = False
@@ -99,7 +113,10 @@ class Saver:
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         try:
             async with self._unrecorded(len(batch.frames)):
-                outcome: Saved | Problem = await self._commit(await self._write(scan_id, batch))
+                saved = await self._commit(commit := await self._write(scan_id, batch))
+            if winners := _winners_over(commit, saved):
+                await self._write_sidecar(scan_id, pack_records("winners", winners))
+            outcome: Saved | Problem = saved
         except Problem as problem:
             outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
         for waiter in batch.waiters:
@@ -120,9 +137,39 @@ class Saver:
     async def _write(self, scan_id: str, batch: _PendingBatch) -> Commit:
         frames, batch.frames = batch.frames, []
         blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
-        entries = self._writer.entries()
+        entries, sidecars = self._writer.entries(), self._declare_once(outer_id(scan_id))
+        measured = (frame for frame in reversed(frames) if frame.angle_deg is not None)
+        if angles := {frame.slot: Record(frame.digest, (), angle_deg=frame.angle_deg) for frame in measured}:
+            if len(blobs) < MOST_BLOBS:
+                blobs |= pack_records("angles", angles).blobs
+            else:
+                sidecars.append(self._tasks.create_task(self._write_sidecar(scan_id, pack_records("angles", angles))))
         holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
+        for sidecar in sidecars:
+            if failure := await sidecar:
+                raise Problem(failure.status, failure.code, failure.detail)
         records = {frame.slot: Record(frame.digest, holders, angle_deg=frame.angle_deg) for frame in reversed(frames)}
         for written in batch.on_written:
             written()
         return Commit(scan_id, records, batch.size_bytes, tuple(entries[it] for it in holders if it in entries))
+
+    def _declare_once(self, scan_id: str) -> list[asyncio.Task[Problem | None]]:
+        if not (declaration := self._declarations.get(scan_id)):
+            return []
+        if not (task := self._declaring.get(scan_id)) or (task.done() and task.result()):
+            task = self._tasks.create_task(self._write_sidecar(scan_id, pack_declaration(declaration)))
+            self._declaring[scan_id] = task
+        return [task]
+
+    async def _write_sidecar(self, scan_id: str, sidecar: BlobBatch) -> Problem | None:
+        """A failure is returned, since nobody may be left to hear of it."""
+        try:
+            await self._writer.write_two(scan_id, sidecar)
+        except Problem as problem:
+            return problem.with_traceback(None)
+        return None
+
+
+def _winners_over(commit: Commit, saved: Saved) -> dict[str, Record]:
+    rivals = ((slot, saved.records[slot], commit.records[slot]) for slot in saved.records.keys() - saved.created)
+    return {slot: won for slot, won, own in rivals if (won.digest, won.angle_deg) != (own.digest, own.angle_deg)}

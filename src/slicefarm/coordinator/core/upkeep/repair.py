@@ -88,15 +88,25 @@ def holders_lacking(records: Mapping[str, Record], listings: Mapping[str, Listin
     }
 
 
-def spare_manifest(listings: Mapping[str, Listing]) -> Record | None:
-    """The one to look after while the header names none, so that a backup of the stores always has one."""
-    holders, prefix = defaultdict[str, list[str]](list), blob_name(MANIFEST_SLOT, "")
+def sound_copies(listings: Mapping[str, Listing], kinds: str | tuple[str, ...] = "") -> dict[str, list[str]]:
+    """The stores that have each blob of these kinds."""
+    holders = defaultdict[str, list[str]](list)
     for store, listing in listings.items():
         for blob in listing.sound:
-            if blob.startswith(prefix):
-                holders[blob.rpartition(".")[2]].append(store)
-    best = max(holders, key=lambda digest: (len(holders[digest]), digest), default=None)
-    return Record(best, tuple(holders[best])) if best else None
+            if blob.startswith(kinds):
+                holders[blob].append(store)
+    return dict(holders)
+
+
+def spares(listings: Mapping[str, Listing], kinds: str | tuple[str, ...]) -> dict[str, Record]:
+    """Records by which to look after blobs that the ledger does not name. Of each slot, the one with most copies."""
+    found = sorted(sound_copies(listings, kinds).items(), key=lambda item: (len(item[1]), item[0]))
+    return {blob_slot(blob): Record(blob.rpartition(".")[2], tuple(holders)) for blob, holders in found}
+
+
+def spare_manifest(listings: Mapping[str, Listing]) -> Record | None:
+    """The one to look after while the header names none, so that a backup of the stores always has one."""
+    return spares(listings, "manifest").get(MANIFEST_SLOT)
 
 
 def plan_repairs(

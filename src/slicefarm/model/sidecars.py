@@ -1,0 +1,42 @@
+"""Small blobs that lie beside the frames of a scan until it has a manifest. They say what a frame's name does not.
+
+declaration.N   the scan's `Declaration`. One with a higher number tells more
+angles.N        the records of frames with measured angles, which are saved with those frames
+winners.N       the records that have won slots for which other frames were sent too
+
+So a ledger that is lost can be given every frame that was acknowledged. No record in the ledger names a sidecar.
+"""
+
+from typing import Literal, get_args
+
+import msgspec
+
+from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.records import Header
+from slicefarm.model.scan import ScanSettings
+
+SidecarKind = Literal["declaration", "angles", "winners"]
+SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
+
+
+class Declaration(msgspec.Struct, frozen=True):
+    name: str
+    header: Header
+    settings: ScanSettings
+    search: CenterSearch | None = None
+    end: int | None = None
+    """The projections of a series that has been finished."""
+
+    @classmethod
+    def of(cls, name: str, header: Header, settings: ScanSettings) -> "Declaration":
+        """Without what changes while the scan runs, so that all stores write the same blob."""
+        lasting = {field: getattr(header, field) for field in ("accepted_at", "is_series", "recipe_format")}
+        return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
+
+    @property
+    def number(self) -> int:
+        return (self.search is not None) + (self.end is not None)
+
+
+def is_sidecar(blob_or_slot: str) -> bool:
+    return blob_or_slot.startswith(SIDECAR_KINDS)

@@ -17,7 +17,7 @@ _KEY = "sidecar"
 
 
 def pack_declaration(declaration: Declaration) -> BlobBatch:
-    return pack_manifest({_KEY: msgspec.msgpack.encode(declaration)}, f"declaration/{declaration.number}")[1]
+    return pack_manifest({_KEY: msgspec.msgpack.encode(declaration)}, declaration.slot)[1]
 
 
 def pack_records(kind: SidecarKind, records: Mapping[str, Record]) -> BlobBatch:

@@ -14,6 +14,7 @@ import msgspec
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.segments import is_inner
 
 SidecarKind = Literal["declaration", "angles", "winners"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
@@ -34,8 +35,13 @@ class Declaration(msgspec.Struct, frozen=True):
         return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
 
     @property
-    def number(self) -> int:
-        return (self.search is not None) + (self.end is not None)
+    def slot(self) -> str:
+        return f"declaration/{(self.search is not None) + (self.end is not None)}"
+
+
+def takes_frames(header: Header) -> bool:
+    """Only such a scan has a declaration."""
+    return not (header.ended or header.rerun_of or is_inner(header.id))
 
 
 def is_sidecar(blob_or_slot: str) -> bool:

@@ -111,10 +111,11 @@ class Saver:
         self._tasks.create_task(self._save_together(scan_id, self._gathering.pop(scan_id)))
 
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
+        offered = [(frame.slot, frame.digest, frame.angle_deg) for frame in batch.frames]
         try:
             async with self._unrecorded(len(batch.frames)):
-                saved = await self._commit(commit := await self._write(scan_id, batch))
-            if winners := _winners_over(commit, saved):
+                saved = await self._commit(await self._write(scan_id, batch))
+            if winners := _winners_over(offered, saved.records):
                 await self._write_sidecar(scan_id, pack_records("winners", winners))
             outcome: Saved | Problem = saved
         except Problem as problem:
@@ -170,6 +171,9 @@ class Saver:
         return None
 
 
-def _winners_over(commit: Commit, saved: Saved) -> dict[str, Record]:
-    rivals = ((slot, saved.records[slot], commit.records[slot]) for slot in saved.records.keys() - saved.created)
-    return {slot: won for slot, won, own in rivals if (won.digest, won.angle_deg) != (own.digest, own.angle_deg)}
+def _winners_over(offered: list[tuple[str, str, float | None]], records: dict[str, Record]) -> dict[str, Record]:
+    return {
+        slot: won
+        for slot, digest, angle_deg in offered
+        if (won := records.get(slot)) and (won.digest != digest or won.angle_deg != angle_deg)
+    }

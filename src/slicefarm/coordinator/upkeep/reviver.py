@@ -1,0 +1,160 @@
+"""Gives a new or restored ledger the scans that had not ended, and the frames of theirs that it lacks.
+
+Frames are recorded as a store would record them, so the first record of a slot still wins. Slices are computed again,
+but for those in a series' whole segments, which have manifests.
+"""
+
+import asyncio
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from slicefarm.blobs.protocol import Listing
+from slicefarm.blobs.sidecars import read_sidecar
+from slicefarm.coordinator.broadcast import Broadcast
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.upkeep.repair import sound_copies
+from slicefarm.coordinator.core.upkeep.reviving import frames_among
+from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.adopter import Adopter, Found
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.labels import Rebuilt
+from slicefarm.model.record_set import RecordSet
+from slicefarm.model.records import Record, ScanKeys
+from slicefarm.model.scan import MAX_NAME_LENGTH
+from slicefarm.model.segments import Door, Kind, is_inner, kind_and_number, whole_key
+from slicefarm.model.sidecars import Declaration, SidecarKind
+from slicefarm.net.tasks import all_of
+
+_READS_AT_ONCE, _BLOCKS_A_CALL = 16, 32
+
+
+class Reviver:
+    def __init__(self, term: Term, progress: Rebuilt, found: Mapping[str, Found]) -> None:
+        self._term, self._farm, self._progress, self._found = term, term.farm, progress, found
+        self._adopter, self._broadcast = Adopter(term, progress, found), Broadcast(term.farm.fleet)
+        self._readers = asyncio.Semaphore(_READS_AT_ONCE)
+
+    async def revive(self, scan_id: str, folders: Collection[str]) -> None:
+        """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
+        declaration, left = await self._declaration(scan_id), self._progress.left
+        if not (name := next(iter(await self._term.history.named([scan_id])), None)):
+            if not declaration:
+                return
+            name = await self._accept(declaration)
+        scan = await self._term.scan(name)
+        for folder in folders:
+            left.pop(folder, None)
+        if scan.header.ended or scan.origin:
+            return
+        if isinstance(scan, Series):
+            await self._catch_up(scan, declaration, [*filter(is_inner, folders)])
+        for folder in sorted(folders):
+            if doubted := await self._record_frames(scan, folder):
+                left[folder] = (
+                    f"{name!r} is back without {len(doubted):,} of these frames, such as {min(doubted)}. "
+                    "They are damaged, or it cannot be told which version was acknowledged. Send them again."
+                )
+
+    async def _declaration(self, scan_id: str) -> Declaration | None:
+        copies = sound_copies(await self._list(scan_id), "declaration")
+        fullest = max(copies, default=None)
+        return await read_sidecar(self._term.stores, scan_id, fullest, copies[fullest], Declaration) if fullest else None
+
+    async def _accept(self, declaration: Declaration) -> str:
+        """A sender that found its scan gone may have taken the name again. The frames then come back under another."""
+        (group, own), suffix = declaration.name.split("/"), f"~{declaration.header.id}"
+        for name in (declaration.name, f"{group}/{own[: MAX_NAME_LENGTH - len(suffix)]}{suffix}"):
+            if not await self._term.entry(name):
+                self._farm.upkeep.declaration_found(replace(declaration, name=name))
+                await self._term.settle()
+                self._progress.returned += 1
+                if name != declaration.name:
+                    self._progress.renamed[name] = declaration.name
+                return name
+        raise unavailable(f"Other scans have taken the names {declaration.name!r} and {name!r}.")
+
+    async def _catch_up(self, series: Series, declaration: Declaration | None, segments: list[str]) -> None:
+        """Its centre, its end and its whole segments. Those with slices come first, so that no worker begins them."""
+        term = self._term
+        if declaration and declaration.search:
+            self._farm.lifecycle.search_ended(series, declaration.search)
+            await term.settle()
+            self._farm.lifecycle.search_settled(series)
+        if declaration and declaration.end is not None:
+            try:
+                await term.series.finish(series, declaration.end)
+            except Problem as problem:
+                if problem.status != 409:  # It has gone on since the ledger was restored.
+                    raise
+        found = [self._found[each] for each in sorted(segments, reverse=True) if each in self._found]
+        with self._adopter.halting([series] if found else []):
+            for each in found:
+                if _is_whole_in(series, await self._adopter.read(each)):
+                    await self._adopter.adopt(each, series)
+            for name, header in (await term.history.named(segments)).items():
+                kind, number = kind_and_number(header.id)
+                is_news = header.phase == "complete" and not series.tally_of(kind).is_whole(number)
+                if is_news and isinstance(segment := await term.scan(name), Segment):
+                    self._farm.segments.changed(series, segment)
+
+    async def _record_frames(self, scan: Scan, folder: str) -> set[str]:
+        """Returns the slots that stay unsaved, although the folder has something of them."""
+        expect: dict[str, bytes | None] = {}
+        if isinstance(scan, Series) and is_inner(folder):
+            kind, number = kind_and_number(folder)
+            if kind is not Kind.FRAMES or scan.course.projections.is_whole(number):
+                return set()
+            expect[whole_key(folder)] = None
+        if not (lacking := await self._lacking(scan, folder)):
+            return set()
+        records, doubted = await self._frames_in(scan, folder)
+        expect[ScanKeys(scan.id).open] = Door(scan.course.end if isinstance(scan, Series) else None).encode()
+        lacking &= await self._lacking(scan, folder)  # It may have been finished meanwhile.
+        blocks = [*RecordSet(folder).entries_of({slot: records[slot] for slot in lacking & records.keys()}).items()]
+        for first in range(0, len(blocks), _BLOCKS_A_CALL):
+            if await self._term.ledger.add(dict(blocks[first : first + _BLOCKS_A_CALL]), expect) is None:
+                raise unavailable(f"{scan.name!r} has changed meanwhile.")
+        return doubted & await self._lacking(scan, folder)
+
+    async def _lacking(self, scan: Scan, folder: str) -> set[str]:
+        """The slots of that folder which have no record in the ledger."""
+        home: Scan | None = scan
+        if isinstance(scan, Series) and is_inner(folder):
+            extent = scan.course.projections.extent(kind_and_number(folder)[1])
+            if not extent or not (home := await self._term.series.look_for_projection(scan, extent.start)):
+                return {f"projections/{index}" for index in extent}
+        assert home
+        await self._term.look_for_frames(home)
+        return set(home.unsaved)
+
+    async def _frames_in(self, scan: Scan, folder: str) -> tuple[dict[str, Record], set[str]]:
+        listings = await self._list(folder)
+
+        async def read(blob: str, holders: list[str]) -> dict[str, Record]:
+            async with self._readers:
+                return await read_sidecar(self._term.stores, folder, blob, holders, dict[str, Record])
+
+        async def read_all(kind: SidecarKind) -> list[dict[str, Record]]:
+            return await all_of(read(*each) for each in sound_copies(listings, kind).items())
+
+        angles, winners = await read_all("angles") if scan.declared.measured_angles else None, await read_all("winners")
+        if manifest := self._found.get(folder):
+            winners.append((await self._adopter.read(manifest)).records)
+        damaged = set[str]().union(*(listing.damaged for listing in listings.values()))
+        return await asyncio.to_thread(frames_among, sound_copies(listings), damaged, angles, winners)
+
+    async def _list(self, folder: str) -> dict[str, Listing]:
+        listings, _ = await self._broadcast.list_scan(self._term.stores, folder)
+        if unheard := {*self._farm.fleet.members.in_zone("tier")} - listings.keys() - self._farm.fleet.draining:
+            raise unavailable(f"{min(unheard)} does not list the folder {folder}.")
+        return listings
+
+
+def _is_whole_in(series: Series, segment: Scan) -> bool:
+    """Slices are of no use without the centre that the later volumes must share with them."""
+    assert isinstance(segment, Segment)
+    fits = segment.header.phase == "complete" and segment.extent == series.tally_of(segment.kind).extent(segment.number)
+    return fits and (segment.kind is Kind.FRAMES or series.centered.center is not None)

@@ -1,0 +1,124 @@
+"""The ledger is lost while scans are unfinished."""
+
+import io
+import json
+import shutil
+
+import numpy as np
+import pytest
+
+from checker.lab.copies import copies_in
+from slicefarm.model.sidecars import is_sidecar
+from tests.system import test_series as many
+from tests.system.commands import slicefarm, succeeds
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import Scan, random_scan
+from tests.system.test_rebuilding import lose_ledger, running
+from tests.waiting import eventually
+
+with_and_without_a_backup = pytest.mark.parametrize("is_restored", [False, True], ids=["no backup", "a backup"])
+
+
+def rebuild(farm):
+    said = slicefarm("rebuild", "--json", "--cluster", farm.file)
+    assert said.returncode == 0, said
+    return json.loads(said.stdout)
+
+
+def sidecars_in(folder):
+    return [copy for store in folder.glob("store-?") for copy in copies_in(store) if is_sidecar(copy.name)]
+
+
+def send_measured(farm, scan, indexes, angles):
+    path = f"{scan_path(scan.name)}/projections/{','.join(map(str, indexes))}"
+    headers = {"Slicefarm-Angles": ",".join(repr(angles[index]) for index in indexes)}
+    return farm.ask("PUT", path, farm.ingest, data=scan.frames["projections"][[*indexes]].tobytes(), headers=headers)
+
+
+@with_and_without_a_backup
+def test_every_acknowledged_frame_returns_with_its_angle_and_no_refused_one_does(tmp_path, is_restored):
+    whole, partial = random_scan("g/whole"), random_scan("g/partial", rows=6)
+    measured = random_scan("g/measured", rows=3, angles=70, measured_angles=True)
+    angles = [angle + index % 3 / 4 for index, angle in enumerate(measured.settings["angles_deg"])]
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.open(whole)
+        farm.send(whole, whole.slots[:5])
+        farm.open(measured)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.open(partial)
+        farm.kill("coordinator-0")  # So no audit drops the refused frames, and no scan ends.
+        farm.send(whole, whole.slots[5:])
+        farm.send(partial, partial.slots[:9])
+        for index in range(3):
+            other = partial.frames["projections"][index + 5].tobytes()
+            assert problem_code(farm.put(partial, "projections", index, other), 409) == "conflict"
+        farm.send(measured, measured.slots[:4])
+        assert send_measured(farm, measured, range(64), angles).ok
+        assert all(send_measured(farm, measured, [index], angles).ok for index in range(64, 70))
+        assert problem_code(send_measured(farm, measured, [66], [1.0] * 70), 409) == "conflict"
+    lose_ledger(folder, backup if is_restored else None)
+    shutil.rmtree(folder / "store-0/blobs")  # The ledger's machine had a store too.
+    with running(folder, coordinators=1) as farm:
+        done = rebuild(farm)
+        assert (done["returned"], done["left"]) == (3 - 2 * is_restored, {})
+        assert farm.status(partial)["saved_frames"] == 9
+        farm.ingest = farm.declare(partial).json()["ingest"]
+        farm.send(partial, partial.slots[9:])
+        as_declared = {key: value for key, value in measured.settings.items() if key != "measured_angles"}
+        for scan in (whole, partial, Scan(measured.name, as_declared | {"angles_deg": angles}, measured.frames)):
+            farm.check(scan)
+        assert farm.status(whole)["tail_s"] is None
+        assert rebuild(farm) == done | {"returned": 0}
+        eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["state"] == "ok", patience_s=60)
+
+
+@with_and_without_a_backup
+def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole_segments(tmp_path, is_restored):
+    count, late = many.EDGE + 40, many.EDGE + 30
+    series = many.random_series(count + 1, rows=64, window=48)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(100))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, [index for index in range(100, count) if index != late])
+        assert many.finish(farm, series, count).ok
+        assert problem_code(many.put(farm, series, [count]), 409) == "finished"
+        farm.wait(series, "stalled")
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        before, published = farm.status(series), farm.publications(many.volume(series, 100))
+    lose_ledger(folder, backup if is_restored else None)
+    with running(folder, coordinators=1) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert farm.publications(many.volume(series, 100)) == published
+        assert all(farm.status(series)[key] == before[key] for key in ("saved_frames", "projections", "accepted_at"))
+        for index in (0, many.EDGE - 1, count - 1):
+            pixels = np.load(io.BytesIO(farm.get(f"{scan_path(series.name)}/projections/{index}").content))
+            assert (pixels == series.frames["projections"][index]).all()
+        farm.ingest = farm.declare(series).json()["ingest"]
+        other = series.frames["projections"][0].tobytes()
+        assert problem_code(farm.put(series, "projections", 5000, other), 409) == "conflict"
+        many.send(farm, series, [late])
+        farm.wait(series)
+        for number in (0, 127, 128, count // 48 - 1):
+            farm.check(many.volume(series, number))
+        eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["state"] == "ok", patience_s=60)
+
+
+def test_a_scan_of_an_earlier_release_is_declared_by_an_audit_and_returns_although_its_name_is_taken(tmp_path):
+    first, second = random_scan("g/rock"), random_scan("g/rock", rows=4)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.open(first)
+        farm.kill("coordinator-0")
+        farm.send(first, first.slots[:9])
+    for sidecar in sidecars_in(folder):
+        sidecar.unlink()
+    with running(folder, coordinators=1) as farm:
+        eventually(lambda: len(sidecars_in(folder)) == 2)
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        farm.run(second)
+        ((first.name, had),) = rebuild(farm)["renamed"].items()
+        assert had == second.name
+        farm.send(first, first.slots[9:])
+        for scan in (first, second):
+            farm.check(scan)

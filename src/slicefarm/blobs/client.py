@@ -13,6 +13,7 @@ from slicefarm.blobs.parts import JOINS, KIND, NO_DRAFT, Kept
 from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
+    SLOWEST_DISK_BYTES_PER_S,
     ArchiveCheck,
     ArchiveDisks,
     ArchiveErasure,
@@ -167,9 +168,10 @@ class Stores:
     async def list_blobs(self, store: str, scan_id: str) -> Listing:
         return await self._call(store, "/listings", ScanRequest(scan_id), Listing)
 
-    async def verify(self, store: str, scan_id: str, blobs: list[str]) -> list[str]:
+    async def verify(self, store: str, scan_id: str, blobs: list[str], largest_bytes: float = 0) -> list[str]:
         """Those that it reads and finds sound, among as many of the first as it has time for."""
-        return await self._call(store, "/verifications", ArchiveRequest(scan_id, blobs), list[str])
+        timeout_s = _TIMEOUT_S + largest_bytes / SLOWEST_DISK_BYTES_PER_S
+        return await self._call(store, "/verifications", ArchiveRequest(scan_id, blobs), list[str], timeout_s)
 
     async def copy(self, store: str, request: CopyRequest) -> int:
         """It gives up only on silence."""
@@ -213,6 +215,15 @@ class Stores:
     async def list_archive(self, store: str) -> list[str]:
         return await self._call_archive(store, "scans", None, list[str])
 
+    async def why_second_tree_is_absent(self, store: str) -> str:
+        """Empty if it is there, or the store's release does not know of that."""
+        try:
+            return await self._call_archive(store, "absences", None, str)
+        except Problem as problem:
+            if problem.status != 404:
+                raise
+            return ""
+
     async def list_archived_blobs(self, store: str, scan_id: str) -> set[str]:
         return await self._call_archive(store, "listings", ScanRequest(scan_id), set[str])
 
@@ -246,6 +257,8 @@ class Stores:
     async def _request(
         self, method: str, store: str, path: str, body: Body, timeout_s: float | None, headers: Mapping[str, str] = {}
     ) -> Bytes:
+        if store not in self.members:
+            raise unavailable(f"{store} is no member of the cluster, as far as this node knows.")
         answer = await pool_of(self.session).request(
             method, self._url_of(self.members[store]), path, body, headers, timeout_s=timeout_s, may_trickle=True
         )

@@ -125,6 +125,8 @@ class DropRequest(msgspec.Struct, frozen=True):
 
 
 NO_COPY, TARGET_FAILED = "no_copy", "target_failed"
+SLOWEST_DISK_BYTES_PER_S = 5e6
+"""A read for upkeep gets the time that this takes, besides a fixed one."""
 
 
 class CopyRequest(msgspec.Struct, frozen=True):
@@ -133,6 +135,8 @@ class CopyRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blobs: list[BlobName]
     to: str
+    size_bytes: float = 0
+    """At most."""
 
 
 class RescueRequest(msgspec.Struct, frozen=True):

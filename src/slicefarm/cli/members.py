@@ -57,12 +57,23 @@ async def leave(
     members = await client.members()
     if unknown := set(names) - {*members.left, *(node.name for node in members.nodes.all)}:
         raise Problem(404, "unknown_node", f"No store or coordinator is named {min(unknown)!r}.")
-    for name in (stores := [store.name for store in members.nodes.stores if store.name in names]):
+    stores, found = [store.name for store in members.nodes.stores if store.name in names], await client.cluster()
+    if stores:
+        members.nodes.require_two_machines_without({*stores, *(store.name for store in found.stores if store.draining)})
+    down = {name for role in found.health.roles for name in role.down}
+    coordinators = {node.name for node in members.nodes.coordinators}
+    if len(coordinators.intersection(names)) > 1 and coordinators <= down.union(names):
+        raise Problem(409, "not_now", "No other coordinator could lead. Start another, and have it join.")
+    ledgers = {node.name for node in members.nodes.ledgers}
+    for name in sorted({*names} - {*stores}, key=lambda it: (it not in ledgers, it)):  # Refusals come before any change.
+        await _has_left(client, name)
+        typer.echo(f"{name} has left, and can be stopped.")
+    for name in stores:
         await client.drain(name)
-    for name in dict.fromkeys(names):
+    for name in stores:
         while not await _has_left(client, name):
             await until_drained(client, name)
-        typer.echo(f"{name} has left, and can be stopped." + " Its data is on other machines." * (name in stores))
+        typer.echo(f"{name} has left, and can be stopped. Its data is on other machines.")
 
 
 async def _has_left(client: "AsyncClient", name: str) -> bool:

@@ -26,10 +26,11 @@ class Plan:
         angles_deg: tuple[float, ...],
         one_sided: bool = False,
         weight: float = 0,
+        as_if_narrow: bool = False,
     ) -> None:
         """With a `weight`, every ray has that one."""
         self.degrees = degrees = np.array(angles_deg, np.float64)
-        is_wide_turn = columns >= LEAST_COLUMNS and abs(half_turns(angles_deg)) == 2
+        is_wide_turn = columns >= LEAST_COLUMNS and not as_if_narrow and abs(half_turns(angles_deg)) == 2
         weighed = turn_weights if is_wide_turn else angle_weights
         weights, unpaired = redundancy_weights(degrees) if one_sided else (weighed(degrees), 0 * degrees)
         weights = 0 * weights + weight if weight else weights

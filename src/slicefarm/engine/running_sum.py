@@ -55,7 +55,8 @@ class RunningSum(Summing):
         """Sums of one centre and one span, with what watches them and their filter's response."""
         tables = {}
         for sums, (center, span) in equal_runs(views):
-            plan, rows = plan_for(columns, settings.slice_columns, settings.angles_deg, bool(span)), len(views[sums])
+            shape, rows = (columns, settings.slice_columns, settings.angles_deg, bool(span)), len(views[sums])
+            plan = plan_for(*shape, 0, True) if isinstance(settings, sectors.AsIfNarrow) else plan_for(*shape)
             shares = column_shares(columns, center, span) if span else np.ones(columns, np.float32)
             own = response(settings.filter, settings.sharp, settings.slice_columns, center)
             tables[center, span] = own, shares
@@ -209,7 +210,7 @@ class RunningSum(Summing):
         """
         columns = self._settings.slice_columns
         tiles = self._sums.reshape(self._count, len(grid.tiles(columns)), -1)
-        apart = grid.tiles_at_origin(columns) if self._settings.columns >= sectors.LEAST_COLUMNS else []
+        apart = grid.tiles_at_origin(columns) if self._settings.columns >= sectors.least_columns(self._settings) else []
         before, tiles[:, apart] = tiles[:, apart], 0
         for lines in faint:
             self._spread(lines)

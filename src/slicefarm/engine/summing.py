@@ -245,7 +245,7 @@ class Summing(abc.ABC):
         self._true_field = self._deciding = field
         """Wide scans decide what is a stripe or a zinger by their opening flats, whenever the others come.
         So no last bit can make two ways of summing decide otherwise."""
-        if self._band_change and self._settings.columns >= sectors.LEAST_COLUMNS:
+        if self._band_change and self._settings.columns >= sectors.least_columns(self._settings):
             self._deciding = with_gains_of(self._calibration(closing).field, field)
             self._steady = steady_factors(field, self._deciding)
             if sectors.has_linear_flats(self._raw):

@@ -5,7 +5,7 @@ import itertools
 import math
 
 from msgspec import UNSET
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
@@ -33,11 +33,24 @@ SECTORS_FACTOR = 1.5
 """About the bytes of a slice's sectors, over those of its whole pixels."""
 
 
+class AsIfNarrow(ScanSettings, frozen=True):
+    """Settings that take the path of narrow scans at any width, as all did up to release 0.8.0."""
+
+    @classmethod
+    def of(cls, settings: ScanSettings) -> "AsIfNarrow":
+        return cls(**asdict(settings))
+
+
+def least_columns(settings: ScanSettings) -> float:
+    """From this width on, the scan counts as wide."""
+    return math.inf if isinstance(settings, AsIfNarrow) else LEAST_COLUMNS
+
+
 def in_sectors(settings: ScanSettings) -> bool:
     """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
     if settings.measured_angles and (settings.turn is not None or not _about(settings)[2]):
         return False  # Not until they have all come.
-    if settings.columns // settings.bin < LEAST_COLUMNS or settings.tolerance < LEAST_TOLERANCE:
+    if settings.columns // settings.bin < least_columns(settings) or settings.tolerance < LEAST_TOLERANCE:
         return False
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
@@ -76,7 +89,7 @@ def searched_first(settings: ScanSettings) -> int:
     )
     kept: dict[str, int] = vars(settings)  # Skips do not count, since blank frames may yet add some.
     if "_searched_first" not in kept:
-        is_turn = is_plain and settings.columns >= LEAST_COLUMNS and abs(half_turns(settings.angles_deg)) == 2
+        is_turn = is_plain and settings.columns >= least_columns(settings) and abs(half_turns(settings.angles_deg)) == 2
         kept["_searched_first"] = settings.angles * 5 // 8 if is_turn else settings.angles
     return kept["_searched_first"]
 
@@ -89,7 +102,7 @@ def can_go_on(begun: ScanSettings, known: ScanSettings) -> bool:
 
 def has_linear_flats(settings: ScanSettings) -> bool:
     """Whether even the exact pass adds what closing flats show at the end. Narrow scans keep their earlier bytes."""
-    is_wide = settings.columns // settings.bin >= LEAST_COLUMNS
+    is_wide = settings.columns // settings.bin >= least_columns(settings)
     return is_wide and not settings.paganin and (settings.ring_strength or 1) <= 1
 
 
@@ -126,7 +139,7 @@ def assumed_center(settings: ScanSettings) -> float | None:
 
 def with_found_center(settings: ScanSettings, center: float | None) -> ScanSettings:
     """The recipe keeps what was assumed until the search, since the slices' last bits depend on it."""
-    is_assumed = center is not None and settings.columns >= LEAST_COLUMNS
+    is_assumed = center is not None and settings.columns >= least_columns(settings)
     return replace(
         settings, center=center, center_guess=assumed_center(settings) if is_assumed else settings.center_guess
     )

@@ -107,9 +107,10 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
                 intake.gate.step,
             )
             bands = BandService(writer.recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
+            tombstones = Tombstones(Path(node.data_dir), ledger.require_served)
             routes = [
-                *PeerService(disk, intake.receiver, previews, stores, ledger).routes(),
-                *Tombstones(Path(node.data_dir), ledger.require_served).routes(),
+                *PeerService(disk, intake.receiver, previews, stores, ledger, tombstones).routes(),
+                *tombstones.routes(),
                 health_route(lambda: ledger.is_in_touch and not disk.pulse.trouble),
                 *parts.routes(),
                 *bands,

@@ -19,6 +19,7 @@ from slicefarm.model.scan import FRAME_PACKING, FrameKind
 from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.grids import give_grids
+from slicefarm.model.sectors import AsIfNarrow
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.seats import seat_bundles
@@ -387,7 +388,8 @@ class Conveyor(Generic[Pixels]):
         if not scan or (news.placing and news.settings != scan.declared):  # A series has got its centre.
             if not news.settings:
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
-            scan = KnownScan(news.scan_id, news.settings, news.origin, news.placing)
+            settings = AsIfNarrow.of(news.settings) if news.as_if_narrow else news.settings
+            scan = KnownScan(news.scan_id, settings, news.origin, news.placing)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
         scan.take_frames(news.frames)
         for job in (job for job in self.jobs.values() if job.scan is scan):

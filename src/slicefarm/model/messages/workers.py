@@ -165,6 +165,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """This worker's part of the link for the frames of sketches."""
     parts: list[Part] = []
     """The last saved one of each row, for the tasks that the worker has not yet reported."""
+    as_if_narrow: bool = False
+    """Its settings are `AsIfNarrow`."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

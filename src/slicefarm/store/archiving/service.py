@@ -59,6 +59,7 @@ class ArchiveService:
             self._route("scans", type(None), self._list_scans),
             self._route("listings", ScanRequest, self._list_blobs),
             self._route("finds", ScanRequest, self._find_blobs),
+            self._route("absences", type(None), self._why_second_is_absent),
             self._route("erasures", ArchiveErasure, self._erase),
         ]
 
@@ -136,8 +137,10 @@ class ArchiveService:
             return check_and_mend(identity.archive, asked.scan_id, blobs, asked.description, second.why_absent)
 
     def _list_scans(self, name: str, _: None) -> set[str]:
+        """Only the first tree's identity files say who shares the archive."""
         with self._own(name) as identity:
-            return names_in_either_tree(identity.archive)
+            names, archive = names_in_either_tree(identity.archive), identity.archive
+            return {it for it in names if it == name or not it.startswith("identity-") or archive.modified_ns(it)}
 
     def _list_blobs(self, name: str, asked: ScanRequest) -> list[str]:
         with self._own(name) as identity:
@@ -146,6 +149,10 @@ class ArchiveService:
     def _find_blobs(self, name: str, asked: ScanRequest) -> set[str]:
         with self._own(name) as identity:
             return names_in_either_tree(identity.archive, f"{asked.scan_id}/")
+
+    def _why_second_is_absent(self, name: str, _: None) -> str:
+        with self._own(name) as identity:
+            return SecondTree(identity).why_absent()
 
     def _erase(self, name: str, asked: ArchiveErasure) -> None:
         with self._own(name) as identity:

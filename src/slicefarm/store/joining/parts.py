@@ -189,9 +189,10 @@ class PartService:
         return self._scans[scan_id]
 
     def _peer(self, request: web.Request) -> str:
-        if (peer := request.query.get("peer", "")) and (peer == self._name or peer not in self._stores.members):
+        """A worker may name one that has left."""
+        if (peer := request.query.get("peer", "")) == self._name:
             raise invalid(f"{peer!r} is no peer of this store.")
-        return peer
+        return peer if peer in self._stores.members else ""
 
 
 def _by_peer(lanes: int) -> defaultdict[str, asyncio.Semaphore]:

@@ -151,8 +151,9 @@ class Pack:
         return None
 
     def is_being_written(self) -> bool:
+        """A draft at rest does not count, since nothing relies on it."""
         with self._lock:
-            return bool(self._rooms or self._appending)
+            return bool(self._appending)
 
     def names(self, reread: bool = False) -> set[str]:
         with self._lock:

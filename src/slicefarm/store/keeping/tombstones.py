@@ -10,45 +10,59 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from typing import TypeVar
+from slicefarm.blobs.protocol import Erasure
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.net.server import message_response, read_message
+
+T = TypeVar("T")
 
 
 class Tombstones:
     def __init__(self, data_dir: Path, require_served: Callable[[], Awaitable[object]]) -> None:
         """`require_served` raises unless the ledger serves this store."""
         self._path, self._require_served, self._thread = data_dir / "tombstones", require_served, ThreadPoolExecutor(1)
-        self._known: set[Tombstone] | None = None
+        self._known: set[tuple[str, LedgerMoment | None]] | None = None
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post("/burials", self._bury), web.post("/tombstones", self._list)]
 
+    async def vouch_for(self, erasure: Erasure) -> bool:
+        """Whether this disk has inherited that deletion from those that attended it."""
+        dated = erasure.scan_id, erasure.deleted_at
+        return erasure.deleted_at is not None and await self._run(lambda: dated in self._loaded())
+
     async def _bury(self, request: web.Request) -> web.Response:
         tombstone = await read_message(request, Tombstone)
         await self._require_served()
-        return await self._answer(lambda: self.add(tombstone))
+        return message_response(await self._run(lambda: self.add(tombstone)))
 
     async def _list(self, _: web.Request) -> web.Response:
-        return await self._answer(self.read)
+        return message_response(await self._run(self.read))
 
-    async def _answer(self, work: Callable[[], object]) -> web.Response:
+    async def _run(self, work: Callable[[], T]) -> T:
         try:
-            return message_response(await asyncio.wrap_future(self._thread.submit(work)))
+            return await asyncio.wrap_future(self._thread.submit(work))
         except OSError as error:
             raise unavailable(f"Cannot use {self._path}: {error.strerror}.") from error
 
+    def _loaded(self) -> set[tuple[str, LedgerMoment | None]]:
+        if self._known is None:
+            self._known = {(each.scan_id, each.deleted_at) for each in self.read()}
+        return self._known
+
     def add(self, tombstone: Tombstone) -> None:
-        self._known = set(self.read()) if self._known is None else self._known
-        if tombstone not in self._known:
+        if (key := (tombstone.scan_id, tombstone.deleted_at)) not in (known := self._loaded()):
             with self._path.open("ab") as file:
                 file.write(b"\n" + msgspec.json.encode(tombstone))  # The last line may be torn.
                 file.flush()
                 os.fdatasync(file)
-            if not self._known:
+            if not known:
                 sync_directory(self._path.parent)
-            self._known.add(tombstone)
+            known.add(key)
 
     def read(self) -> list[Tombstone]:
         found = []

@@ -8,6 +8,7 @@ from aiohttp import web
 from slicefarm.blobs.batches import MOST_BLOBS, BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import (
+    SLOWEST_DISK_BYTES_PER_S,
     TARGET_FAILED,
     ArchiveRequest,
     BlobRequest,
@@ -26,6 +27,7 @@ from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archiving.service import for_a_while
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.tombstones import Tombstones
 from slicefarm.store.receiving.receiver import BATCH_PATH, Receiver, require_kind
 from slicefarm.store.serving.readers import Previews
 
@@ -34,9 +36,9 @@ _READ_TIMEOUT_S = 15.0
 
 
 class PeerService:
-    def __init__(self, disk: Disk, receiver: Receiver, previews: Previews, stores: Stores, ledger: Ledger) -> None:
+    def __init__(self, disk: Disk, receiver: Receiver, previews: Previews, stores: Stores, ledger: Ledger, tombstones: Tombstones) -> None:
         self._disk, self._receiver, self._previews, self._stores = disk, receiver, previews, stores
-        self._ledger = ledger
+        self._ledger, self._tombstones = ledger, tombstones
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -86,7 +88,7 @@ class PeerService:
         asked, copied = await read_message(request, CopyRequest), 0
         for first in range(0, len(asked.blobs), MOST_BLOBS):
             try:
-                async with asyncio.timeout(_READ_TIMEOUT_S):
+                async with asyncio.timeout(_READ_TIMEOUT_S + asked.size_bytes / SLOWEST_DISK_BYTES_PER_S):
                     batch = await asyncio.to_thread(self._read, asked.scan_id, asked.blobs[first : first + MOST_BLOBS])
             except TimeoutError as error:
                 raise unavailable("The disk does not answer.") from error
@@ -128,7 +130,7 @@ class PeerService:
         asked = await read_message(request, Erasure)
         await self._ledger.require_served()
         self._previews.forget(asked.scan_id)
-        if attended := has_attended(self._ledger.attended, asked.deleted_at):
+        if attended := has_attended(self._ledger.attended, asked.deleted_at) or await self._tombstones.vouch_for(asked):
             await asyncio.to_thread(self._disk.erase, asked.scan_id)
         elif await asyncio.to_thread(self._disk.may_have, asked.scan_id):
             raise unattended("this store")

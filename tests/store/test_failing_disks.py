@@ -313,7 +313,7 @@ async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk,
     disk.read_small_frames = lambda *_, **__: answered.wait(10)
     request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(CopyRequest("5c", [NAME], "other"))))
     with pytest.raises(Problem, match="does not answer") as refusal:
-        await PeerService(disk, None, None, None, None)._copy(request)
+        await PeerService(disk, None, None, None, None, None)._copy(request)
     answered.set()
     assert refusal.value.code == "unavailable"
 

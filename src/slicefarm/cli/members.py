@@ -13,6 +13,7 @@ from slicefarm.cli.upkeep import POLL_S, Wait, is_taking_over, until_drained
 from slicefarm.model.changes import Nodes
 from slicefarm.model.config import load_config, node_named
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.membership import Membership
 from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:
@@ -59,7 +60,8 @@ async def leave(
         raise Problem(404, "unknown_node", f"No store or coordinator is named {min(unknown)!r}.")
     stores, found = [store.name for store in members.nodes.stores if store.name in names], await client.cluster()
     if stores:
-        members.nodes.require_two_machines_without({*stores, *(store.name for store in found.stores if store.draining)})
+        draining = [store.name for store in found.stores if store.draining]
+        Membership(members.nodes.stores).require_two_machines_without(stores, draining)
     down = {name for role in found.health.roles for name in role.down}
     coordinators = {node.name for node in members.nodes.coordinators}
     if len(coordinators.intersection(names)) > 1 and coordinators <= down.union(names):

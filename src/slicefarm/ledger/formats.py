@@ -5,6 +5,7 @@ The stamp is the highest cluster version at which the folder was used. A folder 
 
 import contextlib
 import logging
+import threading
 import os
 import stat
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ from slicefarm.model.paths import is_dir, locked
 from slicefarm.model.versions import KNOWN
 
 log = logging.getLogger(__name__)
+_stamping = threading.Lock()
 
 STAMP_FILE = "format"
 _LOCK_FILE = "node.lock"
@@ -79,7 +81,8 @@ def refuse_if_newer(folder: Path) -> None:
 def stamp_folder(folder: Path, version: int = KNOWN.oldest) -> None:
     """A higher stamp stays, and a damaged one is replaced."""
     try:
-        if read_stamp(folder) < version:
-            write_file(folder / STAMP_FILE, version)
+        with _stamping:
+            if read_stamp(folder) < version:
+                write_file(folder / STAMP_FILE, version)
     except OSError as error:  # A node must start on a full disk.
         log.warning("Cannot stamp %s with its format: %s", folder, error.strerror)

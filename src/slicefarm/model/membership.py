@@ -5,8 +5,10 @@ needs an answer, since nodes join and leave while it runs. See `changes`.
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING
+
+from slicefarm.model.errors import Problem
 
 if TYPE_CHECKING:
     from slicefarm.model.changes import Changes
@@ -57,6 +59,12 @@ class Membership(Mapping[str, "StoreNode"]):
         if entry.name not in self._stores or not (self.changes and self.changes.has_replaced(entry)):
             return False
         return (entry.url, entry.machine or entry.host) != (self[entry.name].url, self.machine_of(entry.name))
+
+    def require_two_machines_without(self, leaving: Collection[str], draining: Iterable[str]) -> None:
+        if self.machines({*self.in_zone("tier")}.difference(leaving, draining)) < 2:
+            names = " and ".join(map(repr, leaving))
+            detail = f"Without {names} the tier has no two machines for two copies. Add a store first."
+            raise Problem(409, "conflict", detail)
 
     def news_for(self, digest: str) -> "Changes | None":
         return None if digest == self.digest else self.changes

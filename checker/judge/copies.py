@@ -9,6 +9,7 @@ from checker.judge.story import Story, cite, missing, stories
 from checker.judge.timing import RECOVERY_S
 from slicefarm.model.records import MANIFEST_SLOT
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.sidecars import SIDECAR_KINDS, is_sidecar
 
 UNSEEN = "unseen"
 """The kind of a fault that stands for any that someone else injects."""
@@ -75,14 +76,14 @@ def drained_store_can_go(history: History) -> Iterator[str]:
 
 
 def rollback_removes_nothing(history: History) -> Iterator[str]:
-    """Only frames may be added: without a ledger nobody can tell that a refused frame lost, so its copies stay."""
+    """Only frames and their sidecars may be added: without a ledger nobody can tell that a refused frame lost."""
     latest = history.all(Audit)[-1:]
     audited = {copy for audit in latest for copy in audit.copies}
     for remains in history.all(Remains):
         for copy in audited - set(remains.copies):
             yield f"{copy} was removed or changed after the ledger went back"
         for copy in set(remains.copies) - audited:
-            if not copy.file.startswith(FRAME_KINDS):
+            if not copy.file.startswith(FRAME_KINDS + SIDECAR_KINDS):
                 yield f"{copy} was made after the ledger went back"
         for folder in (folder for audit in latest for folder in audit.archive):
             if folder not in remains.archive:
@@ -145,7 +146,12 @@ def _held(audit: Audit) -> Counter[frozenset[str]]:
     folders = defaultdict(set)
     for folder, blob in _by_blob(audit):
         folders[folder].add(blob)
-    return Counter(frozenset(blobs - {MANIFEST_SLOT}) for blobs in folders.values())
+    return Counter(frozenset(blobs - _describing(blobs)) for blobs in folders.values())
+
+
+def _describing(blobs: set[str]) -> set[str]:
+    """Beside a manifest, sidecars are orphans."""
+    return blobs & {MANIFEST_SLOT} or set(filter(is_sidecar, blobs))
 
 
 def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:

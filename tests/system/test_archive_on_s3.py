@@ -110,3 +110,20 @@ def test_a_folder_s_archive_moves_to_a_bucket_which_a_copy_of_the_cluster_may_no
     shutil.copytree(folder, tmp_path / "trial")
     with pytest.raises(Problem, match="is a copy of"), running(tmp_path / "trial"):
         pass
+
+
+def test_slices_whose_bundles_keep_failing_are_recomputed_also_in_a_series(bucket, tmp_path):
+    with running(tmp_path / "farm", archive_dir=bucket.location, s3_access=bucket.file) as farm:
+        succeeds("begin-archive", "--cluster", farm.file)
+        farm.run(scan := random_scan())
+        archived(farm, scan)
+        begin(farm, series := random_series(24))
+        send(farm, series, range(24))
+        assert finish(farm, series, 24).ok
+        farm.wait(series)
+        archived(farm, series)
+        rotten = {key.rpartition("/")[2] for key in bucket.keys("bundle-slices")}
+        bucket.fault = lambda it: error(500, "InternalError") if any(name in it.path for name in rotten) else None
+        for each in (scan, volume(series, 0), volume(series, 1)):
+            farm.check(each)
+        eventually(lambda: not farm.cluster()["unreachable_scans"] and not blobs_on(farm), patience_s=60)

@@ -22,8 +22,8 @@ _ADVISE_AFTER_S = 10.0
 _ADVICE = (
     "A copy leaves once two other machines have it. If this lasts, see with `slicefarm nodes` that stores on two are "
     "up and have room. If they are, look for a damaged copy in the logs, and cancel its scan if that has stalled. "
-    "Folders that are unknown to the ledger are named last, and you must move them off the running store yourself. "
-    "If only those are left and its disk is gone for good, take the store out of the configuration."
+    "A store that is down is waited for while it may have the last copy of something. If its disk is gone for good, "
+    "say so by starting it on an empty folder, if need be on another machine with `slicefarm join`."
 )
 
 Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]

@@ -1,0 +1,65 @@
+"""Deletions outlast the disks that took part in them."""
+
+import contextlib
+import shutil
+
+from slicefarm.local.cluster import local_cluster
+from tests.plans import steady_plan
+from tests.system.commands import succeeds
+from tests.system.farm import Farm, problem_code, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_rebuilding import lose_ledger
+from tests.system.test_retention import blobs_on
+from tests.waiting import eventually
+
+
+@contextlib.contextmanager
+def running(folder, stores):
+    with (
+        local_cluster(folder, steady_plan(workers=1, stores=stores, store_cores=1)) as file,
+        contextlib.closing(Farm(file)) as farm,
+    ):
+        yield farm
+
+
+def delete(farm, scan):
+    assert farm.ask("DELETE", scan_path(scan.name)).ok
+    eventually(lambda: not blobs_on(farm) and not farm.cluster()["audits_pending"])
+
+
+def change_disk(farm, store, old=None):
+    farm.kill(store)
+    shutil.rmtree(folder := farm.file.with_name(store))
+    if old:
+        shutil.copytree(old, folder)
+    farm.restart(store)
+    eventually((folder / "tombstones").exists, patience_s=60)
+
+
+def test_a_rebuild_knows_a_deletion_after_every_disk_has_been_replaced(tmp_path):
+    with running(folder := tmp_path / "farm", stores=2) as farm:
+        farm.run(known := random_scan("g/known"))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.run(later := random_scan("g/later"))
+        for scan in (known, later):
+            delete(farm, scan)
+        for store in ("store-0", "store-1"):
+            change_disk(farm, store)
+    lose_ledger(folder, backup)
+    with running(folder, stores=2) as farm:
+        succeeds("rebuild", "--cluster", farm.file)
+        for scan in (known, later):
+            assert problem_code(farm.ask("GET", scan_path(scan.name)), 410) == "deleted"
+
+
+def test_an_old_disk_lets_go_of_a_deleted_scan_although_another_store_has_a_new_disk(tmp_path):
+    with running(folder := tmp_path / "farm", stores=3) as farm:
+        farm.run(scan := random_scan())
+        holder = blobs_on(farm)[0].store
+    shutil.copytree(folder / holder, old := tmp_path / "old")
+    with running(folder, stores=3) as farm:
+        eventually(lambda: all(store["healthy"] for store in farm.cluster()["stores"]))
+        delete(farm, scan)
+        change_disk(farm, min({"store-0", "store-1"} - {holder}))
+        change_disk(farm, holder, old)
+        eventually(lambda: not blobs_on(farm))

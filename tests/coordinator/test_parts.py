@@ -166,3 +166,12 @@ def test_sums_go_to_disks_only_if_the_memory_cannot_hold_them(memory_gb, scratch
     stage.wait(0.2)
     rows = sum(len(task.rows) for name in stage.workers for task in stage.tasks(name))
     assert scan.spills == spills and (rows == 2048) == (spills or memory_gb == 8)
+
+
+def test_no_worker_is_sent_to_a_store_that_has_left_for_its_parts():
+    stage, scan = begun()
+    worker, lease = stage.farm.fleet.leases_by_scan()[scan.id][0]
+    holders = ("gone", HOLDERS[0]), ("gone",)
+    parts = [Part(scan.id, row, "d1", "", each, 1) for row, each in enumerate(holders, lease.task.start)]
+    worker = stage.farm.worker_reported(worker_report(worker.report.name, parts=parts))
+    assert [part.holders for part in stage.farm.orders_for(worker).scans[0].parts] == [HOLDERS[:1]]

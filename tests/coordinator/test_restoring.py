@@ -3,8 +3,9 @@
 import pytest
 
 from slicefarm.coordinator.core.health.overview import cluster_status
+from slicefarm.engine.probe import PREVIOUS
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import CenterSearch, Rerun
+from slicefarm.model.recipe import SOFTWARE, CenterSearch, Rerun
 from tests.coordinator.stage import ENGINE, Stage, settings
 
 
@@ -127,3 +128,15 @@ def test_a_scan_that_cannot_be_read_at_all_does_not_count_its_lost_frames_as_unr
     status = stage.farm.statuses.of(scan)
     assert (status.lost.frames, status.unreachable.frames) == (1, scan.settings.frames - 1)
     assert "flats/0" not in status.unreachable.some
+
+
+@pytest.mark.parametrize(("engine", "software"), [(ENGINE, SOFTWARE), (PREVIOUS, "slicefarm 0.8.0")])
+def test_a_scan_of_an_earlier_release_keeps_its_maker_and_is_recomputed_on_the_path_that_made_it(engine, software):
+    stage = Stage()
+    stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.change_header(scan, engine=engine)
+    assert scan.recipe().software == software
+    assert stage.farm.restoring.audited(scan, scan, ["slices/9"], ())
+    stage.wait(0.3)
+    ((worker, _),) = stage.farm.fleet.leases_by_scan()[scan.id]
+    assert stage.farm.orders_for(worker).scans[0].as_if_narrow == (engine == PREVIOUS)

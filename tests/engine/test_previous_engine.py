@@ -8,6 +8,7 @@ from benchmarks.phantoms import Phantom
 from slicefarm.engine.probe import OLDER, PREVIOUS, keeps_bytes
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import AsIfNarrow
 from tests.engine.scans import half_turn, slices_of
 
 JITTER = np.arange(120) ** 2 * 7919 % 101 / 5e4
@@ -50,3 +51,19 @@ def test_of_release_0_8_only_wide_scans_in_sectors_or_with_corrections_change():
     narrow, wide = scan(remove_rings=True)[0], Phantom().settings
     assert keeps_bytes(PREVIOUS, narrow) and keeps_bytes(PREVIOUS, wide(tolerance=0))
     assert not keeps_bytes(PREVIOUS, wide()) and not keeps_bytes(PREVIOUS, wide(tolerance=0, remove_rings=True))
+
+
+@pytest.mark.parametrize(
+    ("changes", "digest"),
+    [
+        ({}, "282cafa5eae0bb2c"),
+        ({"remove_rings": True, "closing_flats": 2}, "47932472473874d3"),
+        ({"angles_deg": tuple(k * 2.25 for k in range(160))}, "66e06e6c8368d3f3"),
+    ],
+)
+def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(changes, digest):
+    fields = {"rows": 2, "columns": 512, "angles_deg": tuple(k * 1.125 for k in range(160)), "center": 255.2, "flats": 4}
+    noise = (np.arange(160 * 2 * 512) ** 2 * 7919 % 1009).reshape(160, 2, 512).astype(np.uint16)
+    frames = {"darks": noise[:0], "flats": noise[:4] + 3300, "projections": noise + 1500}
+    slices = slices_of(AsIfNarrow.of(ScanSettings(**fields | changes)), frames)
+    assert xxhash.xxh3_64_hexdigest(slices.tobytes()) == digest

@@ -12,6 +12,7 @@ import pytest
 
 from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
+from slicefarm.ledger.formats import read_stamp
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
 from slicefarm.store.joining.drafts import Draft
@@ -383,3 +384,15 @@ def test_a_write_that_only_waits_behind_others_does_not_make_its_disk_slow(disk,
         for number in range(8):
             disk.write("5c", {f"projections.{number}.cd": bytes(1 << 20)})
     assert append.call_args.args[-1] == is_direct
+
+
+def test_a_folder_has_the_stamp_of_the_cluster_version_before_it_takes_a_blob_or_a_draft(disk):
+    for version, write in enumerate([lambda: disk.write("5c", {NAME: BLOB}), lambda: Draft(disk, "5c", 9999)], 6):
+        disk.version = lambda version=version: version
+        write()
+        assert read_stamp(disk.folder) == version
+
+
+def test_a_draft_is_no_copy_for_a_drain_to_wait_for(disk):
+    Draft.append({(draft := Draft(disk, "6d", 9999)): b"early"})
+    assert disk.summary("6d") == "" and draft.read_at(5, 0) == b"early"

@@ -1,6 +1,9 @@
 """Sealing a draining store, after which nothing new relies on it."""
 
 import asyncio
+from functools import partial
+from slicefarm.blobs.client import Stores
+from slicefarm.model.errors import unavailable
 from itertools import chain, repeat
 from unittest.mock import AsyncMock
 
@@ -94,7 +97,7 @@ async def test_a_store_is_counted_only_once_the_seal_of_its_latest_drain_is_in_t
     assert settled == [set(), {"s2"}, set(), set(), {"s2"}, {"s2"}] and looks == [0, 3, 6]
 
 
-async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_moved_by_hand(monkeypatch):
+async def test_a_drain_waits_until_two_other_stores_have_a_folder_that_the_ledger_has_forgotten(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0)
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
@@ -104,8 +107,8 @@ async def test_a_drain_waits_for_a_folder_that_the_ledger_has_forgotten_to_be_mo
         for expected in ["blobs/f0f0 (unknown to the ledger)"], []:
             while stage.farm.fleet.stores["s0"].scans_to_move != expected:
                 await asyncio.sleep(0)
-            stage.disks.blobs["s0"].clear()
     draining.cancel()
+    assert stage.holders("flats") == ["s0", "s1", "s2"]
 
 
 async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypatch):
@@ -115,6 +118,7 @@ async def test_a_forgotten_folder_still_counts_while_its_store_restarts(monkeypa
     )
     stage = Upkeep()
     stage.disks.scan_id, stage.disks.blobs["s0"], store = "f0f0", {"flats.0.abc"}, stage.farm.fleet.stores["s0"]
+    stage.disks.copy = AsyncMock(return_value=0)
     stage.farm.upkeep.draining_requested("s0", True)
     draining = asyncio.create_task(stage.caretaker.drainer.run())
     async with asyncio.timeout(20):
@@ -169,6 +173,7 @@ async def test_a_forgotten_folder_still_counts_after_a_takeover_while_its_store_
 
 async def test_a_store_that_has_been_down_since_the_restore_may_hold_what_the_others_do(monkeypatch):
     stage = with_a_forgotten_folder("s0", "s1")
+    stage.disks.copy = AsyncMock(return_value=0)
     assert await left_on_a_dead_store(stage, monkeypatch) == ["blobs/f0f0 (unknown to the ledger)"]
     stage.disks.blobs["s1"].clear()
     assert await left_on_a_dead_store(stage, monkeypatch) == ["blobs/f0f0 (unknown to the ledger)"]
@@ -245,3 +250,35 @@ async def test_forgotten_folders_that_release_0_8_noted_still_count():
         await take_over_again(stage)
         assert [stage.farm.forgotten.on(store) for store in ("s0", "s1", "s2")] == [["f0"], ["f0", "f1"], []]
     assert "forgotten" not in stage.ledger
+
+
+@pytest.mark.parametrize("another_is_down", [False, True])
+async def test_a_dead_store_is_let_go_once_a_forgotten_folder_is_whole_without_it(monkeypatch, another_is_down):
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.drainer._LOOK_AT_DRAINS_S", 0.01)
+    stage = Upkeep(stores=4)
+    stage.disks.scan_id, stage.disks.blobs["s1"] = "f0f0", {"flats.0.abc"}
+    for store in ["s0", "s3"][: 1 + another_is_down]:
+        stage.give_up_on(store)
+    stage.farm.upkeep.draining_requested("s0", True)
+    draining = asyncio.create_task(stage.caretaker.run())
+    await asyncio.sleep(10)
+    assert draining.cancel() and len(stage.holders("flats")) == 2
+    assert stage.farm.fleet.stores["s0"].scans_to_move == ["blobs/f0f0 (unknown to the ledger)"] * another_is_down
+
+
+async def test_large_slices_leave_a_draining_store_although_the_disks_are_slow():
+    stage = Upkeep()
+    stage.scan = stage.accept("g/wide", settings(rows=1, columns=4096, angles=4))
+    stage.disks.scan_id = stage.scan.id
+    stage.finish(stage.scan)
+    stage.write()
+
+    async def read_at_5_mb_a_second(store, path, asked, answer, timeout_s=5):
+        if timeout_s < stage.scan.settings.packed_slice_bytes / 5e6:
+            raise unavailable("No answer.")
+        return asked.blobs
+
+    stage.disks._call, stage.disks.verify = read_at_5_mb_a_second, partial(Stores.verify, stage.disks)
+    stage.farm.upkeep.draining_requested("s0", True)
+    await stage.audit()
+    assert stage.holders("slices") == ["s1", "s2"]

@@ -55,7 +55,7 @@ class SetsOfNames(Stores):
             raise Problem(503, UNREADABLE, "Input/output error.")
         return Listing(self.blobs[store] - self.marked[store], set(self.marked[store]), "ticket")
 
-    async def verify(self, store, scan_id, blobs):
+    async def verify(self, store, scan_id, blobs, largest_bytes=0):
         self.marked[store].difference_update(blobs)
         return blobs
 
@@ -565,3 +565,18 @@ async def test_a_manifest_that_becomes_readable_during_its_audit_is_not_called_l
     await stage.caretaker.auditor.audit("g/a")
     assert len(stage.holders("manifest")) == 2
     assert list(stage.farm.losses.lost) == ["g/a"] * is_lost
+
+
+async def test_a_scan_that_is_deleted_during_its_audit_is_not_taken_for_one_from_a_backup(caplog):
+    stage = await ended()
+    stage.disks.blobs["s0"].add("flats.7.abc")
+    listed, stage.term.salvage.went_further = stage.disks.list_blobs, AsyncMock(return_value=True)
+
+    async def delete_and_list(*asked):
+        if stage.scan.header.phase != "deleted":
+            stage.farm.lifecycle.scan_deleted(stage.scan)
+        return await listed(*asked)
+
+    stage.disks.list_blobs = delete_and_list
+    await stage.caretaker.auditor.audit("g/a")
+    assert stage.scan.header.phase == "deleted" and "from a backup" not in caplog.text

@@ -79,7 +79,7 @@ class MemoryStores(Stores):
         self.tickets[store, scan_id] += 1
         return Listing(set(self.held[store][scan_id]), set(), str(self.tickets[store, scan_id]))
 
-    async def verify(self, store, scan_id, blobs):
+    async def verify(self, store, scan_id, blobs, largest_bytes=0):
         await self._reach(store, "verify")
         return [blob for blob in blobs if blob in self.held[store][scan_id]]
 

@@ -2,8 +2,6 @@
 
 import asyncio
 from functools import partial
-from slicefarm.blobs.client import Stores
-from slicefarm.model.errors import unavailable
 from itertools import chain, repeat
 from unittest.mock import AsyncMock
 
@@ -11,9 +9,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
+from slicefarm.model.errors import unavailable
 from slicefarm.model.records import DRAINING_KEY
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, Stage, settings

@@ -62,7 +62,13 @@ def test_of_release_0_8_only_wide_scans_in_sectors_or_with_corrections_change():
     ],
 )
 def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(changes, digest):
-    fields = {"rows": 2, "columns": 512, "angles_deg": tuple(k * 1.125 for k in range(160)), "center": 255.2, "flats": 4}
+    fields = {
+        "rows": 2,
+        "columns": 512,
+        "angles_deg": tuple(k * 1.125 for k in range(160)),
+        "center": 255.2,
+        "flats": 4,
+    }
     noise = (np.arange(160 * 2 * 512) ** 2 * 7919 % 1009).reshape(160, 2, 512).astype(np.uint16)
     frames = {"darks": noise[:0], "flats": noise[:4] + 3300, "projections": noise + 1500}
     slices = slices_of(AsIfNarrow.of(ScanSettings(**fields | changes)), frames)

@@ -11,7 +11,6 @@ from tests.system.scans import random_scan
 from tests.system.test_drains import drain
 from tests.system.test_retention import blobs_on
 from tests.system.test_series import EDGE, begin, finish, put, random_series, send
-from tests.waiting import eventually
 
 
 def holders_of(farm, stem):

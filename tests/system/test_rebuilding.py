@@ -82,9 +82,9 @@ def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators
     with running(folder, coordinators) as farm:
         assert farm.ask("GET", scan_path(old.name)).ok == is_restored
         said = slicefarm("rebuild", "--cluster", farm.file)
-        assert f"back: {5 - is_restored}." in said.stdout and said.stdout.count("had not ended") == 1, said
+        assert f"back: {6 - is_restored}." in said.stdout and "is left" not in said.stdout, said
         assert told_of(farm, names) == before
-        assert farm.status(cancelled)["saved_frames"] == 5
+        assert farm.status(cancelled)["saved_frames"] == farm.status(unfinished)["saved_frames"] == 5
         assert problem_code(farm.ask("GET", scan_path(deleted.name)), 410) == "deleted"
         assert "back: 0." in slicefarm("rebuild", "--cluster", farm.file).stdout
         eventually(lambda: not farm.cluster()["audits_pending"])

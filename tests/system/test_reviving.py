@@ -69,7 +69,7 @@ def test_every_acknowledged_frame_returns_with_its_angle_and_no_refused_one_does
             farm.check(scan)
         assert farm.status(whole)["tail_s"] is None
         assert rebuild(farm) == done | {"returned": 0}
-        eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["state"] == "ok", patience_s=60)
+        eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["level"] == "ok", patience_s=60)
 
 
 @with_and_without_a_backup
@@ -101,7 +101,7 @@ def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole
         farm.wait(series)
         for number in (0, 127, 128, count // 48 - 1):
             farm.check(many.volume(series, number))
-        eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["state"] == "ok", patience_s=60)
+        eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["level"] == "ok", patience_s=60)
 
 
 def test_a_scan_of_an_earlier_release_is_declared_by_an_audit_and_returns_although_its_name_is_taken(tmp_path):

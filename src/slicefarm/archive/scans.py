@@ -112,12 +112,13 @@ def _check_under(
                 sound_under[blob].add(prefix)
                 check.mended += 1
     copies = {blob: len(under & synced) or min(1, len(under)) for blob, under in sound_under.items()}
-    return ArchiveCheck(copies, check.mended, check.trouble, check.forbidden)
+    return ArchiveCheck(copies, check.mended, check.trouble, check.forbidden, check.replaceable)
 
 
 class _Check:
     def __init__(self, archive: Archive) -> None:
         self._archive, self.mended, self.trouble, self.forbidden = archive, 0, "", dict[str, str]()
+        self.replaceable = list[str]()
         self.unwritten, self._written = dict[str, bytes](), defaultdict[str, list[str]](list)
 
     def mend(self, blob: str, prefixes: list[str]) -> set[str]:
@@ -132,6 +133,7 @@ class _Check:
         if not (sound := next(filter(None, contents.values()), None)):
             if len(contents) < len(prefixes):
                 self.forbidden[blob] = min(unreadable.values(), default=self.trouble)
+                self.replaceable += [blob] * (len(contents) + len(unreadable) == len(prefixes))
             return set()
         for prefix in [*unreadable, *(prefix for prefix, content in contents.items() if not content)]:
             if prefix in (prefixes[0], *unreadable) or self._archive.modified_ns(prefix + blob) is not None:

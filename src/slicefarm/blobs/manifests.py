@@ -30,7 +30,9 @@ class ManifestReader:
         self._stores = stores
         self._from_disks, self._from_archive = Hedger(), Hedger()
 
-    async def read(self, scan_id: str, manifest: Record, running: list[str] | None = None, slot: str = MANIFEST_SLOT) -> dict[str, bytes]:
+    async def read(
+        self, scan_id: str, manifest: Record, running: list[str] | None = None, slot: str = MANIFEST_SLOT
+    ) -> dict[str, bytes]:
         """Raises a 503, whose code is `MANIFEST_MISSING` if every store that is `running` says that it has no copy."""
         stores, lacking = self._stores.members.in_zone("tier") if running is None else running, set[str]()
         name = blob_name(slot, manifest.digest)

@@ -198,6 +198,8 @@ class ArchiveCheck(msgspec.Struct, frozen=True):
     """Why a copy could not be made or read."""
     forbidden: dict[str, str] = {}
     """The blobs with no sound copy, but one that the store may not read, and why. They are not known to be lost."""
+    replaceable: list[str] = []
+    """Those of them that can be written anew with no harm to the copies that cannot be read."""
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):

@@ -22,7 +22,9 @@ def pack_declaration(declaration: Declaration) -> BlobBatch:
 
 def pack_records(kind: SidecarKind, records: Mapping[str, Record]) -> BlobBatch:
     """Each gets a slot of its own, since an audit keeps only one blob of a slot."""
-    value = msgspec.msgpack.encode({slot: Record(it.digest, (), angle_deg=it.angle_deg) for slot, it in records.items()})
+    value = msgspec.msgpack.encode(
+        {slot: Record(it.digest, (), angle_deg=it.angle_deg) for slot, it in records.items()}
+    )
     return pack_manifest({_KEY: value}, f"{kind}/{int(digest_of(value)[:15], 16)}")[1]
 
 

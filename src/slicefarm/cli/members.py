@@ -67,7 +67,9 @@ async def leave(
     if len(coordinators.intersection(names)) > 1 and coordinators <= down.union(names):
         raise Problem(409, "not_now", "No other coordinator could lead. Start another, and have it join.")
     ledgers = {node.name for node in members.nodes.ledgers}
-    for name in sorted({*names} - {*stores}, key=lambda it: (it not in ledgers, it)):  # Refusals come before any change.
+    for name in sorted(
+        {*names} - {*stores}, key=lambda it: (it not in ledgers, it)
+    ):  # Refusals come before any change.
         await _has_left(client, name)
         typer.echo(f"{name} has left, and can be stopped.")
     for name in stores:

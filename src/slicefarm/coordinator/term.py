@@ -374,6 +374,7 @@ class Term:
                             header.is_series
                             or not (header.summary and header.reserved_bytes)
                             or len(saved) > header.summary.saved_frames
+                            or len(saved) == header.summary.frames  # A rebuild had halted it.
                         ):
                             self.farm.frames.to_load.add(header.id)
                         await asyncio.sleep(pause_s)

@@ -5,9 +5,9 @@ The stamp is the highest cluster version at which the folder was used. A folder 
 
 import contextlib
 import logging
-import threading
 import os
 import stat
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 

@@ -33,6 +33,7 @@ class Tombstone(msgspec.Struct, frozen=True, array_like=True):
     scan_id: str
     name: str
     deleted_at: LedgerMoment | None
+    """None on a disk that was only told of it, and does not vouch for it."""
 
 
 class Rebuilt(msgspec.Struct):
@@ -48,6 +49,8 @@ class Rebuilt(msgspec.Struct):
     """Those in `left` that could not be read or are not whole, so that a scan which had ended may still be missing."""
     rejoined: list[str] = []
     """Stores that had left as far as the ledger knew, and were taken back because they hold data."""
+    renamed: dict[str, str] = {}
+    """Unfinished scans that are back under these names, since other scans have taken those that they had."""
 
     def lack(self, item: str, why: str) -> None:
         if item not in self.lacking:

@@ -27,6 +27,12 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.summaries import is_long
 
 FORGOTTEN_KEY = "forgotten"
+_RELEASES = {
+    **dict.fromkeys(["float-1", "fourier-1", "fourier-2", "fourier-3"], "0.4.0 or earlier"),
+    **dict.fromkeys(["fourier-4", "fourier-5"], "0.5.0"),
+    "fourier-6": "0.6.0 or 0.7.0",
+    "fourier-7": "0.8.0",
+}
 
 
 class _Flags(msgspec.Struct):
@@ -103,6 +109,17 @@ def upgraded_settings(header: Header, settings: ScanSettings, search: CenterSear
 def undone_in_reruns(header: Header) -> dict[str, object]:
     """A re-run keeps the tolerance of its source, but not a width that only `upgraded_settings` gave it."""
     return {"slice_width": None} if header.recipe_format == 1 else {}
+
+
+def predates_sectors(engine: str) -> bool:
+    return engine.partition(":")[0] in _RELEASES
+
+
+def software_of(header: Header) -> str:
+    """The release that made its slices. Up to 0.9.0 only the engine tells."""
+    if release := _RELEASES.get(header.engine.partition(":")[0]):
+        return f"slicefarm {release}"
+    return header.software or "slicefarm 0.9.0"
 
 
 def skipping_blanks_as(engine: str, settings: ScanSettings, positions: Collection[int]) -> ScanSettings:

@@ -125,9 +125,11 @@ class Header(msgspec.Struct, frozen=True):
     recipe_format: int = RECIPE_FORMAT
     """What its settings meant when it was accepted. `old_formats` turns older ones into today's."""
     is_labelled: bool = False
-    """Its manifest has a `Label`."""
+    """Its manifest has a `Label`. Until it has one: an audit has seen to its `Declaration`."""
     deleted_at: LedgerMoment | None = None
     """Releases up to 0.8.0 noted none."""
+    software: str = ""
+    """The release that accepted it, or gave it its engine. See `software_of`."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

@@ -91,6 +91,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
             contextlib.aclosing(LeaderClient(session, config, node.zone)) as leader,
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox, config.membership)
+            disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), cores_of(node))
             parts = PartService(node.name, disk, writer, intake.receiver, stores)

@@ -16,10 +16,9 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
+from slicefarm.model.sectors import AsIfNarrow, is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.grids import give_grids
-from slicefarm.model.sectors import AsIfNarrow
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.seats import seat_bundles

@@ -37,7 +37,7 @@ from slicefarm.model.old_formats import (
     forgotten_in_one_key,
     has_stale_summary,
 )
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.recipe import SOFTWARE, CenterSearch
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
     ARCHIVE_KEY,
@@ -160,7 +160,7 @@ class Catalog(CatalogView):
         """For a name that is not taken."""
         self.free_names.pop(scan.name, None)
         order = self.next_order()
-        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
+        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, software=SOFTWARE)
         if scan.sources:
             self.unsettled_reruns.add(scan.id)
         for source in scan.sources:
@@ -185,7 +185,8 @@ class Catalog(CatalogView):
         """It is whole."""
         if segment.kind is Kind.FRAMES:
             self.writes.append(Write({whole_key(segment.id): b"whole"}))
-        self.change_phase(segment, "complete")
+        if not segment.header.ended:  # As one from a rebuild has.
+            self.change_phase(segment, "complete")
 
     def bury(self, name: str, deleted: Header) -> None:
         """For a name that is not taken."""

@@ -28,7 +28,7 @@ from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.moments import LedgerMoment
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.recipe import SOFTWARE, CenterSearch
 
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
@@ -128,6 +128,7 @@ class Lifecycle:
         scan.use_found_center()
         if isinstance(scan, Series):
             self._volumes.series_changed(scan)
+            self._audits.add(scan.id)  # That tells the stores of its centre.
         self._leasing.wake_holders(scan)
 
     def scan_cancelled(self, scan: Stored) -> None:
@@ -198,7 +199,7 @@ class Lifecycle:
             return
         engine, sweep = self._staffing.engine, scan.origin.asked.sweep if scan.origin else None
         if not scan.final_slices or keeps_bytes(scan.header.engine, scan.volume_settings, sweep):
-            self._catalog.change_header(scan, engine=engine)
+            self._catalog.change_header(scan, engine=engine, software=SOFTWARE)
         elif not self._staffing.may_get_workers_back(scan):
             other = f"Its first slices were made by the engine {scan.header.engine}, and {engine} makes others."
             self._fail(scan, f"{other} Its frames are kept, so re-run it.")

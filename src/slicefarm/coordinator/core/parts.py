@@ -1,6 +1,8 @@
 """The early parts of one scan's slices that this leader has heard of. They only save time, so no record has them."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
+
+from msgspec.structs import replace
 
 from slicefarm.model.messages.workers import Part
 
@@ -24,6 +26,7 @@ class Parts:
     def of_row(self, row: int) -> list[Part]:
         return list(self._by_row.get(row, {}).values())
 
-    def to_resume(self, rows: Iterable[int]) -> list[Part]:
-        """Where another worker can go on. Layers are not among them, since no two workers cut the same."""
-        return [self._last[row] for row in rows if row in self._last] if self._last else []
+    def to_resume(self, rows: Iterable[int], stores: Container[str]) -> list[Part]:
+        """Where a worker can go on, on these stores. Layers are not among them, since no two workers cut the same."""
+        last = [self._last[row] for row in rows if row in self._last] if self._last else []
+        return [replace(it, holders=kept) for it in last if (kept := tuple(s for s in it.holders if s in stores))]

@@ -17,7 +17,7 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
-from slicefarm.model.sectors import with_found_center
+from slicefarm.model.sectors import AsIfNarrow, with_found_center
 
 
 class ScanRecords(Queued):
@@ -195,6 +195,11 @@ class ScanRecords(Queued):
     def use_found_center(self) -> None:
         if self.search and self.settings.center is None:
             self._settings = with_found_center(self.settings, self.search.center)
+
+    def go_as_if_narrow(self) -> None:
+        """For a stand-in that must give the bytes of an engine without sectors."""
+        self.declared = self.acquired = self._settings = AsIfNarrow.of(self.declared)
+        self.blanks = set()
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))

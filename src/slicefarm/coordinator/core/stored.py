@@ -11,7 +11,8 @@ from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import ScanState, ScanStatus
 from slicefarm.model.flaws import FlawTally
-from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe
+from slicefarm.model.old_formats import software_of
+from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, group_of
@@ -195,7 +196,7 @@ class Stored(ABC):
             id=self.id,
             settings=self.volume_settings,
             engine=self.header.engine,
-            software=SOFTWARE,
+            software=software_of(self.header),
             search=self.search,
             origin=self.origin,
             flaws=self.flaws.of_pixels,

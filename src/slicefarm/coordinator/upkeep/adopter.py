@@ -22,7 +22,7 @@ from slicefarm.model.segments import Kind, inner_id, segment_name
 class Found(NamedTuple):
     label: Label
     manifest: Record
-    how_far: tuple[int, bool]
+    how_far: tuple[int, ...]
 
 
 class Adopter:
@@ -41,8 +41,8 @@ class Adopter:
                 self._farm.upkeep.scan_resumed(scan)
 
     async def adopt(self, found: Found, series: Series | None = None) -> None:
-        """A segment needs its `series`, which has ended."""
-        name, scan, left = found.label.name, await self._read(found), self._progress.left
+        """A segment needs its `series`."""
+        name, scan, left = found.label.name, await self.read(found), self._progress.left
         known = None
         if entry := await self._term.entry(name):
             if entry.header.id != scan.id or entry.header.phase == "deleted":
@@ -58,6 +58,8 @@ class Adopter:
         if any(each and each.header.phase == "deleted" for each in (known, series)):
             return
         self._farm.upkeep.scan_found(scan, found.manifest)
+        if series and isinstance(scan, Segment):
+            self._farm.segments.changed(series, scan)
         if series and series.header.archive:
             self._farm.upkeep.archiving_requested(scan)
         await self._term.settle()
@@ -75,7 +77,7 @@ class Adopter:
                 f"{series.name!r} lacks the manifests of {len(lacking):,} of its folders, such as {min(lacking)}."
             )
 
-    async def _read(self, found: Found) -> Stored:
+    async def read(self, found: Found) -> Stored:
         if not (labelled := await self._term.salvage.labelled(found.label.header.id, found.manifest)):
             raise unavailable("Its manifest has just been replaced.")
         return labelled[1]
@@ -88,7 +90,7 @@ class Adopter:
         for number in list(saved.partial):
             found = self._found.get(inner_id(known.id, Kind.FRAMES, number))
             segment = await self._term.series.segment(known, Kind.FRAMES, number)
-            if found and segment and not _is_beginning(segment, await self._read(found)):
+            if found and segment and not _is_beginning(segment, await self.read(found)):
                 return True
         return any(saved.done_in(number) > ended.course.projections.done_in(number) for number in saved.begun)
 

@@ -9,7 +9,7 @@ import logging
 import random
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -28,16 +28,26 @@ from slicefarm.coordinator.core.upkeep.archiving import size_in
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
 from slicefarm.coordinator.core.upkeep.layouts import layout_of
-from slicefarm.coordinator.core.upkeep.repair import Repairs, holders_lacking, holders_of, plan_repairs, spare_manifest
+from slicefarm.coordinator.core.upkeep.repair import (
+    Repairs,
+    holders_lacking,
+    holders_of,
+    plan_repairs,
+    sound_copies,
+    spare_manifest,
+    spares,
+)
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
+from slicefarm.coordinator.upkeep.declarer import declare
 from slicefarm.coordinator.upkeep.restored import Restored
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name
 from slicefarm.model.segments import is_inner, outer_name
+from slicefarm.model.sidecars import SIDECAR_KINDS
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -53,6 +63,7 @@ class _Found:
     """If the scan is whole, what each store holds after the drops."""
     has_manifest: bool = True
     """On the stores, whether or not its header names that one."""
+    has_sidecars: bool = False
     first_manifest: Written | None = None
 
 
@@ -118,14 +129,17 @@ class Auditor:
             del noted[scan_id]
         return copies
 
-    async def hand_over_leftovers(self, header: Header) -> None:
-        """The stores keep their copies of an archived scan for as long as the archive cannot vouch for it."""
-        listings, _ = await self._broadcast.list_scan(self._stores, header.id)
-        leaving = [listings[store] for store in self._farm.fleet.draining if store in listings]
+    async def hand_over_folder(self, scan_id: str, every_blob: bool = False) -> bool:
+        """Of a scan that the ledger lacks, or that the archive cannot vouch for. Returns whether others had it twice.
+
+        A store that is down cannot say what it has, so then `every_blob` must be on two others.
+        """
+        listings, silent = await self._broadcast.list_scan(self._stores, scan_id)
+        leaving = [listing for store, listing in listings.items() if every_blob or store in self._farm.fleet.draining]
         held = set[str]().union(*(listing.sound | listing.damaged for listing in leaving))
-        targets = self._targets()
-        copies = self._hand_over(header.id, held, listings, targets)
-        await self._copier.take_a_round(header.id, copies)
+        await self._copier.take_a_round(scan_id, self._hand_over(scan_id, held, listings, self._targets()))
+        staying = ({*holders} - self._farm.fleet.draining for holders in sound_copies(listings).values())
+        return not silent and min(map(self._stores.members.machines, staying), default=0) >= 2
 
     async def _audit_and_move_out(self, scan: Stored) -> Outcome:
         try:
@@ -140,8 +154,8 @@ class Auditor:
             return outcome
         if not await self._move_out(scan.name, first := found.first_manifest):
             return Outcome(RETRY_S)
-        if found.has_manifest and not (first and scan.header.manifest == first.record):
-            return Outcome(0)  # That round drops the earlier one.
+        if found.has_sidecars or (found.has_manifest and not (first and scan.header.manifest == first.record)):
+            return Outcome(0)  # That round drops what the new manifest replaces.
         if found.kept and (manifest := scan.header.manifest):
             for store in manifest.holders:
                 found.kept.setdefault(store, set()).add(blob_name(MANIFEST_SLOT, manifest.digest))
@@ -154,16 +168,19 @@ class Auditor:
             return True
         return False
 
-    async def _unproven(self, scan_id: str, staying: Mapping[str, set[str]]) -> set[str]:
+    async def _unproven(self, scan: Stored, staying: Mapping[str, set[str]]) -> set[str]:
         """A listing knows only of damage that was noticed. So the copies that stay are read first."""
-        sound = await self._read(scan_id, {store: sorted(held) for store, held in staying.items()})
+        sound = await self._read(scan.id, {store: sorted(held) for store, held in staying.items()}, size_in(scan))
         return set[str]().union(*(held.difference(sound.get(store, ())) for store, held in staying.items()))
 
-    async def _read(self, scan_id: str, blobs: Mapping[str, list[str]]) -> dict[str, list[str]]:
+    async def _read(
+        self, scan_id: str, blobs: Mapping[str, list[str]], size_of: Callable[[str], float] = lambda _: 0
+    ) -> dict[str, list[str]]:
         """By store, those that its medium has sound, among as many of the first as it had time for."""
 
         async def read(store: str) -> list[str]:
-            return await self._stores.verify(store, scan_id, blobs[store]) if blobs.get(store) else []
+            own = blobs.get(store)
+            return await self._stores.verify(store, scan_id, own, max(map(size_of, own))) if own else []
 
         return (await self._broadcast.ask("read its copies", read))[0]
 
@@ -173,7 +190,8 @@ class Auditor:
         self._reread_at = {scan_id: at for scan_id, at in self._reread_at.items() if began < at}
         if not any(doubted.values()) or scan.id in self._reread_at:
             return False
-        sound = await self._read(scan.id, {store: random.sample(each, len(each)) for store, each in doubted.items()})
+        shuffled = {store: random.sample(each, len(each)) for store, each in doubted.items()}
+        sound = await self._read(scan.id, shuffled, size_in(scan))
         if not (has_found_some := any(sound.values())):
             self._reread_at[scan.id] = began + max(_REREAD_S, _REREAD_FACTOR * (time.monotonic() - began))
         return has_found_some
@@ -197,6 +215,9 @@ class Auditor:
         is_named = MANIFEST_SLOT in records
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
+        await declare(self._term, scan, listings)
+        sidecars = {} if MANIFEST_SLOT in records else spares(listings, SIDECAR_KINDS)
+        records, found.has_sidecars = records | sidecars, bool(sidecars)
         targets, draining = self._targets(scan), set(self._farm.fleet.draining)
         whole = await self._term.entry(outer_name(scan.name)) if is_inner(scan.id) else None
         is_in_use = self._farm.planner.is_in_use(owner := whole.header if whole else began)
@@ -216,14 +237,14 @@ class Auditor:
         if await self._were_sound_after_all(scan, absent, listings):
             return Outcome(again_in_s=0, at_risk=None)
         relied_on = repairs.relied_on(records, listings, self._copier.slices_copied.pop(scan.id, ()))
-        repairs.put_off(await self._unproven(scan.id, relied_on))
+        repairs.put_off(await self._unproven(scan, relied_on))
         spared = await self._restored.spare_for_rebuild(scan, repairs, listings) if began.ended else set()
         repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings) | spared, listings, targets)
         absences = Absences.in_plan(repairs, was_lost=scan.name in self._farm.losses.lost)
         was_seen = scan.id in self._farm.findings.ended_in_archive
         archived = await self._restored.archived(began) if absences.missing or was_seen else set()
         if archived and ARCHIVE_DESCRIPTION in archived and (was_seen or archived & absent):
-            stored = {blob_name(slot, it.digest) for slot, it in records.items() if slot != MANIFEST_SLOT} - absent
+            stored = {blob_name(slot, it.digest) for slot, it in records.items() if slot in scan.records} - absent
             if await self._restored.adopt_from_archive(scan, archived, stored - archived, began.ended):
                 return Outcome(again_in_s=0)
             self._complaints.add("The archive has a scan, but cannot be brought to agree with the ledger", scan.name)
@@ -241,6 +262,7 @@ class Auditor:
         is_absent = MANIFEST_SLOT in repairs.lost + repairs.unreachable
         found.has_manifest = MANIFEST_SLOT in records and not is_absent
         manifest_too = (bool(repairs.holders.pop(MANIFEST_SLOT, None)) or is_absent) and is_named
+        repairs.holders = {slot: holders for slot, holders in repairs.holders.items() if slot not in sidecars}
         moved = {slot: replace(records[slot], holders=holders) for slot, holders in repairs.holders.items()}
         self._farm.upkeep.copies_moved(
             scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting and awaited - silent)

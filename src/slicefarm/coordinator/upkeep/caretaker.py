@@ -15,6 +15,7 @@ from slicefarm.coordinator.upkeep.drainer import Drainer
 from slicefarm.coordinator.upkeep.eraser import Eraser
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.coordinator.upkeep.surveyor import IDLE_S, Surveyor
+from slicefarm.coordinator.upkeep.tombstones import keep_spreading_tombstones
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header
 from slicefarm.net.complaints import Complaints
@@ -35,12 +36,18 @@ class Caretaker:
         self._term, self._farm, self._complaints = term, term.farm, Complaints(log)
         self.surveyor, self.scrubber, self.archiver = Surveyor(term), Scrubber(term), Archiver(term)
         self.auditor, self.eraser = Auditor(term, self.scrubber), Eraser(term, self.scrubber)
-        self.drainer = Drainer(term, self.surveyor)
+        self.drainer = Drainer(term, self.surveyor, self.auditor.hand_over_folder)
 
     async def run(self) -> None:
         while not self._farm.staffing.admitting:  # Stores are still reporting in.
             await asyncio.sleep(IDLE_S)
-        await run_together(self.surveyor.run(), self.drainer.run(), self.scrubber.run(), self._keep_giving_turns())
+        await run_together(
+            self.surveyor.run(),
+            self.drainer.run(),
+            self.scrubber.run(),
+            self._keep_giving_turns(),
+            keep_spreading_tombstones(self._term),
+        )
 
     async def _keep_giving_turns(self) -> NoReturn:
         """The archive may hang, so its work has turns of its own."""
@@ -97,7 +104,7 @@ class Caretaker:
         if farm.audits.is_repair(header.id):
             self.scrubber.suspect(name)
         if name in farm.losses and farm.fleet.draining:
-            await self.auditor.hand_over_leftovers(header)
+            await self.auditor.hand_over_folder(header.id)
         if farm.config.archive_dir:
             farm.audits.add_in_archive(header.id, erasing=not farm.audits.waits_for_archive(header.id))
         return Outcome()

@@ -143,7 +143,9 @@ class Copier:
                 if copy.is_damaged:
                     await self._stores.rescue(copy.target, RescueRequest(BlobRequest(scan_id, copy.blob), copy.source))
                 else:
-                    request = CopyRequest(scan_id, [each.blob for each in batch], copy.target)
+                    request = CopyRequest(
+                        scan_id, [each.blob for each in batch], copy.target, len(batch) * copy.size_bytes
+                    )
                     copied = await self._stores.copy(copy.source, request)
         except TimeoutError:
             self._patience = max(self._patience, min(_MOST_PATIENCE, _PATIENCE_FACTOR * patience))

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import pack_declaration
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import spares
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
@@ -16,7 +16,7 @@ from slicefarm.model.sidecars import Declaration, takes_frames
 from slicefarm.net.hedging import Hedger
 
 
-async def declare(term: Term, scan: Scan, listings: Mapping[str, Listing]) -> None:
+async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> None:
     """If none of these listings has it, one gets it. The audit that asks then makes the other copies."""
     if not takes_frames(scan.header):
         return

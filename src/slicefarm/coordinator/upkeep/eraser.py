@@ -17,7 +17,7 @@ from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import UNATTENDED, LedgerMoment
 from slicefarm.model.old_formats import predates_archive_owners
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_slot
-from slicefarm.model.segments import is_inner
+from slicefarm.model.segments import is_inner, outer_id, outer_name
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 
@@ -71,6 +71,8 @@ class Eraser:
         await self._term.settle()
         answers = await self._ask_stores(header.id, header.deleted_at)
         if answers.kept and speak_for_a_machine(self._stores.members, answers.attended):
+            for store in answers.kept:  # See `inherited`.
+                await self._stores.bury(store, Tombstone(outer_id(header.id), outer_name(name), None))
             answers = await self._ask_stores(header.id, self._term.ledger.last_call)
             if answers.kept:  # It was first served only after that call.
                 return Outcome(RETRY_S)

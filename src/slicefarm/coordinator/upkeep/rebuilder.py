@@ -1,4 +1,4 @@
-"""Teaches a new or restored ledger the scans that have ended or been deleted, from the stores and the archive.
+"""Teaches a new or restored ledger its scans and deletions, from the stores and the archive.
 
 It only adds what the ledger lacks, so it can be cut short and run again. What cannot be read is named as lacking, and
 holds up nothing else.
@@ -9,7 +9,7 @@ import contextlib
 import contextvars
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -24,6 +24,7 @@ from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
 from slicefarm.coordinator.upkeep.rejoiner import Rejoiner
+from slicefarm.coordinator.upkeep.reviver import Reviver
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Rebuilt, Tombstone
 from slicefarm.model.records import Header
@@ -32,7 +33,8 @@ from slicefarm.model.segments import is_inner, outer_id
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_ANSWER_WITHIN_S = 1.0
+_ANSWER_WITHIN_S, _KEEP_OUTCOME_S = 1.0, 2.0
+"""Whoever asks later than that is not the one who began it, and wants a new one."""
 _ARCHIVE, _ARCHIVE_PAUSES_S = "the archive", (0.5, 2.0)
 _running = WeakKeyDictionary[Term, tuple[Rebuilt, asyncio.Task[None]]]()
 
@@ -41,12 +43,18 @@ async def rebuild(term: Term) -> Rebuilt:
     """Begins that unless it is under way, and tells how far it has got."""
     if term not in _running:
         work = _Rebuilder(term, progress := Rebuilt()).run()
-        _running[term] = progress, asyncio.create_task(work, context=contextvars.Context())
+        _running[term] = progress, (task := asyncio.create_task(work, context=contextvars.Context()))
+        task.add_done_callback(lambda it: it.get_loop().call_later(_KEEP_OUTCOME_S, _forget, term, it))
     progress, task = _running[term]
     if (await asyncio.wait([task], timeout=_ANSWER_WITHIN_S))[0]:
-        _running.pop(term, None)
+        _forget(term, task)
         task.result()
     return progress
+
+
+def _forget(term: Term, task: asyncio.Task[None]) -> None:
+    if term in _running and _running[term][1] is task:
+        del _running[term]
 
 
 class _Rebuilder:
@@ -60,19 +68,30 @@ class _Rebuilder:
         term.running_tier()  # The archive is reached through a store that has reported.
         await (rejoiner := Rejoiner(term, self._progress)).run()
         tombstones = await self._ask_all(self._stores.list_tombstones)
-        graves = {it.scan_id: it for some in (rejoiner.tombstones, *tombstones.values()) for it in some}
-        for tombstone in graves.values():
-            async with self._containing(tombstone.scan_id):
-                await self._bury(tombstone)
-        await term.settle()
+        told = {it for some in (rejoiner.tombstones, *tombstones.values()) for it in some}
+        graves = {it.scan_id: it for it in told if it.deleted_at}
+        await self._bury_all(graves.values())
         folders = set[str]().union(*(await self._ask_all(self._stores.list_scans)).values())
         if self._farm.config.archive_dir:
             async with self._containing(_ARCHIVE):
                 self._archived = await self._ask_archive(self._list_archive)
         folders = {each for each in folders | self._archived if outer_id(each) not in graves}
+        if _ARCHIVE not in self._progress.lacking:  # A tombstone with no moment counts only if nothing contradicts it.
+            spoken_for = graves.keys() | map(outer_id, folders)
+            await self._bury_all(it for it in told if it.scan_id not in spoken_for)
         await self._adopt_among(folders)
         await self._archive_again()
+        if self._farm.config.archive_dir and _ARCHIVE not in self._progress.lacking:
+            async with self._containing(_ARCHIVE):
+                if absence := await self._ask_archive(self._stores.why_second_tree_is_absent):
+                    raise unavailable(absence)
         self._farm.audits.survey_due = self._progress.done = True
+
+    async def _bury_all(self, tombstones: Iterable[Tombstone]) -> None:
+        for tombstone in tombstones:
+            async with self._containing(tombstone.scan_id):
+                await self._bury(tombstone)
+        await self._term.settle()
 
     @contextlib.asynccontextmanager
     async def _containing(self, item: str) -> AsyncIterator[None]:
@@ -112,6 +131,17 @@ class _Rebuilder:
                         await adopter.wind_up(series)
         for segment in (each for some in segments.values() for each in some):
             self._progress.left[segment.label.header.id] = "It is part of a series that had not ended, or is not back."
+        over = scans.keys() | ended.keys()
+        await self._revive_among({each for each in folders if outer_id(each) not in over}, found)
+
+    async def _revive_among(self, folders: set[str], found: dict[str, Found]) -> None:
+        reviver, by_scan = Reviver(self._term, self._progress, found), defaultdict[str, set[str]](set)
+        for folder in folders:
+            by_scan[outer_id(folder)].add(folder)
+        for scan_id, own in by_scan.items():
+            if own.isdisjoint(self._progress.lacking):
+                async with self._containing(scan_id):
+                    await reviver.revive(scan_id, own)
 
     async def _ended_series(self, series_id: str) -> Series | None:
         for name, header in (await self._term.history.named([series_id])).items():
@@ -211,5 +241,5 @@ class _Rebuilder:
         if doubt and not (header and header.phase == "complete"):  # No manifest can be fuller than that.
             self._progress.lack(scan_id, doubt)
         elif not header:
-            self._progress.left[scan_id] = "It has no sound manifest that names it, as when a scan had not ended."
+            self._progress.left[scan_id] = "Nothing sound in it names its scan, as when a re-run had not ended."
         return fullest

@@ -17,6 +17,7 @@ from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header, blob_name
 from slicefarm.model.segments import is_inner
+from slicefarm.model.sidecars import is_sidecar
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -59,11 +60,13 @@ class Restored:
 
     async def spare_for_rebuild(self, scan: Stored, repairs: Repairs, listings: Mapping[str, Listing]) -> set[str]:
         """What looks like orphans may have been saved after the ledger's backup. If so, it stays, and is returned."""
-        if orphans := set[str]().union(*repairs.drops.values()):
+        if orphans := {blob for dropped in repairs.drops.values() for blob in dropped if not is_sidecar(blob)}:
             orphans -= {blob_name(slot, record.digest) for slot, record in scan.blobs.items()}
         is_all_known = scan.header.phase == "complete" and not (scan.header.is_series or is_inner(scan.id))
         try:
             if not orphans or is_all_known or not await self._term.salvage.went_further(scan, listings):
+                return set()
+            if scan.header.phase == "deleted":  # Its own manifest is further than that.
                 return set()
             self._complaints.add(WENT_FURTHER, scan.name)
         except Problem:  # Repair need not wait for a manifest.

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import read_sidecar
 from slicefarm.coordinator.broadcast import Broadcast
-from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.core.upkeep.reviving import frames_among
 from slicefarm.coordinator.term import Term
@@ -61,7 +61,9 @@ class Reviver:
     async def _declaration(self, scan_id: str) -> Declaration | None:
         copies = sound_copies(await self._list(scan_id), "declaration")
         fullest = max(copies, default=None)
-        return await read_sidecar(self._term.stores, scan_id, fullest, copies[fullest], Declaration) if fullest else None
+        return (
+            await read_sidecar(self._term.stores, scan_id, fullest, copies[fullest], Declaration) if fullest else None
+        )
 
     async def _accept(self, declaration: Declaration) -> str:
         """A sender that found its scan gone may have taken the name again. The frames then come back under another."""
@@ -100,7 +102,7 @@ class Reviver:
                 if is_news and isinstance(segment := await term.scan(name), Segment):
                     self._farm.segments.changed(series, segment)
 
-    async def _record_frames(self, scan: Scan, folder: str) -> set[str]:
+    async def _record_frames(self, scan: Stored, folder: str) -> set[str]:
         """Returns the slots that stay unsaved, although the folder has something of them."""
         expect: dict[str, bytes | None] = {}
         if isinstance(scan, Series) and is_inner(folder):
@@ -119,9 +121,9 @@ class Reviver:
                 raise unavailable(f"{scan.name!r} has changed meanwhile.")
         return doubted & await self._lacking(scan, folder)
 
-    async def _lacking(self, scan: Scan, folder: str) -> set[str]:
+    async def _lacking(self, scan: Stored, folder: str) -> set[str]:
         """The slots of that folder which have no record in the ledger."""
-        home: Scan | None = scan
+        home: Stored | None = scan
         if isinstance(scan, Series) and is_inner(folder):
             extent = scan.course.projections.extent(kind_and_number(folder)[1])
             if not extent or not (home := await self._term.series.look_for_projection(scan, extent.start)):
@@ -130,7 +132,7 @@ class Reviver:
         await self._term.look_for_frames(home)
         return set(home.unsaved)
 
-    async def _frames_in(self, scan: Scan, folder: str) -> tuple[dict[str, Record], set[str]]:
+    async def _frames_in(self, scan: Stored, folder: str) -> tuple[dict[str, Record], set[str]]:
         listings = await self._list(folder)
 
         async def read(blob: str, holders: list[str]) -> dict[str, Record]:
@@ -153,7 +155,7 @@ class Reviver:
         return listings
 
 
-def _is_whole_in(series: Series, segment: Scan) -> bool:
+def _is_whole_in(series: Series, segment: Stored) -> bool:
     """Slices are of no use without the centre that the later volumes must share with them."""
     assert isinstance(segment, Segment)
     fits = segment.header.phase == "complete" and segment.extent == series.tally_of(segment.kind).extent(segment.number)

@@ -36,6 +36,8 @@ class Scrubber:
         term.stores.archive_identity = self._farm.catalog.archive_identity or archive_identity(self._farm.config.secret)
         self._troubled: dict[str, list[str] | None] = dict.fromkeys(self._farm.losses.lost)
         """The blobs that were lost at the last check, by the scan's name. None stands for all."""
+        self._rotten: dict[str, set[str]] = {}
+        """Those of them that are slices which the archive has, but keeps failing to give. They are recomputed too."""
         self._paced_s = 0.0
         """What this pass has read, in seconds at `_BYTES_PER_S`."""
 
@@ -129,6 +131,7 @@ class Scrubber:
             self._term.act()
         if not entry or not entry.header.in_archive:
             self._troubled.pop(name, None)
+            self._rotten.pop(name, None)
         return True
 
     async def _check_manifest(self, entry: Entry) -> str | None:
@@ -153,6 +156,7 @@ class Scrubber:
         farm, lost, forbidden = self._farm, list[str](), dict[str, str]()
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
         left = sorted(needed.intersection(only or needed), key=lambda it: (it[0], len(it), it))  # As they lie there.
+        rotten = self._rotten.get(scan.name, set()).difference(left)
         description = None if only else described(scan)
         if only:
             await self.collect_from_stores(scan, left)
@@ -161,7 +165,8 @@ class Scrubber:
         while (left or description) and scan.header.phase != "deleted":
             check = await self._ask(entry, first_batch(left, size_in(scan)), description, may_skip=True)
             left, description = left[len(check.copies) :], None
-            forbidden |= check.forbidden
+            rotten.update(blob for blob in check.replaceable if blob.startswith("slices."))
+            forbidden |= {blob: why for blob, why in check.forbidden.items() if blob not in rotten}
             lost += [blob for blob, copies in check.copies.items() if not copies]
             trouble = check.trouble or trouble
             if paced:
@@ -177,6 +182,8 @@ class Scrubber:
         if only:  # Another check may have found more meanwhile.
             lost += set(self._troubled.get(scan.name) or ()).difference(only)
         source, lender = await self._term.sources_of(scan) if lost else (scan, None)
+        if (volumes := await self._term.series.to_recompute(scan, [*map(blob_slot, lost)])) is None:
+            source = None
         if scan.header.phase == "deleted":
             return
         if trouble:
@@ -188,11 +195,13 @@ class Scrubber:
                 farm.upkeep.scan_archived_twice(scan)
             if not lost and await self._term.manifests.relabel(scan):
                 farm.audits.add(scan.id)  # It went by way of a store.
-        if not lost and scan.name in farm.losses.lost:
+        if not lost and scan.name in farm.losses:
             farm.audits.add(scan.id)  # The stores can let go of the recomputed slices.
-        farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], (), lender)
+        gone, unread = [blob_slot(it) for it in lost if it not in rotten], [*map(blob_slot, rotten.intersection(lost))]
+        farm.restoring.audited(scan, source, gone, unread, lender, unread, volumes or {})
+        self._rotten.pop(scan.name, None)
         if lost:
-            self._troubled[scan.name] = lost
+            self._troubled[scan.name], self._rotten[scan.name] = lost, rotten
         elif not only or self._troubled.get(scan.name):  # A whole check that is due stays so.
             self._troubled.pop(scan.name, None)
 

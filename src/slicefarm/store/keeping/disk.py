@@ -20,6 +20,7 @@ from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt, checked_size, in_memory, read_index
 from slicefarm.blobs.protocol import NO_COPY, SCAN_ID_PATTERN, UNREADABLE, Listing, summary_of
 from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.formats import read_stamp, stamp_folder
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import remove_folder
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError, is_a_shortage
@@ -48,6 +49,9 @@ class Disk(BlobSource):
         super().__init__(folder / "blobs", on_bad_copy)
         self.folder, self._on_write, self.written_bytes = folder, on_write, 0
         self.pulse = Pulse(self._blobs)
+        self.version: Callable[[], int] = int
+        """The cluster's. Blobs may be in its format, so the folder gets that stamp before it takes any."""
+        self._stamped = 0
         self._slowness = 0.0
         """Above 1, large blobs go through the page cache too, since reading them back would cost more than CPU."""
         self._packs = weakref.WeakValueDictionary[str, Pack]()
@@ -111,6 +115,11 @@ class Disk(BlobSource):
         """Raises `OSError` if the disk is full, before a new scan's folder takes inodes from the reserve."""
         if not self.last_free_bytes and self._above_reserve_bytes() <= 0:
             raise _full()
+        if self._stamped < (version := self.version()):
+            stamp_folder(self.folder, version)
+            self._stamped = read_stamp(self.folder)
+            if self._stamped < version:
+                raise OSError(errno.EIO, "Its folder cannot be stamped with its format")
         return self.used_pack(scan_id)
 
     def taking_room(self, size_bytes: int) -> Callable[[], contextlib.AbstractContextManager[None]]:

@@ -6,16 +6,16 @@ import os
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
-from typing import TypeVar
 from slicefarm.blobs.protocol import Erasure
-from slicefarm.model.moments import LedgerMoment
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Tombstone
+from slicefarm.model.moments import LedgerMoment
 from slicefarm.net.server import message_response, read_message
 
 T = TypeVar("T")
@@ -38,7 +38,8 @@ class Tombstones:
     async def _bury(self, request: web.Request) -> web.Response:
         tombstone = await read_message(request, Tombstone)
         await self._require_served()
-        return message_response(await self._run(lambda: self.add(tombstone)))
+        await self._run(lambda: self.add(tombstone))
+        return message_response(None)
 
     async def _list(self, _: web.Request) -> web.Response:
         return message_response(await self._run(self.read))

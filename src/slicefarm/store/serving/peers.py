@@ -36,7 +36,9 @@ _READ_TIMEOUT_S = 15.0
 
 
 class PeerService:
-    def __init__(self, disk: Disk, receiver: Receiver, previews: Previews, stores: Stores, ledger: Ledger, tombstones: Tombstones) -> None:
+    def __init__(
+        self, disk: Disk, receiver: Receiver, previews: Previews, stores: Stores, ledger: Ledger, tombstones: Tombstones
+    ) -> None:
         self._disk, self._receiver, self._previews, self._stores = disk, receiver, previews, stores
         self._ledger, self._tombstones = ledger, tombstones
 

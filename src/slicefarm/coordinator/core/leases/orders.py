@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.queued import Containing
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
+from slicefarm.model.sectors import AsIfNarrow
 
 
 def orders_for(
@@ -91,7 +92,8 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         spills=scan.spills,
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),
-        parts=scan.parts.to_resume(row for task in tasks if task not in begun for row in task.rows),
+        parts=scan.parts.to_resume((row for task in tasks if task not in begun for row in task.rows), fleet.stores),
+        as_if_narrow=isinstance(scan.declared, AsIfNarrow),
         stand_ins=_stand_ins(scan) if to_preview else None,
         sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

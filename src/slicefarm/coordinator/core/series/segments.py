@@ -51,7 +51,9 @@ class Segments:
 
     def adopt_leftovers(self, series: Series, segment_id: str) -> None:
         """Stores have copies that were refused at their commit. An empty segment lets an audit drop them."""
-        self._set_phase(self._new(series, segment_id), "cancelled")
+        self._set_phase(segment := self._new(series, segment_id), "cancelled")
+        if series.header.archive:  # Its errand may be over.
+            self._catalog.change_header(segment, archive="asked")
 
     def bury_leftovers(self, name: str, deleted: Header, segment_id: str) -> None:
         """The same for a deleted series. Its tombstone lets them be erased."""
@@ -82,7 +84,7 @@ class Segments:
         elif 1 in segment.lacking:
             tally.note(number, segment.lacking, len(segment.records))
         elif not tally.is_whole(number):
-            if not segment.header.ended:
+            if not (segment.header.ended and series.header.ended):
                 self._catalog.close_segment(segment)
             self._audits.scan_left(segment.id, segment.size_bytes)
             tally.note_whole(number)
@@ -154,6 +156,7 @@ class Segments:
             self._catalog.change_phase(series, "active")
         self._catalog.record_course(series)
         self._catalog.change_header(series)  # It needs less room now.
+        self._audits.add(series.id)  # That tells the stores of its end.
         self.trim(series)
 
     def trim(self, series: Series) -> None:

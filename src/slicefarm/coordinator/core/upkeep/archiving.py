@@ -49,10 +49,11 @@ def has_more_of(scan: Stored, archived: Collection[str]) -> bool:
     return ARCHIVE_DESCRIPTION in archived and not slots <= {*scan.records, MANIFEST_SLOT}
 
 
-def how_far(scan: Stored) -> tuple[int, bool]:
+def how_far(scan: Stored) -> tuple[int, ...]:
     """It orders the states that one scan has had."""
     in_segments = sum(tally.done for tally in scan.tallies) if isinstance(scan, Series) else 0
-    return len(scan.records) + in_segments, scan.header.phase == "complete"
+    has_end = isinstance(scan, Series) and scan.course.end is not None
+    return len(scan.records) + in_segments, scan.header.phase == "complete", scan.header.phase == "failed", has_end
 
 
 def size_in(scan: Stored) -> Callable[[str], float]:

@@ -2,7 +2,9 @@
 
 from collections.abc import Set
 
+from slicefarm.model.labels import Tombstone
 from slicefarm.model.membership import Membership
+from slicefarm.model.records import Header
 
 
 def speak_for_a_machine(members: Membership, attended: Set[str]) -> bool:
@@ -14,3 +16,13 @@ def speak_for_a_machine(members: Membership, attended: Set[str]) -> bool:
 def speak_for_the_archive(members: Membership, attended: Set[str]) -> bool:
     """It has the only copies. If every store is a trial's, its identity file keeps them out."""
     return attended >= set(members.in_zone("tier"))
+
+
+def inherited(members: Membership, name: str, deleted: Header, witnesses: Set[str]) -> Tombstone:
+    """For a disk that has neither the scan nor a tombstone of it. With the moment, it counts as having attended.
+
+    That lets no second real machine erase: one that erased on others' word has a tombstone without the moment.
+    An archived scan is on no store, so lacking it says nothing.
+    """
+    is_proven = members.machines(witnesses) >= 2 and not deleted.archive
+    return Tombstone(deleted.id, name, deleted.deleted_at if is_proven else None)

@@ -17,10 +17,7 @@ def check_drain(name: str, fleet: Fleet, workers: Container[str]) -> None:
         if name not in workers:
             raise Problem(404, "unknown_node", f"No store or worker is named {name!r}.")
         return
-    if fleet.members.machines({*fleet.members.in_zone("tier")} - {name, *fleet.draining}) < 2:
-        raise Problem(
-            409, "conflict", f"Without {name!r} the tier has no two machines for two copies. Add a store first."
-        )
+    fleet.members.require_two_machines_without([name], fleet.draining)
 
 
 def is_needed_for_frames(name: str, fleet: Fleet) -> bool:

@@ -12,6 +12,7 @@ from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.series.series import new_scan
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.core.upkeep.audits import Audits
@@ -25,7 +26,9 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import LedgerMoment
+from slicefarm.model.old_formats import upgraded_settings
 from slicefarm.model.records import Header, Record
+from slicefarm.model.sidecars import Declaration
 
 
 @dataclass
@@ -116,6 +119,14 @@ class Upkeep:
             user.source, user.lender = (scan if each is known else each for each in (user.source, user.lender))
         if users:  # A takeover finds all that it needs in the ledger.
             self._catalog.recall(scan)
+
+    def declaration_found(self, declaration: Declaration) -> None:
+        """The ledger had lost that scan, and its name is free. It was admitted once, and so is not judged again."""
+        header = declaration.header
+        self._catalog.accept(new_scan(declaration.name, header, upgraded_settings(header, declaration.settings, None)))
+
+    def scan_declared(self, scan: Stored) -> None:
+        self._catalog.change_header(scan, is_labelled=True)
 
     def tombstone_found(self, tombstone: Tombstone) -> None:
         """The ledger had lost that scan, and its name is free."""

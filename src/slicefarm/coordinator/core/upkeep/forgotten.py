@@ -1,6 +1,6 @@
 """Which stores may hold folders of scans that a restored ledger has forgotten.
 
-No audit can move those, so a drain waits for them. A store that is down cannot say what it holds, so the ledger does.
+No audit can move those, so a drain hands them over. A store that is down cannot say what it holds, so the ledger does.
 """
 
 from collections.abc import Collection, Mapping
@@ -23,6 +23,9 @@ class Forgotten:
 
     def on(self, store: str) -> list[str]:
         return sorted(scan_id for scan_id, holders in self._holders.items() if store in holders)
+
+    def holders_of(self, scan_id: str) -> set[str]:
+        return self._holders.get(scan_id, set())
 
     def listed(self, ids_by_store: Mapping[str, set[str]]) -> None:
         """These stores hold just those. One that was not seen before may be on any other too, until that is listed."""

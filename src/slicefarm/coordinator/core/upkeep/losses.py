@@ -205,7 +205,8 @@ def _among(absent: Absent, others: Absent | None) -> tuple[int, int]:
 
 
 def _loss_warning(lost: Absent) -> str:
-    about_frames = " Put the files back from a backup, or ask for an incomplete re-run and then delete this scan."
+    way_out = "fetch what is left" if MANIFEST_SLOT in lost.some else "ask for an incomplete re-run"
+    about_frames = f" Put the files back from a backup, or {way_out} and then delete this scan."
     about_slices = f" {lost.note or 'The slices are being recomputed.'}" if lost.slices or lost.note else ""
     return f"LOST: there is no sound copy of {_counted(lost)}.{about_slices}{about_frames if lost.frames else ''}"
 

@@ -28,6 +28,7 @@ from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
 from slicefarm.model.scan import group_of
 from slicefarm.model.segments import is_inner, outer_id
+from slicefarm.model.sidecars import takes_frames
 
 _ALERT_S = 90.0
 """After a store has started. A write that waits for a disk may name a copy that it had before."""
@@ -150,6 +151,7 @@ class Planner:
         """Whether a stored scan needs an audit, whatever the stores hold."""
         return (
             (header.ended and not (header.manifest and header.is_labelled))
+            or (takes_frames(header) and not header.is_labelled)
             or has_stale_summary(header)
             or name in self._losses
         )

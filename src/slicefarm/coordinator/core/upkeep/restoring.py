@@ -25,6 +25,7 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.messages.work import Result
+from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.segments import outer_id
 
 SCANS_AT_ONCE = 16
@@ -118,6 +119,8 @@ class Restoring:
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._staffing.engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
+        if predates_sectors(scan.header.engine):
+            stand_in.go_as_if_narrow()
         stand_in.pacing, stand_in.publishers = Pacing(), {}
         if sources:
             link_rerun(stand_in, {source.name: source for source in sources})

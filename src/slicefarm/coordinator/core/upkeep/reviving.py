@@ -14,7 +14,7 @@ def frames_among(
 ) -> tuple[dict[str, Record], set[str]]:
     """Returns the records, and the slots that stay in doubt. `angles` is None unless they are measured.
 
-    A frame with no rival may never have been acknowledged. Then its sender never learnt the outcome, so either is right.
+    A frame with no rival may never have been acknowledged. Its sender then knows no outcome, so either is right.
     """
     candidates, measured = defaultdict[str, set[tuple[str, float | None]]](set), _by_slot(angles or ())
     for blob in (blob for blob in (*holders, *damaged) if blob.startswith(FRAME_KINDS)):

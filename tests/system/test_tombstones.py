@@ -22,8 +22,8 @@ def running(folder, stores):
         yield farm
 
 
-def delete(farm, scan):
-    assert farm.ask("DELETE", scan_path(scan.name)).ok
+def delete(farm, *scans):
+    assert all(farm.ask("DELETE", scan_path(scan.name)).ok for scan in scans)
     eventually(lambda: not blobs_on(farm) and not farm.cluster()["audits_pending"])
 
 
@@ -41,8 +41,7 @@ def test_a_rebuild_knows_a_deletion_after_every_disk_has_been_replaced(tmp_path)
         farm.run(known := random_scan("g/known"))
         succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
         farm.run(later := random_scan("g/later"))
-        for scan in (known, later):
-            delete(farm, scan)
+        delete(farm, known, later)
         for store in ("store-0", "store-1"):
             change_disk(farm, store)
     lose_ledger(folder, backup)

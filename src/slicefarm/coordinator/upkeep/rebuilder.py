@@ -132,7 +132,7 @@ class _Rebuilder:
         for segment in (each for some in segments.values() for each in some):
             self._progress.left[segment.label.header.id] = "It is part of a series that had not ended, or is not back."
         over = scans.keys() | ended.keys()
-        await self._revive_among({each for each in folders if outer_id(each) not in over}, found)
+        await self._revive_among({each for each in unknown_among(folders, {}) if outer_id(each) not in over}, found)
 
     async def _revive_among(self, folders: set[str], found: dict[str, Found]) -> None:
         reviver, by_scan = Reviver(self._term, self._progress, found), defaultdict[str, set[str]](set)

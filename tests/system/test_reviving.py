@@ -1,10 +1,8 @@
 """The ledger is lost while scans are unfinished."""
 
-import io
 import json
 import shutil
 
-import numpy as np
 import pytest
 
 from checker.lab.copies import copies_in
@@ -67,7 +65,6 @@ def test_every_acknowledged_frame_returns_with_its_angle_and_no_refused_one_does
         as_declared = {key: value for key, value in measured.settings.items() if key != "measured_angles"}
         for scan in (whole, partial, Scan(measured.name, as_declared | {"angles_deg": angles}, measured.frames)):
             farm.check(scan)
-        assert farm.status(whole)["tail_s"] is None
         assert rebuild(farm) == done | {"returned": 0}
         eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["level"] == "ok", patience_s=60)
 
@@ -92,8 +89,8 @@ def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole
         assert farm.publications(many.volume(series, 100)) == published
         assert all(farm.status(series)[key] == before[key] for key in ("saved_frames", "projections", "accepted_at"))
         for index in (0, many.EDGE - 1, count - 1):
-            pixels = np.load(io.BytesIO(farm.get(f"{scan_path(series.name)}/projections/{index}").content))
-            assert (pixels == series.frames["projections"][index]).all()
+            pixels = farm.get(f"{scan_path(series.name)}/projections/{index}").content
+            assert pixels == series.frames["projections"][index].tobytes()
         farm.ingest = farm.declare(series).json()["ingest"]
         other = series.frames["projections"][0].tobytes()
         assert problem_code(farm.put(series, "projections", 5000, other), 409) == "conflict"

@@ -28,11 +28,12 @@ def backup(
 
 @connected
 async def rebuild(client: "AsyncClient", as_json: Json = False) -> None:
-    """Bring the ended scans on the stores and in the archive back into a ledger that is new or restored."""
+    """Bring the scans on the stores and in the archive back into a ledger that is new or restored."""
     found = await client.rebuild()
     lines = [f"Scans that are back: {found.returned:,}. Deletions that are known again: {found.deleted:,}."]
     if found.rejoined:
         lines.append(f"Stores that hold data, and are members again: {', '.join(found.rejoined)}.")
+    lines += [printable(f"{old} is back as {new}, since its name is taken.") for new, old in found.renamed.items()]
     lines += [printable(f"{folder} is left as it is. {why}") for folder, why in found.left.items()]
     answer(as_json, found, "\n".join(lines))
     if found.lacking:

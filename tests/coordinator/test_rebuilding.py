@@ -1,19 +1,23 @@
 """A backup has caught a series on its way, and the leader changes at any point of the rebuild."""
 
+import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan_values import build_scan, compacted_values
 from slicefarm.coordinator.core.upkeep.archiving import how_far
+from slicefarm.coordinator.upkeep import rebuilder
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.model.errors import Problem
 from slicefarm.model.labels import Label, Rebuilt
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.records import Record
 from slicefarm.model.segments import Kind, inner_id
-from tests.coordinator.stage import HOLDERS, Stage, record_frames
+from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_segments import WINDOW, acquiring, publish_open_volumes, records_of
 
@@ -86,3 +90,48 @@ async def test_a_series_that_was_sent_another_frame_since_the_restore_keeps_it_a
             await adopter.adopt(own)
         assert "has gone on" in restore.progress.left[series.id]
         assert (series.state, series.saved_projections) == ("acquiring", WINDOW + 4)
+
+
+async def test_a_cancelled_series_knows_its_gaps_as_soon_as_it_is_back():
+    own, *segments = (restore := Restore("cancelled")).found.values()
+    async with next_term(restore.stage) as term:
+        await (adopter := restore.adopter(term)).adopt(own)
+        series = await term.scan("g/a")
+        for segment in segments:
+            await adopter.adopt(segment, series)
+        assert list(series.course.projections.gaps(range(4 * WINDOW))) == [range(3 * WINDOW, 4 * WINDOW)]
+
+
+def test_a_failure_is_further_than_the_cancellation_that_a_rebuild_makes_of_a_rerun():
+    scan, far = Stage().accept("g/a", settings()), []
+    for phase in ("cancelled", "failed", "complete"):
+        scan.header = replace(scan.header, phase=phase)
+        far.append(how_far(scan))
+    assert far[0] < far[1] < far[2]
+
+
+async def test_the_outcome_of_an_interrupted_rebuild_is_not_given_to_the_next(monkeypatch):
+    durations = [5, 0]
+
+    async def run(self):
+        await asyncio.sleep(durations.pop(0))
+        self._progress.done = True
+
+    monkeypatch.setattr(rebuilder._Rebuilder, "run", run)
+    assert not (await rebuilder.rebuild(term := Mock())).done
+    await asyncio.sleep(20)
+    assert (await rebuilder.rebuild(term)).done and not durations
+
+
+async def test_a_scan_that_a_rebuild_had_halted_goes_on_under_the_next_leader():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()))
+    record_frames(stage.ledger, scan.id, scan.records)
+    stage.farm.upkeep.scan_halted(scan)
+    stage.settle()
+    async with next_term(stage) as term:
+        loops = asyncio.gather(term.keep_looking_at_stalled_scans(), term.keep_waking_stalled_scans())
+        await asyncio.sleep(2)
+        loops.cancel()
+        await asyncio.gather(loops, return_exceptions=True)
+        assert [each.name for each in term.farm.catalog.active()] == ["g/a"]

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from slicefarm.blobs.protocol import archive_identity
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
 from slicefarm.local.ports import Ports
@@ -284,3 +285,21 @@ def test_an_archived_rerun_that_is_computed_again_before_the_rebuild_returns_to_
         assert status()["archive"]
         eventually(lambda: status()["archive"] == "done" and not farm.cluster()["audits_pending"])
         assert farm.get(path).content == before and not farm.cluster()["lost_scans"]
+
+
+def test_a_rebuild_lacks_an_unmounted_second_tree_and_takes_its_old_identity_file_for_no_other_cluster(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(shelved := random_scan("g/shelved"))
+        archived(farm, shelved)
+        eventually(lambda: not farm.cluster()["audits_pending"])
+    (file := folder / "config.toml").write_text(file.read_text().replace(load_config(file).secret, secret := "n" * 32))
+    ((identity,), name) = folder.glob("archive/identity-*"), archive_identity(secret)
+    (folder / "archive/second-copies" / identity.name).touch()
+    identity.rename(identity.with_name(name))
+    identity.with_name(name.replace("identity", "two-file-systems")).touch()
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        said = slicefarm("rebuild", "--cluster", farm.file)
+        assert said.returncode == 1 and "second file system" in said.stdout and "back: 1." in said.stdout, said
+        (folder / "archive/second-copies" / name).touch()
+        succeeds("rebuild", "--cluster", farm.file)

@@ -10,6 +10,7 @@ from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_rebuilding import lose_ledger
 from tests.system.test_retention import blobs_on
+from tests.system.test_series import begin, random_series, send
 from tests.waiting import eventually
 
 
@@ -62,3 +63,16 @@ def test_an_old_disk_lets_go_of_a_deleted_scan_although_another_store_has_a_new_
         change_disk(farm, min({"store-0", "store-1"} - {holder}))
         change_disk(farm, holder, old)
         eventually(lambda: not blobs_on(farm))
+
+
+def test_a_rebuild_has_the_segments_of_a_deleted_series_erased_from_a_store_that_was_away(tmp_path):
+    with running(folder := tmp_path / "farm", stores=2) as farm:
+        begin(farm, series := random_series(30))
+        send(farm, series, range(30))
+        farm.kill("store-0")
+        assert farm.ask("DELETE", scan_path(series.name)).ok
+        eventually((folder / "store-1/tombstones").exists)
+    lose_ledger(folder, None)
+    with running(folder, stores=2) as farm:
+        succeeds("rebuild", "--cluster", farm.file)
+        eventually(lambda: not blobs_on(farm), patience_s=30)

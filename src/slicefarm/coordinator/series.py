@@ -198,11 +198,13 @@ class SeriesShell:
         """Those of these ids that belong to a series, although the ledger has no such segment."""
         inner, claimed = list(filter(is_inner, unknown)), set[str]()
         for name, header in (await self._term.history.named({outer_id(each) for each in inner})).items():
-            own = {each for each in inner if outer_id(each) == header.id and header.is_series}
+            own = {each for each in inner if outer_id(each) == header.id}
             if header.phase == "deleted":
                 for each in own:
                     if not await self._term.entry(segment_name(name, each)):
                         self._farm.segments.bury_leftovers(name, header, each)
+            elif not header.is_series:
+                continue
             elif header.ended and own and (series := await self._named(name)).is_wound_up:
                 own = {each for each in own if not series.has_segment(each)}  # A damaged ledger may have lost those.
                 for each in own:

@@ -75,7 +75,9 @@ class _Rebuilder:
         if self._farm.config.archive_dir:
             async with self._containing(_ARCHIVE):
                 self._archived = await self._ask_archive(self._list_archive)
-        folders = {each for each in folders | self._archived if outer_id(each) not in graves}
+        buried = {each for each in folders | self._archived if outer_id(each) in graves}
+        await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
+        folders = (folders | self._archived) - buried
         if _ARCHIVE not in self._progress.lacking:  # A tombstone with no moment counts only if nothing contradicts it.
             spoken_for = graves.keys() | map(outer_id, folders)
             await self._bury_all(it for it in told if it.scan_id not in spoken_for)

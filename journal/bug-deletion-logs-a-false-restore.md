@@ -1,0 +1,13 @@
+# A deletion during an audit was logged as a restored ledger
+
+Found by a model that tested the stores from outside. Script: `copies/deletion_logs_a_false_restore`.
+
+**How it showed.** The leader logged "The ledger is from a backup" on a sound cluster.
+
+**Cause.** The deleted scan no longer named its manifest, which then seemed to be further than the ledger.
+
+**Fix.** The audit looks for a deletion before it says so.
+
+**Cost.** None.
+
+**Tests.** `test_a_scan_that_is_deleted_during_its_audit_is_not_taken_for_one_from_a_backup`.

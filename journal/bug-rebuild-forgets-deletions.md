@@ -1,0 +1,16 @@
+# Deletions went with the disks that had attended them
+
+Found by a model that tested recovery from outside, and by the checker. Scripts: `recovery/rebuild_forgets_deletions`, `suspected/deleted_scan_stays_on_an_old_disk`.
+
+**How it showed.** Once every store had been replaced, a rebuild undid earlier deletions. And with one new disk in the cluster, an old disk kept a deleted scan until `confirm-deletions`. A rebuild also left a deleted series' segments on a store that had been away.
+
+**Cause.** Nothing gave a new disk the tombstones. A header that is made from a tombstone does not say that it was a series.
+
+**Fix.** Whenever a store starts, the leader gives it those that it lacks. If two machines vouch for a deletion, a disk that never had the scan inherits it, and counts as having attended. Otherwise it gets a tombstone without the moment, which a rebuild honours only if no store and no archive has the scan.
+A rebuild buries every segment of a deleted scan that it sees.
+
+Letting every disk inherit would have let a trial's ledger erase both real copies, one machine after the other. So a store that erases on the others' word is marked first, and never vouches. Nobody inherits the deletion of an archived scan, which no store holds.
+
+**Cost.** Each new leader lists every store's tombstones, and reads all headers if some are lacking. Two old disks, or an old disk and an archived scan, still need `confirm-deletions`: they look just like a trial.
+
+**Tests.** `tests/system/test_tombstones.py`.

@@ -144,16 +144,6 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "Some buckets stop the archive": [
-        *shared(
-            """
-            outside/versioned_bucket_stops_archiving outside/full_bucket_cannot_be_emptied
-            outside/throttled_bucket_grows_for_ever outside/quoted_etag_spins_for_ever
-            outside/begin_archive_never_checks_listing outside/newer_python_cannot_read_bucket
-            outside/hung_bucket_keeps_store_from_stopping
-            """
-        ),
-    ],
     "Answers can be untrue": [
         *shared(
             """
@@ -164,7 +154,6 @@ OPEN_BUGS = {
             viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
             history/finish_beside_delete_hits_assertion copies/deletion_logs_a_false_restore
             commands/rerun_names_replaced_sources commands/volume_commands_give_no_reason
-            commands/openapi_lacks_parts_of_interface
             """
         ),
     ],

@@ -3,7 +3,9 @@
 import contextlib
 import random
 import shutil
+import threading
 
+import psutil
 import pytest
 
 from slicefarm import Client
@@ -127,3 +129,24 @@ def test_slices_whose_bundles_keep_failing_are_recomputed_also_in_a_series(bucke
         for each in (scan, volume(series, 0), volume(series, 1)):
             farm.check(each)
         eventually(lambda: not farm.cluster()["unreachable_scans"] and not blobs_on(farm), patience_s=60)
+
+
+def has_ended(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def test_a_store_stops_while_the_bucket_hangs(bucket, tmp_path):
+    with running(tmp_path / "farm", archive_dir=bucket.location, s3_access=bucket.file) as farm:
+        succeeds("begin-archive", "--cluster", farm.file)
+        asked, over = threading.Event(), threading.Event()
+        bucket.fault = lambda _: asked.set() or over.wait()
+        try:
+            assert asked.wait(60)
+            stores = [psutil.Process(farm.nodes[f"store-{k}"]["pid"]) for k in range(2)]
+            for store in stores:
+                store.terminate()
+            eventually(lambda: all(map(has_ended, stores)), patience_s=15)  # A request takes 40 s to give up.
+        finally:
+            over.set()

@@ -62,7 +62,7 @@ def test_a_draft_outlives_the_last_blob_of_its_pack(disk, draft):
 
 def test_a_pack_that_stayed_only_for_a_draft_goes_with_it(disk, draft):
     disk.drop("5c", list(OTHER), disk.listing("5c").ticket)
-    assert disk.summary("5c")  # Or a drain would end before the draft has.
+    assert disk.scans() == ["5c"]
     draft.abandon()
     assert disk.scans() == []
 

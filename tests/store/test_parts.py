@@ -195,7 +195,6 @@ async def test_a_layer_without_its_base_or_with_a_wrong_peer_is_refused(stores):
         ("/joins", LAST, "s1", 503),
         ("/joins", pack_slice("layers/7", noise(30)), "s1", 422),
         ("/joins", SECOND, "s0", 422),
-        ("/layers", SECOND, "nobody", 422),
     ]:
         with pytest.raises(Problem) as refusal:
             await stores.send(route, layer, peer=peer)
@@ -230,3 +229,10 @@ async def test_a_nearly_full_disk_takes_no_layers(stores):
     with pytest.raises(Problem, match="no room"):
         await stores.send("/layers", FIRST, peer="")
     assert await stores.send("/layers", FIRST) == ["s1"]
+
+
+async def test_a_part_whose_peer_has_left_is_kept_by_one_store(stores):
+    await stores.send("/layers", FIRST, peer="nobody")
+    await stores.send("/layers", SECOND, peer="nobody")
+    await stores.send("/joins", LAST, peer="nobody")
+    assert len(stores.copies()) == 2

@@ -9,6 +9,7 @@ import pytest
 
 from slicefarm.model.config import load_config
 from slicefarm.model.messages.stores import DRAINS_VALID_S
+from slicefarm.model.sidecars import is_sidecar
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_retention import blobs_on
@@ -26,7 +27,7 @@ def urls_of(farm, *names):
 
 
 def frames_on(farm, name):
-    return len({blob.name for blob in blobs_on(farm, name)})
+    return len({blob.name for blob in blobs_on(farm, name) if not is_sidecar(blob.name)})
 
 
 @pytest.mark.parametrize("fault", ["they restart", "they wake", "the others restart"])
@@ -68,7 +69,7 @@ def test_a_frame_that_was_being_written_as_its_store_was_paused_and_drained_gets
         assert reply.result().status_code == 201 or farm.put(scan, kind, index).status_code == 201
     assert [frames_on(farm, name) for name in peers] == [1, 1]
     farm.restart("coordinator-0")
-    eventually(lambda: not frames_on(farm, "store-2"))
+    eventually(lambda: not blobs_on(farm, "store-2"))
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

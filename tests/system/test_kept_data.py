@@ -220,7 +220,7 @@ def test_a_scan_that_cannot_be_loaded_raises_an_alarm_and_keeps_two_copies(tmp_p
     with running(folder, None) as farm:
         eventually(lambda: scan.name in warning(farm, "data_unreachable"))
         first.unlink()
-        eventually(lambda: len(blobs_on(farm)) == 10, NEXT_SEARCH_S)
+        eventually(lambda: len(blobs_on(farm)) == 12, NEXT_SEARCH_S)  # With its declaration.
         assert farm.ask("DELETE", scan_path(scan.name)).ok
         eventually(lambda: not warning(farm, "data_unreachable") and not blobs_on(farm))
 

@@ -163,7 +163,7 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
         return sum(copy.store != first for copy in copies_of(farm, scan, ""))
 
     farm.kill(first)
-    eventually(lambda: copies_elsewhere(running) == 2 * (len(running.slots) - 1))
+    eventually(lambda: copies_elsewhere(running) == 2 * len(running.slots))  # A frame less, and its declaration.
     farm.kill(second)
     assert "projections/0" in eventually(lambda: farm.status(old)["unreachable"])["some"]
     assert old.name in farm.cluster()["some_unreachable"] and farm.cluster()["lost_scans"] == 0

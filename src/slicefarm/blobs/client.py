@@ -257,10 +257,10 @@ class Stores:
     async def _request(
         self, method: str, store: str, path: str, body: Body, timeout_s: float | None, headers: Mapping[str, str] = {}
     ) -> Bytes:
-        if store not in self.members:
+        if not (node := self.members.get(store)):
             raise unavailable(f"{store} is no member of the cluster, as far as this node knows.")
         answer = await pool_of(self.session).request(
-            method, self._url_of(self.members[store]), path, body, headers, timeout_s=timeout_s, may_trickle=True
+            method, self._url_of(node), path, body, headers, timeout_s=timeout_s, may_trickle=True
         )
         self.greeter.answered(store)
         return answer

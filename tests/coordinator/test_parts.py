@@ -172,6 +172,7 @@ def test_no_worker_is_sent_to_a_store_that_has_left_for_its_parts():
     stage, scan = begun()
     worker, lease = stage.farm.fleet.leases_by_scan()[scan.id][0]
     holders = ("gone", HOLDERS[0]), ("gone",)
-    parts = [Part(scan.id, row, "d1", "", each, 1) for row, each in enumerate(holders, lease.task.start)]
-    worker = stage.farm.worker_reported(worker_report(worker.report.name, parts=parts))
+    for row, each in enumerate(holders, lease.task.start):
+        scan.parts.add(Part(scan.id, row, "d1", "", each, 1))
+    worker = stage.farm.worker_reported(worker_report(worker.report.name))
     assert [part.holders for part in stage.farm.orders_for(worker).scans[0].parts] == [HOLDERS[:1]]

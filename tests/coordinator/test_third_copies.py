@@ -77,7 +77,7 @@ async def test_a_slice_that_upkeep_has_copied_is_not_decoded_again_but_any_other
     (name,) = await world.run_scans(1)
     await world.come_to_rest()
     read, verify = [], world.disks.verify
-    world.disks.verify = lambda store, scan_id, blobs: read.extend(blobs) or verify(store, scan_id, blobs)
+    world.disks.verify = lambda store, scan_id, blobs, _: read.extend(blobs) or verify(store, scan_id, blobs)
     await world.run_scans(1)
     await world.come_to_rest()
     assert world.copies() == {3} and not [blob for blob in read if blob.startswith("slices")]

@@ -1,6 +1,6 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -16,9 +16,22 @@ from slicefarm.model.old_formats import (
     undone_in_reruns,
 )
 from slicefarm.model.processing import QUANTITIES, given
-from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
+from slicefarm.model.recipe import (
+    CHECK_THE_CENTER,
+    INCOMPLETE,
+    KeptCenter,
+    Origin,
+    Rerun,
+    lent_note,
+    without_center_doubts,
+)
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
+from slicefarm.model.selection import turns
+from slicefarm.model.wedges import missing_wedges
+
+_FEW_OTHERS = 0.1
+"""Changing this share of the projections leaves a centre as it was."""
 
 
 def plan_rerun(
@@ -35,11 +48,11 @@ def plan_rerun(
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.acquired, source.blanks)
-    # A centre that was found with other angles or flats, or another tilt, is searched for again.
+    # A centre that was found with other projections, angles or flats, or another tilt, is searched for again.
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
-    elif not _moves_center(asked, lender is not None):
+    elif not _moves_center(asked, source, lender is not None):
         settings = replace(
             settings, center=source.volume_settings.center, center_guess=source.volume_settings.center_guess
         )
@@ -60,11 +73,7 @@ def plan_rerun(
     if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
         changes[sweep.name] = sweep.values[0]
     settings = skipping_blanks(requested := settings.changed(changes), () if settings.is_series else blanks)
-    if (
-        isinstance(source, Series)
-        and (end := source.course.end) is not None
-        and not settings.windowing.within(end).count
-    ):
+    if isinstance(source, Series) and (end := source.length) is not None and not settings.windowing.within(end).count:
         raise invalid(f"{source.name!r} has {end:,} projections, which is too few for one such window.")
     if missing:
         _require_lost_for_good(source, asked)
@@ -109,7 +118,7 @@ def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
 def keeps_center(earlier: Queued, later: Rerun) -> bool:
     """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
     has_other_flats = later.flats_from not in (None, earlier.header.flats_from)
-    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), has_other_flats)
+    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), earlier, has_other_flats)
 
 
 def _center_of(rerun: Queued) -> KeptCenter | None:
@@ -127,9 +136,31 @@ def _tries_centers(asked: Rerun) -> bool:
     return bool(asked.sweep and (asked.sweep.centers or asked.sweep.moves_center))
 
 
-def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:
+def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
-    return bool(has_other_flats or asked.angles_deg or tilts)
+    return bool(has_other_flats or asked.angles_deg or tilts or _takes_other_projections(asked, scan))
+
+
+def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
+    """More than a few, and with the half turn that a search needs. A request gives their numbers in the original."""
+    settings, chosen = scan.acquired, given(asked).keys() & {"turn", "pick_projections", "skip_projections"}
+    if settings.is_series or not chosen:
+        return False
+
+    def numbers(indexes: Sequence[int]) -> set[int]:
+        return set(scan.origin.numbers("projections", indexes) if scan.origin else indexes)
+
+    before, skipped = numbers(settings.used("projections")), numbers(settings.skip_projections)
+    if asked.turn is not None:
+        picked = numbers(dict(enumerate(turns(settings.angles_deg))).get(asked.turn, ()))
+    elif "pick_projections" in chosen:
+        picked = set(asked.pick_projections or numbers(range(settings.angles)))
+    else:
+        picked = before | skipped
+    after = picked.difference(skipped if asked.skip_projections is None else asked.skip_projections)
+    every = zip(sorted(numbers(range(settings.angles))), settings.angles_deg, strict=True)
+    angles = [angle for number, angle in every if number in after]
+    return len(before ^ after) > _FEW_OTHERS * len(before) and len(angles) > 1 and not missing_wedges(angles)
 
 
 def _center_doubts(scan: Queued) -> list[str]:
@@ -161,6 +192,7 @@ def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tu
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
     fields = theirs.lending("flats") | theirs.lending("darks")
+    fields["notes"] = tuple(note for note in own.notes if not note.startswith((lent_note("flats"), lent_note("darks"))))
     settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}

@@ -6,19 +6,15 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, Script, shared
 
 OPEN_BUGS = {
-    "A lost or reverted ledger can strand frames": [
+    "A reverted ledger can serve the past": [
         *shared(
             """
-            suspected/lost_ledger_drops_unfinished_scans suspected/ledger_snapshot_serves_the_past
+            suspected/ledger_snapshot_serves_the_past
             """
         ),
     ],
     "Missing copies can wait": [
-        *shared(
-            """
-            outside/rotten_slices_never_recomputed suspected/upgrade_leaves_lost_slices_lost
-            """
-        ),
+        Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
     "A bridge can lose or strand frames": [
         *shared(
@@ -75,15 +71,11 @@ OPEN_BUGS = {
     "An upgrade can fail a scan": [
         Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
     ],
-    "Advice can fail": [
-        Plain("test_operating.py::test_a_scan_that_has_lost_its_manifest_advises_no_rerun_that_is_refused"),
-    ],
     "A restore can leave a false state": [
         *shared(
             """
-            recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk
             suspected/restore_reorders_publications suspected/restored_series_called_unreachable
-            recovery/upgrade_rewrites_who_made_a_scan recovery/serve_without_forgets_the_first
+            recovery/serve_without_forgets_the_first
             """
         ),
     ],
@@ -92,7 +84,7 @@ OPEN_BUGS = {
         *shared(
             """
             leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
-            sectors/departed_store_fails_the_scan history/losing_a_vote_stalls_the_ledger
+            history/losing_a_vote_stalls_the_ledger
             """
         ),
     ],
@@ -117,14 +109,9 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "A drain may never end": [
-        *shared(
-            """
-            copies/hung_disk_drain_waits_for_scan copies/detached_disk_never_drains
-            copies/refused_frame_blocks_drain series/refused_frame_blocks_a_drain sectors/drafts_hold_up_a_drain
-            recovery/dead_store_can_never_leave limits/wide_slice_never_drains recovery/refused_leave_drains_a_store
-            """
-        ),
+    "Room can stay taken": [
+        Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
+        Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
     ],
     "Answers can be untrue": [
         *shared(
@@ -134,7 +121,7 @@ OPEN_BUGS = {
             history/rerun_of_series_miscounts_frames series/late_finish_counts_as_missed_deadline
             history/late_finish_counts_as_missed_deadline history/takeover_gives_series_a_false_tail
             viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
-            history/finish_beside_delete_hits_assertion copies/deletion_logs_a_false_restore
+            history/finish_beside_delete_hits_assertion
             commands/volume_commands_give_no_reason
             """
         ),

@@ -135,3 +135,18 @@ def test_a_lost_manifest_costs_no_copy_and_the_scan_is_still_listed_and_can_be_d
     lose_both()
     assert farm.ask("DELETE", scan_path(scan.name)).status_code == 200
     eventually(lambda: not blobs_on(farm))
+
+
+def test_a_scan_that_has_lost_its_manifest_advises_no_rerun_that_is_refused(start_farm):
+    farm = start_farm(workers=1)
+    farm.run(scan := random_scan())
+    settled(farm)
+    farm.kill("coordinator-0")
+    for copy in blobs_on(farm):
+        if copy.name.startswith(("manifest.", "projections.1.")):
+            copy.unlink()
+    farm.restart("coordinator-0")
+    eventually(lambda: (farm.status(scan)["lost"] or {}).get("frames"), patience_s=60)
+    advice = " ".join(farm.status(scan)["warnings"])
+    reply = farm.http.put(f"{farm.endpoints[0]}{scan_path(scan.name)}/reruns/again", json={"incomplete": True})
+    assert reply.ok or "incomplete re-run" not in advice, reply.text

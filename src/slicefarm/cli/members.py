@@ -13,6 +13,7 @@ from slicefarm.cli.upkeep import POLL_S, Wait, is_taking_over, until_drained
 from slicefarm.model.changes import Nodes
 from slicefarm.model.config import load_config, node_named
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.membership import Membership
 from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:
@@ -57,12 +58,26 @@ async def leave(
     members = await client.members()
     if unknown := set(names) - {*members.left, *(node.name for node in members.nodes.all)}:
         raise Problem(404, "unknown_node", f"No store or coordinator is named {min(unknown)!r}.")
-    for name in (stores := [store.name for store in members.nodes.stores if store.name in names]):
+    stores, found = [store.name for store in members.nodes.stores if store.name in names], await client.cluster()
+    if stores:
+        draining = [store.name for store in found.stores if store.draining]
+        Membership(members.nodes.stores).require_two_machines_without(stores, draining)
+    down = {name for role in found.health.roles for name in role.down}
+    coordinators = {node.name for node in members.nodes.coordinators}
+    if len(coordinators.intersection(names)) > 1 and coordinators <= down.union(names):
+        raise Problem(409, "not_now", "No other coordinator could lead. Start another, and have it join.")
+    ledgers = {node.name for node in members.nodes.ledgers}
+    for name in sorted(
+        {*names} - {*stores}, key=lambda it: (it not in ledgers, it)
+    ):  # Refusals come before any change.
+        await _has_left(client, name)
+        typer.echo(f"{name} has left, and can be stopped.")
+    for name in stores:
         await client.drain(name)
-    for name in dict.fromkeys(names):
+    for name in stores:
         while not await _has_left(client, name):
             await until_drained(client, name)
-        typer.echo(f"{name} has left, and can be stopped." + " Its data is on other machines." * (name in stores))
+        typer.echo(f"{name} has left, and can be stopped. Its data is on other machines.")
 
 
 async def _has_left(client: "AsyncClient", name: str) -> bool:

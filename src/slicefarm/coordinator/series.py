@@ -89,14 +89,21 @@ class SeriesShell:
         self._farm.catalog.header(series.name)  # It may have been deleted meanwhile.
         return series.volume(number, home)
 
-    async def recall_frames(self, volume: Volume) -> None:
-        """An ended volume's measured angles and frames of zeros are known only from its frames' records."""
+    async def recall_frames(self, volume: Volume, must_know: bool = False) -> None:
+        """An ended volume's measured angles and frames of zeros are known only from its frames' records.
+
+        A caller that `must_know` gets a 503 while those are only out of reach.
+        """
         if volume.header.ended and volume.unsaved:
             try:
                 volume.take_frames(*await self._keepers_of(volume))
                 volume.close()
             except Problem as problem:
-                if problem.code not in GONE:
+                sources = {volume.header.rerun_of or volume.series.name, volume.header.flats_from}
+                is_away = problem.code == MANIFEST_MISSING and sources.isdisjoint(
+                    map(outer_name, self._farm.losses.lost)
+                )
+                if problem.code not in GONE or (must_know and is_away):
                     raise
                 volume.frames_are_gone = True
 
@@ -121,6 +128,9 @@ class SeriesShell:
         if isinstance(scan, Series) and scan.header.phase != "active":
             tally = scan.course.projections
             await self.frames_of(scan, set(sorted(tally.partial)[:_LISTED_SEGMENTS]).intersection(tally.unseen))
+
+    async def learn_all_gaps(self, series: Series) -> None:
+        await self._look_from(series, 0)
 
     async def look_for_projections(self, series: Series) -> None:
         """In the active segments, and in one that rests. An ended series is then wound up."""
@@ -259,7 +269,7 @@ class SeriesShell:
             for each in (each for each, it in left.items() if not it.archive):
                 farm.upkeep.archiving_requested(await term.scan(each))
             return False
-        if own.header.phase == header.phase:
+        if own.header.phase == header.phase and (header.phase == "deleted" or own.header.in_archive):
             farm.segments.errand_done(header)
         return True
 

@@ -23,6 +23,7 @@ from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request,
 from slicefarm.export.pieces import Piece, Receipt, write_piece
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.incomplete import with_references_as
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, series_name, volume_name
 from slicefarm.net.tasks import all_of
 from slicefarm.sources.dxchange import FLAT_VALUE, MAX_STORED_FRAMES, lay_out_dxchange
@@ -165,10 +166,8 @@ async def _never_came(client: AsyncClient, series: str, span: range) -> dict[Fra
 def _part_of(series: ScanSettings, span: range, missing: dict[FrameKind, list[int]]) -> ScanSettings:
     """The series of just these projections. A missing one keeps its place, as zeros, which are skipped."""
     saved = _as_saved(series.first_volume, missing | {"projections": []})
-    of_references = ("flats", "darks", "skip_flats", "skip_darks", "flat_value", "notes")
     return replace(
-        series,
-        **{name: getattr(saved, name) for name in of_references},
+        with_references_as(series, saved),
         max_projections=len(span),
         earlier_projections=(series.earlier_projections or 0) + span.start,
         first_projection=series.first_projection if not span.start and series.windowing.within(span.stop).count else 0,

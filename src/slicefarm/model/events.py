@@ -38,7 +38,8 @@ class StoredEvent(msgspec.Struct, frozen=True, array_like=True):
 def event_between(before: Header | None, after: Header) -> EventKind | None:
     if not before or before.phase != after.phase:  # A rebuild brings scans that have ended.
         return after.phase if after.phase != "active" else "resumed" if before else "accepted"
-    return "archived" if after.in_archive and not before.in_archive else None
+    # A series gets this one when its errand ends, since its header covers only its flats and darks.
+    return "archived" if after.in_archive and not (before.in_archive or after.is_series) else None
 
 
 def seq_at_loss(unix_s: float) -> int:

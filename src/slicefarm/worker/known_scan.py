@@ -26,8 +26,11 @@ class KnownScan:
         """By position. With `owner_id`, they say where the stores keep each frame."""
         self.placing = placing
         if placing:
-            numbers = range(placing.first_projection, placing.first_projection + settings.angles)
-            self.slots[-settings.angles :] = (slot("projections", number) for number in numbers)
+            own = range(settings.angles)
+            numbers = origin.numbers("projections", own) if origin else own
+            self.slots[-settings.angles :] = (
+                slot("projections", placing.first_projection + number) for number in numbers
+            )
         self.frames: dict[int, Record] = {}
         self.declared, self._blanks, self.has_new_blanks = settings, set[int](), False
         self.acquired = settings

@@ -24,6 +24,7 @@ from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.reruns import keeps_center
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
@@ -107,6 +108,8 @@ async def _accept_rerun(
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
     for each in (sources := [source, lender] if lender else [source]):
         await term.look_for_frames(each)
+    if isinstance(source, Series) and asked.incomplete:
+        await term.series.learn_all_gaps(source)
     if source.header.in_archive and not term.farm.config.capacities:
         await term.archive_timer.require_rate(await term.series.with_projections(source))
     new = not await term.entry(name)

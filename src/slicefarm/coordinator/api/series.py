@@ -24,7 +24,7 @@ async def finish_series(term: Term, request: web.Request) -> web.Response:
 async def get_volume_recipe(term: Term, request: web.Request) -> web.Response:
     volume = await scan_of(term, request)
     assert isinstance(volume, Volume)
-    await term.series.recall_frames(volume)
+    await term.series.recall_frames(volume, must_know=True)
     return json_response(volume.recipe())
 
 
@@ -49,7 +49,7 @@ async def get_volume(term: Term, request: web.Request) -> web.Response:
         state=("acquiring" if missing else "reconstructing") if is_active else status.state,
         saved_frames=status.frames - sum(map(len, missing.values())),
         missing_frames={} if is_active else missing,
-        archive=series.header.archive,
+        archive="asked" if series.id in term.farm.catalog.errands else series.header.archive,
         volume=volume.number,
     )
     return json_response(status)

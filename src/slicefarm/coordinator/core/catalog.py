@@ -194,9 +194,12 @@ class Catalog(CatalogView):
 
     def end_errand(self, series: Header) -> None:
         """The blocks of a deleted one go too, even those of segments that no leader has heard of."""
-        del self.errands[series.id]
-        values = [ScanKeys(series.id).everything.removesuffix("/")] * (series.phase == "deleted")
-        self.writes.append(Write({}, [f"{ERRANDS_PREFIX}{series.id}/", *values]))
+        name = self.errands.pop(series.id)
+        if series.phase == "deleted":
+            put, gone = dict[str, bytes](), [ScanKeys(series.id).everything.removesuffix("/")]
+        else:
+            put, gone = self.indexes.change(name, series, series, "archived")
+        self.writes.append(Write(put, [f"{ERRANDS_PREFIX}{series.id}/", *gone]))
 
     def _errand(self, name: str, series: Header) -> dict[str, bytes]:
         self.errands[series.id] = name

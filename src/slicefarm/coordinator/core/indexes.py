@@ -8,6 +8,7 @@ import msgspec
 
 from slicefarm.model.events import (
     Event,
+    EventKind,
     StoredEvent,
     event_between,
     event_key,
@@ -49,9 +50,11 @@ class Indexes:
         self.feed_start = seq_at_loss(msgspec.msgpack.decode(values[LOSS_KEY])) if LOSS_KEY in values else 0
         """Its events come after this number."""
 
-    def change(self, name: str, before: Header | None, after: Header) -> tuple[dict[str, bytes], list[str]]:
-        """As `index`, and with the event that this change is."""
-        if is_inner(after.id) or not (kind := event_between(before, after)):
+    def change(
+        self, name: str, before: Header | None, after: Header, kind: EventKind | None = None
+    ) -> tuple[dict[str, bytes], list[str]]:
+        """As `index`, and with the event that this change is, unless its `kind` is given."""
+        if is_inner(after.id) or not (kind := kind or event_between(before, after)):
             return self.index(name, before, after)
         seq, totals = self.last_event() + 1, self.totals.setdefault(group_of(name), Totals())
         stored = msgspec.msgpack.encode(StoredEvent(Event(seq, name, kind), self.last_event(group_of(name))))

@@ -19,8 +19,9 @@ class LastFrame:
             if sum(moment.values()) > sum(known.values()):
                 self._latest[names] = moment
 
-    def take_in(self, other: "LastFrame") -> None:
-        self.not_before(*other._latest.values())
+    @property
+    def moments(self) -> list[Moment]:
+        return list(self._latest.values())
 
     def is_timed(self, clocks: Clocks) -> bool:
         return all(clocks.since(moment, 0) is not None for moment in self._latest.values())

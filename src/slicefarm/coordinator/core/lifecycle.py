@@ -61,7 +61,7 @@ class Lifecycle:
             self.release(scan)
         elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
             self._fail(scan, scan.failures.verdict)
-        elif scan.blocked and (loss := self._losses.loss_to(scan)):
+        elif isinstance(scan, Scan) and scan.blocked and (loss := self._losses.loss_to(scan)):
             self._fail(scan, loss)
         scan.time_passed(now_s)
         self._adopt_new_engine(scan)
@@ -71,16 +71,21 @@ class Lifecycle:
         source, course = series.source, series.course
         if course.end is None and not (series.origin or course.projections.done < course.projections.limit):
             self._segments.end_at(series, course.projections.limit)
-        elif course.end is None and source and (source.course.end is not None or source.is_wound_up):
-            self._segments.end_at(series, source.course.end or source.course.projections.stop)
+        elif course.end is None and (length := series.borrowed_length) is not None:
+            self._segments.end_at(series, length)
+        for volume in list(series.open.values()) if source and self._losses.lost else ():
+            if loss := self._losses.loss_to_volume(volume):
+                self._volumes.frame_lost(series, volume, loss)
         self._volumes.look_after(series)
         self._segments.rest(series, silence_s)
-        if self._losses.lost and all(volume.blocked for volume in series.open.values()):
-            series.failures.verdict = series.failures.verdict or self._losses.loss_to(series)
+        if source and not course.volumes.limit:
+            series.failures.verdict = f"{source.name!r} has ended with too few projections for one such window."
+            return False
         if self._volumes.has_work(series) or self._complete_if_whole(series):
             return True
-        if source and source.is_wound_up and series.id not in self._catalog.unsettled_reruns:
+        if source and (source.is_wound_up or series.does_without) and series.id not in self._catalog.unsettled_reruns:
             lack = f"{series.volumes_left:,} of its volumes need frames that {source.name!r} never got."
+            lack += " An incomplete re-run does without them."
             if series.centered.center is None:
                 lack = f"The centre is searched for in volume 0, which needs frames that {source.name!r} never got."
                 lack += " Give a center, or a later first_projection."
@@ -103,7 +108,8 @@ class Lifecycle:
         if isinstance(scan, Volume) and isinstance(series := scan.series, Series) and scan.home:
             self._segments.changed(series, scan.home)
             if scan.header.ended:
-                series.failed_in_a_row = 0
+                series.failed_in_a_row = series.failed_at_rest = 0
+                self._tails.volume_ended(series)
                 self._volumes.close(series, scan)
                 self._changed.update([scan.id, series.latest_topic])
                 self._volumes.top_up(series)
@@ -181,6 +187,9 @@ class Lifecycle:
         if isinstance(scan, Series):
             self._volumes.series_changed(scan)
             self._changed.add(scan.latest_topic)
+            if scan.source:
+                scan.course.borrowed_frames = scan.saved_frames
+                self._catalog.record_course(scan)
             self._segments.rest(scan, 0 if scan.header.phase == "stalled" else math.inf)
         self._fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
         for source in scan.sources:

@@ -1,5 +1,6 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
+import itertools
 from collections.abc import Collection, Sequence
 
 from msgspec import UNSET
@@ -10,6 +11,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
+from slicefarm.model.incomplete import doing_without, noting, series_without
 from slicefarm.model.measured import as_measured
 from slicefarm.model.metadata import joined
 from slicefarm.model.old_formats import (
@@ -18,18 +20,18 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.processing import QUANTITIES, given
 from slicefarm.model.recipe import (
     CHECK_THE_CENTER,
-    INCOMPLETE,
     KeptCenter,
     Origin,
     Rerun,
     lent_note,
     without_center_doubts,
 )
-from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
+from slicefarm.model.scan import FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import missing_wedges
 
+_MOST_MISSING = 100_000
 _FEW_OTHERS = 0.1
 """Changing this share of the projections leaves a centre as it was."""
 
@@ -75,13 +77,17 @@ def plan_rerun(
     settings = skipping_blanks(requested := settings.changed(changes), () if settings.is_series else blanks)
     if isinstance(source, Series) and (end := source.length) is not None and not settings.windowing.within(end).count:
         raise invalid(f"{source.name!r} has {end:,} projections, which is too few for one such window.")
-    if missing:
+    if isinstance(source, Series) and asked.incomplete:
+        if missing := _missing_in_windows(source, settings, lost, has_lender=bool(lender)):
+            _require_lost_for_good(source, asked)
+            settings = series_without(settings, missing)
+    elif missing:
         _require_lost_for_good(source, asked)
         if more := _blanks_brought_together(settings, missing, blanks):
             skipped = {settings.position("projections", k) for k in (*settings.skip_projections, *more)}
             flats = {position for position in blanks if position < settings.position("projections", 0)}
             settings = skipping_blanks(requested, flats | (skipped & blanks), lone_too=True)
-        settings = _without(settings, missing)
+        settings = doing_without(settings, missing)
     if settings.measured_angles and not settings.is_series:  # Its source lacks some of them.
         left = sorted(set(range(source.declared.angles)).difference(missing.get("projections", ())))
         settings = as_measured(settings, (source.records[slot("projections", index)] for index in left))
@@ -95,7 +101,7 @@ def plan_rerun(
         settings = replace(settings, notes=without_center_doubts(settings.notes))
     elif settings.center is not None:
         for doubt in kept.doubts if kept else _center_doubts(source):
-            settings = settings if doubt in settings.notes else _noting(settings, doubt)
+            settings = settings if doubt in settings.notes else noting(settings, doubt)
     origin = Origin(
         scan=source.name,
         scan_id=source.id,
@@ -110,9 +116,27 @@ def plan_rerun(
 
 def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
     """A sweep is of one volume, unless it says otherwise."""
-    if asked.incomplete or asked.angles_deg is not None:
-        raise invalid(f"{source.name!r} is a series, so its re-runs take neither incomplete nor angles_deg.")
+    if asked.angles_deg is not None:
+        raise invalid(f"{source.name!r} is a series, so its re-runs take no angles_deg.")
     return ({"volumes": 1} if asked.sweep else {}) | asked.windows
+
+
+def _missing_in_windows(
+    source: Series, settings: ScanSettings, lost: Collection[str], has_lender: bool
+) -> dict[FrameKind, list[int]]:
+    """Up to the last window that the series has reached. The shell has loaded the segments that have gaps."""
+    windows = settings.windowing.within(source.reach)
+    if not windows.count:
+        raise invalid(f"{source.name!r} has {source.reach:,} projections, which is too few for one such window.")
+    span = range(windows.first, windows.projections_of(windows.count - 1).stop)
+    gaps = list(source.course.projections.gaps(span))
+    if (count := sum(map(len, gaps))) > _MOST_MISSING:
+        advice = "Choose fewer volumes, with first_projection and volumes."
+        raise invalid(f"{count:,} projections are missing, and a re-run can do without {_MOST_MISSING:,}. {advice}")
+    gone = [int(place.partition("/")[2]) for place in lost if place.startswith("projections/")]
+    missing = {} if has_lender else source.missing_frames(lost)
+    missing["projections"] = sorted(filter(windows.volumes_with, itertools.chain(gone, *gaps)))
+    return {kind: some for kind, some in missing.items() if some}
 
 
 def keeps_center(earlier: Queued, later: Rerun) -> bool:
@@ -170,7 +194,7 @@ def _center_doubts(scan: Queued) -> list[str]:
 
 def _blanks_brought_together(settings: ScanSettings, missing: dict[FrameKind, list[int]], blanks: set[int]) -> set[int]:
     """The lone blank projections that the workers will skip, since they see the scan without the `missing` frames."""
-    fewer, first = _without(settings, missing), settings.position("projections", 0)
+    fewer, first = doing_without(settings, missing), settings.position("projections", 0)
     left = sorted(set(range(settings.angles)).difference(missing.get("projections", ())))
     moved = [fewer.position("projections", new) for new, old in enumerate(left) if first + old in blanks]
     return {left[new] for new in skipping_blanks(fewer, moved).skip_projections} - set(settings.skip_projections)
@@ -193,7 +217,7 @@ def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tu
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
     fields = theirs.lending("flats") | theirs.lending("darks")
     fields["notes"] = tuple(note for note in own.notes if not note.startswith((lent_note("flats"), lent_note("darks"))))
-    settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
+    settings = noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}
     return settings, blanks | {position for position in lender.blanks if position < now}
@@ -205,16 +229,3 @@ def _require_lost_for_good(source: Queued, asked: Rerun) -> None:
         raise Problem(409, "frames_missing", f"{lack}, and is still acquiring. Wait for them, or cancel it.")
     if not asked.incomplete:
         raise Problem(409, "frames_missing", f"{lack}. Send them, or ask for an incomplete re-run.")
-
-
-def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
-    for kind, indexes in missing.items():
-        if kind != "darks" and len(indexes) == settings.count(kind):
-            raise Problem(409, "frames_missing", f"None of the scan's {kind} is there, so nothing can be made of it.")
-    lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
-    fewer = replace(settings.without(missing), lost_frames=settings.lost_frames + sum(map(len, missing.values())))
-    return _noting(fewer, f"{INCOMPLETE}: this was made without {lack}.")
-
-
-def _noting(settings: ScanSettings, note: str) -> ScanSettings:
-    return replace(settings, notes=(note, *settings.notes)[:MAX_NOTES])

@@ -16,8 +16,11 @@ from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.clocks import Clocks, Moment
+
+_QUIET_S = 1.0
 
 
 class Tails:
@@ -36,6 +39,8 @@ class Tails:
         self.ending: set[Queued] = set()
         """They are complete, but their tails are still open."""
         self._ended_s: dict[Queued, float] = {}
+        self._unrecorded_s: dict[Series, float] = {}
+        """When each got its last volume, unless the ledger has that."""
         self._took_over_s = -math.inf
         self._inherited: list[Queued] = []
         self.count, self.sum_s = 0, 0.0
@@ -65,12 +70,29 @@ class Tails:
         rerun.last_frame.heard_at = now = self._clocks.at(self._now_s())
         rerun.last_frame.not_before(now)
 
+    def volume_ended(self, series: Series) -> None:
+        """It may turn out to be the last, when the series is finished."""
+        self._unrecorded_s[series] = now_s = self._now_s()
+        series.course.final_at = series.course.volumes.done, self._clocks.at(now_s)
+
+    def _last_volume_s(self, series: Series) -> float:
+        """If that is not known, it was before the takeover."""
+        done, moment = series.course.final_at or (0, {})
+        ago_s = self._clocks.since(moment, self._now_s()) if done == series.course.volumes.done else None
+        return self._took_over_s if ago_s is None else self._now_s() - ago_s
+
     def about_to_complete(self, scan: Queued) -> None:
-        least_s, _ = scan.last_frame.ago_s(self._clocks, self._now_s())
+        ended_s = self._now_s()
+        if isinstance(scan, Series) and self._unrecorded_s.pop(scan, None) != ended_s:
+            self._ended_s[scan] = ended_s = self._last_volume_s(scan)
+        least_s = 0 if self._ended_s.get(scan) == self._took_over_s else scan.last_frame.ago_s(self._clocks, ended_s)[0]
         scan.header = replace(scan.header, tail_from=self._start(scan) or {}, least_tail_s=round(least_s, 2))
 
     def time_passed(self) -> None:
         """Tails of earlier terms are put on today's clocks, so they outlast one machine's reboot after another."""
+        for series in [each for each, at_s in self._unrecorded_s.items() if self._now_s() - at_s > _QUIET_S]:
+            del self._unrecorded_s[series]
+            self._catalog.record_course(series)
         while self._inherited and self._has_heard_the_stores:
             if not (scan := self._inherited.pop()).header.ended:
                 self._catalog.change_header(scan, tail_from=self._start(scan))

@@ -63,7 +63,7 @@ class Accepting:
         """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
         if lender:
             self._losses.require_references(lender.name)
-        lost = self._losses.to_do_without(source.name, asked.incomplete)
+        lost = self._losses.lost_to_rerun(source.name, asked.incomplete, has_lender=bool(lender))
         settings, origin = plan_rerun(source, asked, lost, lender, centered)
         header = Header(
             new_id,
@@ -76,7 +76,7 @@ class Accepting:
         )
         scan = new_scan(name, header, settings, origin)
         scan.borrow_frames(source, lender)
-        if isinstance(scan, Series) and scan.source and (length := scan.source.length) is not None:
+        if isinstance(scan, Series) and (length := scan.borrowed_length) is not None:
             scan.end_at(length)
         self._accept(scan)
 

@@ -15,8 +15,8 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
-from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.records import Header, Phase
+from slicefarm.model.errors import Problem, deleted_scan, invalid
+from slicefarm.model.records import MANIFEST_SLOT, Header, Phase
 from slicefarm.model.segments import Door, Kind, inner_id, kind_and_number, segment_name
 
 
@@ -33,8 +33,16 @@ class Segments:
         segment = self._catalog.in_memory(segment_id := inner_id(series.id, kind, number))
         if isinstance(segment, Segment) and not series.is_ahead_of(segment):
             return segment
-        self.wanted[segment_id] = series
+        if kind is Kind.FRAMES and self.is_lost(series, number):
+            self.wanted.pop(segment_id, None)
+        else:
+            self.wanted[segment_id] = series
         return None
+
+    def is_lost(self, series: Series, number: int) -> bool:
+        """Whether this segment of projections has lost its manifest for good, and so cannot be loaded."""
+        lost = self._catalog.lost.get(segment_name(series.name, inner_id(series.id, Kind.FRAMES, number)))
+        return bool(lost and MANIFEST_SLOT in lost.some)
 
     def begin(self, series: Series, kind: Kind, number: int) -> Segment:
         segment = self._new(series, inner_id(series.id, kind, number))
@@ -86,9 +94,10 @@ class Segments:
                 self._catalog.close_segment(segment)
             self._audits.scan_left(segment.id, segment.size_bytes)
             tally.note_whole(number)
+            if segment.kind is Kind.FRAMES and not series.header.ended:
+                series.last_frame.not_before(*segment.last_frame.moments)
+                series.course.saved_at = series.last_frame.moments
             self._catalog.record_course(series)
-            if segment.kind is Kind.FRAMES:
-                series.last_frame.take_in(segment.last_frame)
         if segment.header.phase == "active":
             series.segments[segment.id] = segment
         else:
@@ -127,6 +136,8 @@ class Segments:
 
     def finish_requested(self, series: Series, projections: int) -> bool:
         """Keeps stores from saving later projections, until `finish_judged`. False for a repeat."""
+        if series.header.phase == "deleted":
+            raise deleted_scan(series.name)
         if not 0 <= projections <= series.declared.angles:
             raise invalid(f"projections is {projections}, but the series can have 0 to {series.declared.angles}.")
         if (end := series.course.end) is not None and end != projections:

@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 from typing import Self
 from weakref import WeakValueDictionary
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.queued import Queued
@@ -55,6 +56,7 @@ class Series(Queued):
         )
         unsaved = Unsaved({}) if origin else _UnsavedOfSeries(settings, self._course.projections)
         super().__init__(name, replace(header, is_series=True), settings, unsaved, origin)
+        self.last_frame.not_before(*self._course.saved_at or ())
         self.centered = settings
         """As declared, but with a centre that was searched for, once that is in the ledger."""
         self.segments: dict[str, Segment] = {}
@@ -69,6 +71,10 @@ class Series(Queued):
         """Why each of these volumes cannot be made. The next leader tries them again."""
         self.failed_in_a_row = 0
         """On workers, with no final volume between them."""
+        self.failed_s = 0.0
+        """When the last of those did."""
+        self.failed_at_rest = 0
+        """Those of them that were tried one by one, when no more frames were coming."""
         self.look_from = 0
         """No earlier volume is ready to be opened."""
         self.unfed = 0.0
@@ -109,6 +115,8 @@ class Series(Queued):
 
     def missing_from(self, volume: Volume) -> dict[FrameKind, list[int]]:
         """Its projections have their numbers in the series."""
+        if self.does_without:
+            return {}
         gaps = (self.source or self).course.projections.gaps(volume.projections)
         missing = (self.lender or self.source or self).missing_frames()
         missing["projections"] = [*itertools.chain(*gaps)]
@@ -120,10 +128,26 @@ class Series(Queued):
         return self.has_ended_segments or self.compacted or self.header.phase == "complete"
 
     @property
+    def reach(self) -> int:
+        """Its length if it is finished, and else the number after its highest projection."""
+        return self._course.projections.stop if self._course.end is None else self._course.end
+
+    @property
     def length(self) -> int | None:
         """In projections, once it is finished or can get no more."""
-        course = self._course
-        return course.projections.stop if course.end is None and self.is_wound_up else course.end
+        return self.reach if self.is_wound_up else self._course.end
+
+    @property
+    def does_without(self) -> bool:
+        """It is an incomplete re-run, and so waits for no frame."""
+        return bool(self.origin and self.origin.missing_frames)
+
+    @property
+    def borrowed_length(self) -> int | None:
+        """That of a re-run, once its source shows it."""
+        if not self.source:
+            return None
+        return self.source.reach if self.does_without else self.source.length
 
     @property
     def may_have_unseen_frames(self) -> bool:
@@ -204,13 +228,16 @@ class Series(Queued):
     @property
     def frames(self) -> int:
         end = self._course.end
-        return self.declared.position("projections", self.declared.angles if end is None else end)
+        left_out = len(self.origin.missing_frames.get("projections", ())) if self.origin else 0
+        return self.declared.position("projections", self.declared.angles if end is None else end) - left_out
 
     @property
     def saved_frames(self) -> int:
-        if self.source:
-            return len((self.lender or self.source).records) + self.source.saved_projections
-        return self.frames - len(self.unsaved)
+        if self.source and not self.does_without:
+            references = self.declared.position("projections", 0) if self.lender else len(self.source.records)
+            return references + self.source.saved_projections
+        borrowed = self._course.borrowed_frames
+        return self.frames - len(self.unsaved) if borrowed is UNSET else borrowed
 
     @property
     def final_slices(self) -> int:

@@ -5,6 +5,9 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 import msgspec
+from msgspec import UNSET, UnsetType
+
+from slicefarm.model.clocks import Moment
 
 
 class Partial(msgspec.Struct, frozen=True, array_like=True):
@@ -127,3 +130,9 @@ class Course(msgspec.Struct):
     volumes: Tally
     end: int | None = None
     """How many projections it has, once that is known."""
+    saved_at: list[Moment] | UnsetType = UNSET
+    """The `LastFrame` of its whole segments, which the next leader does not load."""
+    final_at: tuple[int, Moment] | UnsetType = UNSET
+    """So many volumes were final at that moment."""
+    borrowed_frames: int | UnsetType = UNSET
+    """How many a re-run's sources had saved when it ended."""

@@ -10,13 +10,15 @@ from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.stored import Stored
+from slicefarm.model.errors import Problem
+from slicefarm.model.incomplete import origin_of_volume, volume_without
 from slicefarm.model.messages.workers import Placing
 from slicefarm.model.records import Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings, slot, volume_name
 from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
 
-_ANGLES_GONE = "Its recipe has only the planned angles, since the measured ones went with its frames."
+_ANGLES_GONE = "Only its planned angles are known, since the measured ones are with frames that cannot be found."
 
 
 class Volume(Scan):
@@ -29,12 +31,18 @@ class Volume(Scan):
         header = replace(
             series.header, id=inner_id(series.id, Kind.VOLUME, number), is_series=False, tail_s=None, reason=None
         )
-        super().__init__(volume_name(series.name, number), header, settings.volume(number), {})
-        self.series, self.number, self.origin = series, number, series.origin
+        own, hindrance = _settings_of(series, settings, number)
+        super().__init__(volume_name(series.name, number), header, own, {})
+        self.series, self.number = series, number
+        self.reaches_workers = True
+        """False if it is known without them that it cannot be made."""
+        if hindrance:
+            self._cannot_be_made(hindrance)
         self.search, self.checks = series.search, self.checks if number else series.checks
         self.frame_packing, self.slice_packing = series.frame_packing, series.slice_packing
         self.projections = settings.windowing.projections_of(number)
         """Their numbers in the series."""
+        self.origin = series.origin and origin_of_volume(series.origin, self.projections)
         self.placing = Placing(
             series.origin.scan_id if series.origin else series.id,
             self.projections.start,
@@ -80,6 +88,7 @@ class Volume(Scan):
         return super().reason or (f"Its series has failed. {self.series.reason}" if inherits else None)
 
     def _cannot_be_made(self, reason: str) -> None:
+        self.reaches_workers = False
         self.failures.verdict = reason if self.header.phase not in ("complete", "cancelled") else None
 
     def _told(self) -> tuple[Report, list[str]]:
@@ -110,7 +119,7 @@ class Volume(Scan):
         if (header.phase, header.order, header.engine) != (phase, (its := self.series.header).order, its.engine):
             self.header = replace(header, phase=phase, order=its.order, engine=its.engine)
         if self.declared.center is None and settings.center is not None:
-            self.declared = self.acquired = self._settings = settings.volume(self.number)
+            self.declared = self.acquired = self._settings = _settings_of(self.series, settings, self.number)[0]
             self._take_angles()
             self.search, self._skipping, self.feed_id = self.series.search, None, secrets.token_hex(8)
 
@@ -135,16 +144,28 @@ class Volume(Scan):
         if not (lacked or has_moved):
             return False
         own = list(slots())
-        self._take(references.records, ((own[at], own[at]) for at in self._to_look_up(range(first), has_moved)))
-        for segment in (each for each in keepers if isinstance(each, Segment)):
-            start, shift = segment.extent.start, self.projections.start - first
-            there = range(max(start, self.projections.start), min(segment.extent.stop, self.projections.stop))
-            stop = start + segment.lacking.rfind(0, there.start - start, there.stop - start) + 1
-            wanted = self._to_look_up(range(there.start - shift, stop - shift), has_moved)
-            self._take(segment.records, ((own[at], f"projections/{at + shift}") for at in wanted))
+        if self.origin and self.origin.missing_frames:
+            pairs = list(zip(own, self.source_slots(), strict=True))
+            for keeper in keepers:
+                self._take(keeper.records, pairs[:first] if keeper is references else pairs[first:])
+        else:
+            self._take(references.records, ((own[at], own[at]) for at in self._to_look_up(range(first), has_moved)))
+            for segment in (each for each in keepers if isinstance(each, Segment)):
+                start, shift = segment.extent.start, self.projections.start - first
+                there = range(max(start, self.projections.start), min(segment.extent.stop, self.projections.stop))
+                stop = start + segment.lacking.rfind(0, there.start - start, there.stop - start) + 1
+                wanted = self._to_look_up(range(there.start - shift, stop - shift), has_moved)
+                self._take(segment.records, ((own[at], f"projections/{at + shift}") for at in wanted))
         if not (self.unsaved or self.inputs):
             self.inputs = self._inputs()
         return len(self.unsaved) < lacked
+
+    def source_slots(self) -> list[str]:
+        """By position, the slots that its frames have in their keepers."""
+        settings, origin, own = self.declared, self.origin, range(self.declared.angles)
+        references = list(origin.frame_slots(settings) if origin else settings.frame_slots())[: -len(own)]
+        numbers = origin.numbers("projections", own) if origin else own
+        return references + [slot("projections", self.projections[number]) for number in numbers]
 
     def _to_look_up(self, positions: range, has_moved: bool) -> Iterable[int]:
         return positions if has_moved else filter(self.unsaved.lacking.__getitem__, positions)
@@ -158,3 +179,11 @@ class Volume(Scan):
     def close(self) -> None:
         """Without its inputs, no result is published or blamed."""
         self.keepers, self.inputs, self.dealt_s = {}, None, -math.inf
+
+
+def _settings_of(series: Queued, settings: ScanSettings, number: int) -> tuple[ScanSettings, str | None]:
+    """With the reason, if too few of its projections came."""
+    try:
+        return volume_without(settings, series.origin, number), None
+    except Problem as problem:
+        return settings.volume(number), str(problem)

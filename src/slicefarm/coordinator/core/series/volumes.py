@@ -25,6 +25,8 @@ from slicefarm.model.segments import Kind, kind_and_number, outer_id
 
 _OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS = 16, 256, 100_000
 _MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
+_TRY_AGAIN_S, _MOST_FAILED_AT_REST = 15.0, 3
+"""After so many in a row, volumes are tried one at a time, with this pause. Each may cost some workers their lives."""
 _FEEDS_A_WINDOW = 32
 _PATIENCE_S = 2.0
 """For a frame that later ones have overtaken."""
@@ -69,10 +71,10 @@ class Volumes:
             volume.follow(series.centered)
             volume.time_passed(now_s)
             if verdict := volume.failures.verdict:
-                self._give_up(series, volume, verdict)
+                self._give_up(series, volume, verdict, volume.reaches_workers)
             is_passed = newest not in volume.projections and now_s - volume.silent_since_s > _PATIENCE_S
             is_quiet = series.source and series.source.header.phase != "active"
-            waits = volume.unsaved or (volume.number and not volume.has_center)
+            waits = _waits(volume)
             if (waits and (is_passed or is_quiet)) or volume.is_cut_off or series.failures.verdict:
                 self.close(series, volume)
         self.open_more(series)
@@ -82,9 +84,11 @@ class Volumes:
         owner, course = series.source or series, series.course
         if series.failures.verdict:
             return False
-        is_loading = bool(owner.course.projections.unseen or course.volumes.unseen)
+        unseen = [number for number in owner.course.projections.unseen if not self._segments.is_lost(owner, number)]
+        is_loading = bool(unseen or course.volumes.unseen)
         is_loading |= not {series, owner}.isdisjoint(self._segments.wanted.values())
-        return is_loading or any(not volume.unsaved for volume in series.open.values())
+        will_try_again = self._is_pausing(series) and not series.unsaved and series.volumes_left > len(series.failed)
+        return is_loading or will_try_again or not all(map(_waits, series.open.values()))
 
     def top_up(self, series: Series) -> None:
         """While the workers have plenty, more are opened only on ticks, and so several at a time."""
@@ -101,23 +105,27 @@ class Volumes:
                 if segment := self._segments.in_memory(each, kind, number):
                     self._segments.changed(each, segment)
                 series.look_from = 0
-        if (series.lender or owner).unsaved.first_position < settings.position("projections", 0):
+        lacks_references = (series.lender or owner).unsaved.first_position < settings.position("projections", 0)
+        if (lacks_references and not series.does_without) or self._is_pausing(series):
             return
         limit = min(volumes.limit, 1 if settings.center is None else volumes.limit)
         workers = self._fleet.workers_in_use()
         most = min(_MOST_OPEN, _OPEN_A_WORKER * len(workers), 1 + AHEAD_S * volumes_per_s(series, workers))
         most = max(2, min(most, _MOST_OPEN_RECORDS // (settings.frames + settings.slices)))
+        most = 1 if series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW else most
         room = most - sum(1 / 2 if each.blocked else 1 for each in series.open.values() if not each.unsaved)
         number = series.look_from
         while room > 0 and (number := volumes.next_lacking(number, unseen_lack=False)) < limit:
             needed = windowing.projections_of(number)
-            if (gap := saved.next_lacking(needed.start)) < needed.stop:
+            if not series.does_without and (gap := saved.next_lacking(needed.start)) < needed.stop:
                 number = max(number + 1, windowing.first_from(saved.next_done(gap)))
                 number = limit if gap >= saved.limit else number
             elif number in series.open or number in series.failed:
                 number += 1
             elif self.open(series, number):
                 number, room = number + 1, room - 1
+            elif any(self._segments.is_lost(owner, at) for at in saved.segments_of(needed)):
+                series.failed[number] = "It needs projections whose manifest is lost."
             else:
                 break
         series.look_from = min(number, limit)
@@ -187,11 +195,22 @@ class Volumes:
                 self._end(series, volume)
         self.open_more(series)
 
-    def _give_up(self, series: Series, volume: Volume, verdict: str) -> None:
-        """The others go on, unless all seem to fail. Each may cost some workers their lives."""
-        series.failed[volume.number] = verdict
-        series.failed_in_a_row += not volume.settings.measured_angles  # Angles that are of no use reach no worker.
-        if series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW or len(series.failed) >= _MOST_FAILED:
+    def frame_lost(self, series: Series, volume: Volume, reason: str) -> None:
+        self._give_up(series, volume, reason, tried=False)
+
+    def _is_pausing(self, series: Series) -> bool:
+        return series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW and self._fleet.now_s < series.failed_s + _TRY_AGAIN_S
+
+    def _give_up(self, series: Series, volume: Volume, verdict: str, tried: bool) -> None:
+        """The others go on, unless they still all fail when no more frames are coming."""
+        series.failed[volume.number] = volume.failures.verdict = verdict
+        volume.follow(series.centered)
+        if tried:
+            owner = series.source or series
+            was_alone = series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW and not self._is_pausing(series)
+            series.failed_at_rest += was_alone and not (owner.unsaved and owner.header.phase == "active")
+            series.failed_in_a_row, series.failed_s = series.failed_in_a_row + 1, self._fleet.now_s
+        if series.failed_at_rest >= _MOST_FAILED_AT_REST or len(series.failed) >= _MOST_FAILED:
             series.failures.verdict = series.failures_told
         self._end(series, volume)
 
@@ -214,3 +233,8 @@ class Volumes:
                 self._leasing.wake_holders(volume)
         if not volume.number:
             self._leasing.grant_search(volume)
+
+
+def _waits(volume: Volume) -> bool:
+    """For frames, or for the centre that is searched for in volume 0."""
+    return bool(volume.unsaved or (volume.number and not volume.has_center))

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.notes import Notes
-from slicefarm.coordinator.core.queued import Queued
-from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.series.segment import Segment
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
@@ -112,19 +113,27 @@ class Losses:
             raise unavailable(f"This coordinator has yet to find out which frames {name!r} lacks.")
         return self._lost_slots[name]
 
+    def lost_to_rerun(self, source: str, incomplete: bool, has_lender: bool) -> Collection[str]:
+        """As `to_do_without`. A lender replaces flats and darks, and a series' segments matter only to some volumes."""
+        lost = [*self.to_do_without(source, incomplete or has_lender)]
+        if has_lender and (lost := [slot for slot in lost if slot.startswith("projections/")]):
+            self.to_do_without(source, incomplete)
+        for name in self.lost if incomplete else ():
+            if name != source == outer_name(name) and not self.lacks_manifest(name):
+                lost += self.to_do_without(name, incomplete)
+        return lost
+
     def require_references(self, lender: str) -> None:
         """A re-run waits for flats and darks that are only out of reach, and needs none of a lender's projections."""
         if any(slot.startswith(("flats/", "darks/")) for slot in self.to_do_without(lender, incomplete=True)):
             raise Problem(409, "frames_missing", f"Some flats or darks of {lender!r} are lost.")
 
-    def loss_to(self, rerun: Queued) -> str | None:
+    def loss_to(self, rerun: Scan) -> str | None:
         """Why it can never finish, if frames that it needs are lost. It waits for those that are only out of reach."""
-        if isinstance(rerun, Series):
-            return self._loss_to_volumes(rerun)
         if not rerun.origin or not any(source.name in self._lost_slots for source in rerun.sources):
             return None
-        references = rerun.volume_settings.position("projections", 0)
-        for position, slot in enumerate(rerun.origin.frame_slots(rerun.volume_settings)):
+        references = rerun.settings.position("projections", 0)
+        for position, slot in enumerate(rerun.origin.frame_slots(rerun.settings)):
             owner = rerun.lender if rerun.lender and position < references else rerun.source
             if owner and slot in self._lost_slots.get(owner.name, ()):
                 return (
@@ -132,14 +141,15 @@ class Losses:
                 )
         return None
 
-    def _loss_to_volumes(self, rerun: Series) -> str | None:
-        """It goes on for as long as it has another volume to make."""
-        losses = []
-        for volume in rerun.open.values() if rerun.origin else ():
-            lost = (slot.partition("/") for keeper in volume.keepers for slot in self._lost_slots.get(keeper.name, ()))
-            needed = (f"{kind}/{at}" for kind, _, at in lost if kind != "projections" or int(at) in volume.projections)
-            losses.append((slot := next(needed, None)) and f"Volume {volume.number} needs {slot}, which is lost.")
-        return losses[0] if losses and all(losses) else None
+    def loss_to_volume(self, volume: Volume) -> str | None:
+        slots = {
+            slot
+            for keeper in volume.keepers
+            for slot in self._lost_slots.get(keeper.name, ())
+            if isinstance(keeper, Segment) == slot.startswith("projections/")
+        }
+        needed = slots and slots.intersection(volume.source_slots())
+        return f"It needs {min(needed)}, which is lost." if needed else None
 
     def check_readable(self, name: str, slot: str) -> None:
         """It is still a 503, since the data may come back. Stores could only say that they lack it."""

@@ -1,0 +1,55 @@
+"""The settings of a scan, a series or a volume that does without some of its frames."""
+
+from bisect import bisect_left
+
+from msgspec.structs import replace
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import INCOMPLETE, Origin
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+
+_OF_REFERENCES = ("flats", "darks", "skip_flats", "skip_darks", "flat_value", "notes")
+
+
+def doing_without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
+    for kind, indexes in missing.items():
+        if kind != "darks" and len(indexes) == settings.count(kind):
+            raise Problem(409, "frames_missing", f"None of the scan's {kind} is there, so nothing can be made of it.")
+    lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
+    fewer = replace(settings.without(missing), lost_frames=settings.lost_frames + sum(map(len, missing.values())))
+    return noting(fewer, f"{INCOMPLETE}: this was made without {lack}.")
+
+
+def noting(settings: ScanSettings, note: str) -> ScanSettings:
+    return replace(settings, notes=(note, *settings.notes)[:MAX_NOTES])
+
+
+def with_references_as(series: ScanSettings, volume: ScanSettings) -> ScanSettings:
+    return replace(series, **{name: getattr(volume, name) for name in _OF_REFERENCES})
+
+
+def series_without(series: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
+    """Its projections keep their numbers, and each volume leaves out those that it lacks."""
+    references: dict[FrameKind, list[int]] = {kind: some for kind, some in missing.items() if kind != "projections"}
+    fewer = with_references_as(series, doing_without(series.first_volume, references)) if references else series
+    return replace(fewer, lost_frames=series.lost_frames + sum(map(len, missing.values())))
+
+
+def origin_of_volume(origin: Origin, window: range) -> Origin:
+    """That of its series, but with only its own missing projections, counted from its first."""
+    if not (every := origin.missing_frames.get("projections")):
+        return origin
+    own = every[bisect_left(every, window.start) : bisect_left(every, window.stop)]
+    missing = origin.missing_frames.copy()
+    missing["projections"] = [index - window.start for index in own]
+    return replace(origin, missing_frames={kind: some for kind, some in missing.items() if some})
+
+
+def volume_without(series: ScanSettings, origin: Origin | None, number: int) -> ScanSettings:
+    """Raises if too few of its projections are left."""
+    whole = series.volume(number)
+    if not origin or not (every := origin.missing_frames.get("projections")):
+        return whole
+    whole = replace(whole, lost_frames=whole.lost_frames - len(every))
+    own = origin_of_volume(origin, series.windowing.projections_of(number)).missing_frames.get("projections")
+    return doing_without(whole, {"projections": own}).as_wide_as(whole) if own else whole

@@ -1,0 +1,54 @@
+"""Re-runs and sweeps of a series, and calls that name one of its volumes."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from slicefarm import Client, Problem
+from slicefarm.model.recipe import Rerun
+from slicefarm.model.scan import volume_name
+from tests.system.commands import succeeds
+from tests.system.scans import Scan
+from tests.system.test_series import begin, finish, random_series, send
+
+
+@pytest.fixture
+def client(farm):
+    with Client.from_file(farm.file) as client:
+        yield client
+
+
+@pytest.mark.parametrize("flats", [[0, 1], [1]])
+def test_an_incomplete_rerun_has_the_bytes_of_scans_without_the_missing_frames(farm, client, flats):
+    farm.open(series := random_series(36, stride=8))
+    farm.send(series, [("darks", 0), ("darks", 1), *(("flats", index) for index in flats)])
+    send(farm, series, saved := [index for index in range(36) if index != 17])
+    client.cancel(series.name)
+    client.wait(name := client.rerun(series.name, f"{series.name}-1", Rerun(incomplete=True)).name, 30)
+    for number in range(4):
+        kept = [index for index in saved if 0 <= index - 8 * number < 12]
+        settings = client.recipe(volume_name(name, number)).settings
+        assert np.allclose(np.mod(settings.angles_deg, 360), np.mod(7 + 15 * np.array(kept), 360))
+        assert settings.lost_frames == 14 - len(kept) - len(flats)
+        frames = {kind: series.frames[kind][some] for kind, some in (("projections", kept), ("flats", flats))}
+        farm.check(Scan(volume_name(name, number), msgspec.to_builtins(settings), series.frames | frames))
+
+
+def test_a_reader_of_a_volume_that_never_came_to_be_is_refused(farm, client):
+    begin(farm, series := random_series(12, center=None, angle_step_deg=30))
+    assert finish(farm, series, 0).ok
+    farm.wait(series)
+    with pytest.raises(Problem, match="0 is out of range"):
+        client.volumes(series.name, [0], wait_s=2)
+
+
+def test_each_call_takes_a_volume_or_says_why_not(farm, client, tmp_path):
+    begin(farm, series := random_series(24, max_projections=24))
+    send(farm, series, range(24))
+    farm.wait(series)
+    volume, swept = volume_name(series.name, 1), f"{series.name}-swept"
+    for call in client.report, client.cancel, client.archive, client.delete, lambda it: client.rerun(it, "a", Rerun()):
+        with pytest.raises(Problem, match=f"whole series. Name '{series.name}'"):
+            call(volume)
+    succeeds("sweep", volume, "--width", 1, "--out", tmp_path / "out", "--keep-as", swept, "--cluster", farm.file)
+    assert client.recipe(swept).settings.windowing.projections_of(0) == range(12, 24)

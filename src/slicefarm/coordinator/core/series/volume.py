@@ -18,7 +18,7 @@ from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings, slot, volume_name
 from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
 
-_ANGLES_GONE = "Only its planned angles are known, since the measured ones are with frames that cannot be found."
+_ANGLES_GONE = "It has only the planned angles, since the measured ones are with frames that cannot be found."
 
 
 class Volume(Scan):
@@ -42,7 +42,7 @@ class Volume(Scan):
         self.frame_packing, self.slice_packing = series.frame_packing, series.slice_packing
         self.projections = settings.windowing.projections_of(number)
         """Their numbers in the series."""
-        self.origin = series.origin and origin_of_volume(series.origin, self.projections)
+        self.origin = series.origin and origin_of_volume(series.origin, range(0) if hindrance else self.projections)
         self.placing = Placing(
             series.origin.scan_id if series.origin else series.id,
             self.projections.start,

@@ -74,8 +74,7 @@ class Volumes:
                 self._give_up(series, volume, verdict, volume.reaches_workers)
             is_passed = newest not in volume.projections and now_s - volume.silent_since_s > _PATIENCE_S
             is_quiet = series.source and series.source.header.phase != "active"
-            waits = _waits(volume)
-            if (waits and (is_passed or is_quiet)) or volume.is_cut_off or series.failures.verdict:
+            if (_waits(volume) and (is_passed or is_quiet)) or volume.is_cut_off or series.failures.verdict:
                 self.close(series, volume)
         self.open_more(series)
 

@@ -125,6 +125,8 @@ class DropRequest(msgspec.Struct, frozen=True):
 
 
 NO_COPY, TARGET_FAILED = "no_copy", "target_failed"
+SLOWEST_DISK_BYTES_PER_S = 5e6
+"""A read for upkeep gets the time that this takes, besides a fixed one."""
 
 
 class CopyRequest(msgspec.Struct, frozen=True):
@@ -133,6 +135,8 @@ class CopyRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blobs: list[BlobName]
     to: str
+    size_bytes: float = 0
+    """At most."""
 
 
 class RescueRequest(msgspec.Struct, frozen=True):
@@ -194,6 +198,8 @@ class ArchiveCheck(msgspec.Struct, frozen=True):
     """Why a copy could not be made or read."""
     forbidden: dict[str, str] = {}
     """The blobs with no sound copy, but one that the store may not read, and why. They are not known to be lost."""
+    replaceable: list[str] = []
+    """Those of them that can be written anew with no harm to the copies that cannot be read."""
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):

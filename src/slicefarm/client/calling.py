@@ -75,6 +75,13 @@ def scan_path(scan: str) -> str:
     return f"/v1/scans/{quote(scan_name(group, name))}"
 
 
+def whole_path(scan: str, what: str) -> str:
+    """As `scan_path`, for a call that no single volume has."""
+    if volume := _VOLUME.fullmatch(scan):
+        raise invalid(f"{what} is for the whole series. Name {volume[1]!r} in place of its volume.")
+    return scan_path(scan)
+
+
 def decoded(body: Bytes, answer: type[T], request: str) -> T:
     try:
         return msgspec.json.decode(body, type=answer)

@@ -104,15 +104,19 @@ class Reading(Scans):
         )
         if status.volumes is None:
             raise invalid(f"{scan!r} is no series. Use `volume`.")
+        chosen = range(status.volumes) if numbers is None else list(map(operator.index, numbers))
 
         def check(status: ScanStatus) -> None:
             require_hope(scan, status)
+            if beyond := [
+                number for number in (() if numbers is None else chosen) if not 0 <= number < (status.volumes or 0)
+            ]:
+                raise invalid(f"The series has {status.volumes} volumes at most, so {beyond[0]} is out of range.")
             if status.state != "complete" and time.monotonic() >= deadline:
                 raise Problem(409, "not_final", f"After {wait_s:g} s, the series {scan!r} is {status.state}.")
 
         if numbers is None:
             check(status)
-        chosen = range(status.volumes) if numbers is None else list(map(operator.index, numbers))
         rows = range(status.rows) if rows is None else rows if isinstance(rows, tuple) else list(rows)
         side = await self.slice_columns(scan, status, check) if chosen else status.slice_columns or 0
         series = _room_for_volume((len(chosen), len(rows), side, side), out)

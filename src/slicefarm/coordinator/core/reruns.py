@@ -29,9 +29,10 @@ from slicefarm.model.recipe import (
 from slicefarm.model.scan import FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 from slicefarm.model.selection import turns
-from slicefarm.model.wedges import missing_wedges
+from slicefarm.model.wedges import arc_deg
 
 _MOST_MISSING = 100_000
+_SEARCHED_ARC_DEG = 175
 _FEW_OTHERS = 0.1
 """Changing this share of the projections leaves a centre as it was."""
 
@@ -184,7 +185,8 @@ def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
     after = picked.difference(skipped if asked.skip_projections is None else asked.skip_projections)
     every = zip(sorted(numbers(range(settings.angles))), settings.angles_deg, strict=True)
     angles = [angle for number, angle in every if number in after]
-    return len(before ^ after) > _FEW_OTHERS * len(before) and len(angles) > 1 and not missing_wedges(angles)
+    can_be_searched = len(angles) > 1 and arc_deg(angles) >= _SEARCHED_ARC_DEG
+    return len(before ^ after) > _FEW_OTHERS * len(before) and can_be_searched
 
 
 def _center_doubts(scan: Queued) -> list[str]:

@@ -8,8 +8,11 @@ from slicefarm import Client, Problem
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import volume_name
 from tests.system.commands import succeeds
+from tests.system.farm import scan_path
 from tests.system.scans import Scan
+from tests.system.test_retention import archived
 from tests.system.test_series import begin, finish, random_series, send
+from tests.waiting import eventually
 
 
 @pytest.fixture
@@ -52,3 +55,21 @@ def test_each_call_takes_a_volume_or_says_why_not(farm, client, tmp_path):
             call(volume)
     succeeds("sweep", volume, "--width", 1, "--out", tmp_path / "out", "--keep-as", swept, "--cluster", farm.file)
     assert client.recipe(swept).settings.windowing.projections_of(0) == range(12, 24)
+
+
+def test_a_series_without_its_own_manifest_gives_its_frames_and_slices(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"), workers=1)
+    begin(farm, series := random_series(24, max_projections=24))
+    send(farm, series, range(24))
+    farm.wait(series)
+    paths = [f"{scan_path(series.name)}/{part}" for part in ("flats/1", "projections/13", "volumes/1/slices/2")]
+    before, own = [farm.get(path).content for path in paths], farm.get(f"{scan_path(series.name)}/recipe").json()["id"]
+    archived(farm, series)
+    farm.kill("coordinator-0")
+    for file in list(folder.rglob(f"{own}/manifest.*")):
+        file.unlink()
+    farm.restart("coordinator-0")
+    eventually(lambda: farm.ask("GET", "/v1/cluster").json()["admitting"])
+    assert [farm.get(path).content for path in paths] == before
+    eventually(lambda: farm.status(series)["lost"], 60)
+    assert [farm.status(series)["lost"][kind] for kind in ("frames", "slices")] == [0, 0]

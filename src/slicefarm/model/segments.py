@@ -10,7 +10,6 @@ import enum
 from typing import NamedTuple
 
 from slicefarm.model.records import OPEN, ScanKeys
-from slicefarm.model.scan import ScanSettings
 
 SEGMENT_RECORDS = 8192
 """This is part of the stored format."""
@@ -89,9 +88,9 @@ def frame_home(series_id: str, slot: str) -> str:
     return inner_id(series_id, Kind.FRAMES, int(index) // SEGMENT_RECORDS) if kind == "projections" else series_id
 
 
-def volumes_a_segment(settings: ScanSettings) -> int:
-    return max(1, SEGMENT_RECORDS // settings.slices)
+def volumes_a_segment(rows: int) -> int:
+    return max(1, SEGMENT_RECORDS // rows)
 
 
-def slice_home(series_id: str, settings: ScanSettings, volume: int) -> str:
-    return inner_id(series_id, Kind.SLICES, volume // volumes_a_segment(settings))
+def slice_home(series_id: str, rows: int, volume: int) -> str:
+    return inner_id(series_id, Kind.SLICES, volume // volumes_a_segment(rows))

@@ -25,8 +25,9 @@ from slicefarm.model.api import FIRST_SLICE_HEADER, VOLUME_HEADER
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.measured import ANGLES_HEADER
-from slicefarm.model.records import Record, blob_name
+from slicefarm.model.records import Header, Record, blob_name
 from slicefarm.model.scan import slot
+from slicefarm.model.segments import frame_home, segment_name, slice_home
 from slicefarm.net.server import parse, requested_scan
 
 RESTS_ON = web.ResponseKey[tuple[str, list[int]]]("rests_on")
@@ -56,15 +57,28 @@ def _also_without_manifest(handler: TermHandler) -> TermHandler:
             return await handler(term, request)
         except Problem as problem:
             asked, entry = request.match_info, await term.entry(requested_scan(request))
-            if problem.code != MANIFEST_MISSING or not entry or entry.header.is_series or "size" in request.query:
+            if problem.code != MANIFEST_MISSING or not entry or "size" in request.query:
                 raise
             place = f"slices/{asked['row']}" if "row" in asked else f"{asked['kind']}/{asked['index']}"
-            if not (record := (await term.salvage.records(entry.header, term.running_tier()[0])).get(place)):
+            home = entry
+            if entry.header.is_series and (kept := _in_segment(entry.header, asked)):
+                home, place = await term.entry(segment_name(entry.name, kept[0])) or entry, kept[1]
+            if not (record := (await term.salvage.records(home.header, term.running_tier()[0])).get(place)):
                 raise
             term.farm.catalog.header(entry.name)  # It may have been deleted meanwhile.
-            return redirect(term, entry, place, record)
+            return redirect(term, home, place, record)
 
     return handle
+
+
+def _in_segment(series: Header, asked: Mapping[str, str]) -> tuple[str, str] | None:
+    """The id of the segment that would have this projection or slice, and its slot there."""
+    if asked.get("kind") == "projections" and asked["index"].isdecimal():
+        return frame_home(series.id, place := slot("projections", int(asked["index"]))), place
+    volume, row, rows = asked.get("volume", ""), asked.get("row", ""), series.summary.rows if series.summary else 0
+    if not (volume.isdecimal() and row.isdecimal() and int(row) < rows):
+        return None
+    return slice_home(series.id, rows, int(volume)), slot("slices", int(volume) * rows + int(row))
 
 
 @in_turn

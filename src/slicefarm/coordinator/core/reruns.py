@@ -185,7 +185,7 @@ def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
     after = picked.difference(skipped if asked.skip_projections is None else asked.skip_projections)
     every = zip(sorted(numbers(range(settings.angles))), settings.angles_deg, strict=True)
     angles = [angle for number, angle in every if number in after]
-    can_be_searched = len(angles) > 1 and arc_deg(angles) >= _SEARCHED_ARC_DEG
+    can_be_searched = len(angles) > 1 and arc_deg(angles) * len(angles) / (len(angles) - 1) >= _SEARCHED_ARC_DEG
     return len(before ^ after) > _FEW_OTHERS * len(before) and can_be_searched
 
 

@@ -46,7 +46,7 @@ class Volume(Scan):
         self.placing = Placing(
             series.origin.scan_id if series.origin else series.id,
             self.projections.start,
-            slice_home(series.id, settings, number),
+            slice_home(series.id, settings.slices, number),
             number * settings.slices,
         )
         self.home: Segment | None = None

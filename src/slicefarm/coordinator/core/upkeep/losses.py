@@ -63,6 +63,9 @@ class Losses:
             told, slices = entry.header.summary, sum(each.startswith("slices/") for each in but)
             frames = told.saved_frames - (len(but) - slices) if told and not told.rerun_of else 0
             everything = Absent(max(0, frames), max(0, told.final_slices - slices) if told else 0, [slot], note)
+            if told and entry.header.is_series:  # Its segments count for themselves.
+                references = told.frames - told.projections if told.projections is not None else 0
+                everything = Absent(max(0, min(frames, references - len(but))), 0, [slot], note)
             before = self.lost.get(name)
             self._record(name, *((everything, None) if for_good else (before, _less(everything, before))))
 

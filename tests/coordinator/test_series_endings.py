@@ -4,11 +4,14 @@ import asyncio
 
 import pytest
 
+from slicefarm.blobs.manifests import MANIFEST_MISSING
+from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
 from slicefarm.model.events import EVENTS_PREFIX, events_in
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.recipe import Rerun
-from slicefarm.model.segments import Kind, inner_id
+from slicefarm.model.records import MANIFEST_SLOT
+from slicefarm.model.segments import Kind, inner_id, segment_name
 from tests.coordinator.stage import Stage, record_frames, under
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_segments import WINDOW, acquiring, publish_open_volumes, records_of
@@ -151,3 +154,26 @@ def test_a_lost_flat_does_not_matter_to_a_rerun_with_other_flats():
     stage.farm.losses.found(series, ["flats/0"], [])
     stage.farm.accepting.rerun_requested("g/b", series, Rerun(flats_from="g/c"), "b" * 16, lender=lender)
     assert work_off(stage, stage.farm.catalog.open["b" * 16]).state == "complete"
+
+
+async def test_a_reruns_volume_gives_no_recipe_while_the_original_is_out_of_reach():
+    series = acquiring(stage := Stage(), range(WINDOW))
+    work_off(stage, stage.rerun("g/b", series, volumes=1))
+
+    async def out_of_reach(name):
+        raise Problem(503, MANIFEST_MISSING, "The archive is away.")
+
+    async with next_term(stage) as term:
+        volume, term.scan = await term.series.volume(await term.scan("g/b"), 0), out_of_reach
+        await term.series.recall_frames(volume)
+        with pytest.raises(Problem, match="is away"):
+            await term.series.recall_frames(volume, must_know=True)
+
+
+def test_a_rerun_does_not_wait_for_a_segment_whose_manifest_is_lost():
+    series, segment = cancelled(stage := Stage(), range(WINDOW))
+    series.course.projections.note_whole(1)  # It is not in memory.
+    name = segment_name(series.name, inner_id(series.id, Kind.FRAMES, 1))
+    stage.farm.losses.lost[name] = Absent(1, 0, [MANIFEST_SLOT])
+    status = work_off(stage, stage.rerun("g/b", series, stride=segment.extent.stop))
+    assert (status.state, status.final_volumes) == ("failed", 1) and "manifest is lost" in status.warnings[0]

@@ -23,7 +23,7 @@ from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.looking import Tally
 from slicefarm.model.recipe import Recipe
-from slicefarm.model.scan import volume_name
+from slicefarm.model.scan import series_name, volume_name
 
 T = TypeVar("T")
 
@@ -138,7 +138,7 @@ async def fresh_status(client: AsyncClient, scan: str) -> ScanStatus:
     if (status := await client.status(scan)).state != "stalled" or not status.missing_frames:
         return status
     kind, indexes = next(iter(status.missing_frames.items()))
-    await client.is_saved(scan, kind, indexes[0])
+    await client.is_saved(series_name(scan), kind, indexes[0])
     return await client.status(scan)
 
 

@@ -150,20 +150,6 @@ class Reading(Scans):
         body = (await self._endpoints.ask("GET", f"{scan_path(scan)}/{slot(kind, index)}")).body
         return np.frombuffer(body, np.dtype(settings.dtype).newbyteorder("<")).reshape(settings.rows, settings.columns)
 
-    async def is_saved(self, scan: str, kind: FrameKind, index: int) -> bool:
-        try:
-            await self.frame_link(scan, kind, index)
-        except Problem as problem:
-            if problem.code != "not_saved":
-                raise
-            return False
-        return True
-
-    async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
-        """A URL at a store that serves a saved frame, and needs no token. Raises 409 `not_saved`."""
-        path = f"{scan_path(scan)}/{slot(kind, index)}"
-        return (await self._endpoints.ask("GET", path, follow=False)).headers["Location"]
-
     async def _when_final(self, scan: str, what: str, wait_s: float, **options: Any) -> Answer:
         for held_s in short_waits(wait_s):
             asked_at = time.monotonic()

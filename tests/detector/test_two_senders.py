@@ -1,0 +1,103 @@
+"""Programs that use the Python client under one name, on real nodes."""
+
+import asyncio
+import contextlib
+import random
+import uuid
+
+import pytest
+
+from slicefarm import AsyncClient, Problem
+from slicefarm.sources.source import read_frame
+from tests.detector.test_one_name import FRAMES, PROJECTIONS, REFERENCES, SETTINGS, File, held, interrupted
+
+
+async def all_at_once(put, frames):
+    await asyncio.gather(*map(put, frames))
+
+
+async def one_by_one(put, frames):
+    for frame in frames:
+        await put(frame)
+
+
+async def by_its_clock(put, frames):
+    async with asyncio.TaskGroup() as group:
+        for frame in frames:
+            group.create_task(put(frame))
+            await asyncio.sleep(0)
+
+
+async def send(client, scan, file, frames, manner):
+    """It goes on after a refusal, and gives their codes."""
+    codes = set()
+
+    async def put(frame):
+        try:
+            await client.put_frame(scan, *frame, read_frame(file, *frame))
+        except Problem as problem:
+            codes.add(problem.code)
+
+    await client.open(scan, SETTINGS)
+    await manner(put, frames)
+    return codes
+
+
+@contextlib.asynccontextmanager
+async def begun(cluster_file, frames):
+    async with AsyncClient.from_file(cluster_file) as client:
+        await interrupted(client, scan := f"senders/{uuid.uuid4().hex}", frames)
+        try:
+            yield client, scan
+        finally:
+            await client.delete(scan)
+
+
+@pytest.mark.parametrize("manner", [all_at_once, one_by_one, by_its_clock])
+@pytest.mark.parametrize("differing", [FRAMES, PROJECTIONS], ids=["new flats", "the same flats"])
+async def test_a_retake_adds_nothing_and_the_first_sender_resumes(cluster_file, manner, differing):
+    async with begun(cluster_file, FRAMES[:80]) as (client, scan):
+        assert await send(client, scan, File(differing), FRAMES, manner) == {"conflict"}
+        assert await held(client, scan) == File().pixels(FRAMES[:80])
+        assert not await send(client, scan, File(), FRAMES[80:], manner)
+        assert await held(client, scan) == File().pixels()
+
+
+@pytest.mark.parametrize("manner", [all_at_once, by_its_clock])
+@pytest.mark.parametrize(
+    ("saved", "order"),
+    [(FRAMES[:80], FRAMES[::-1]), (REFERENCES + PROJECTIONS[1:], PROJECTIONS), (REFERENCES + PROJECTIONS[9:], FRAMES)],
+    ids=["backwards", "one missing", "the first few missing"],
+)
+async def test_a_retake_that_begins_with_the_missing_frames_completes_nothing(cluster_file, manner, saved, order):
+    async with begun(cluster_file, saved) as (client, scan):
+        assert await send(client, scan, File(PROJECTIONS), order, manner) == {"conflict"}
+        assert len(await held(client, scan)) < len(FRAMES)
+
+
+@pytest.mark.parametrize("manner", [all_at_once, one_by_one])
+@pytest.mark.parametrize(
+    "rest", [FRAMES[:79:-1], random.Random(0).sample(FRAMES[70:], 85)], ids=["backwards", "shuffled, with repeats"]
+)
+async def test_one_acquisition_is_resumed_in_any_order(cluster_file, manner, rest):
+    async with begun(cluster_file, FRAMES[:80]) as (client, scan):
+        assert not await send(client, scan, File(), rest, manner)
+        assert await held(client, scan) == File().pixels()
+
+
+async def test_several_senders_share_a_scan(cluster_file):
+    async def share(frames):
+        async with AsyncClient.from_file(cluster_file) as own:
+            return await send(own, scan, File(), frames, by_its_clock)
+
+    async with begun(cluster_file, REFERENCES) as (client, scan):
+        assert not any(await asyncio.gather(*(share(PROJECTIONS[first::3]) for first in range(3))))
+        assert await held(client, scan) == File().pixels()
+
+
+async def test_a_sender_goes_on_once_it_has_sent_the_right_frame_for_a_refused_one(cluster_file):
+    async with begun(cluster_file, FRAMES[:80]) as (client, scan):
+        assert await send(client, scan, File(FRAMES), FRAMES[79:80], one_by_one) == {"conflict"}
+        for frame in FRAMES[79:81]:
+            await client.put_frame(scan, *frame, read_frame(File(), *frame))
+        assert await held(client, scan) == File().pixels(FRAMES[:81])

@@ -72,8 +72,9 @@ def test_the_detectors_saturation_value_is_declared(farm, bridges, dectris):
 async def test_the_recorded_image_is_sent_intact(shared, fakes, bridges, dectris, tmp_path):
     """To stand-ins, since a cluster would need room for 300 GB of slices."""
 
-    async def accept(_):
-        return web.json_response({"ingest": [store.url], "scans": [], "more": False, "refusals": []})
+    async def accept(request):
+        answer = {"ingest": [store.url], "scans": [], "more": False, "refusals": []}
+        return web.json_response(answer, status=201 if request.method == "PUT" else 200)
 
     async def hash_frame(request):
         if request.method != "PUT":  # A sender that has waited takes the store's pulse.

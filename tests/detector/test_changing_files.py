@@ -1,8 +1,10 @@
 """A file that changes while it is being sent completes no scan."""
 
+import contextlib
 import os
 import uuid
 
+import numpy as np
 import pytest
 import tifffile
 
@@ -55,3 +57,19 @@ async def test_new_rights_are_no_change(cluster_file, tmp_path):
         scan = f"changing/{uuid.uuid4().hex}"
         await send(client, scan, dxchange(tmp_path / "scan.h5"), lambda path: path.chmod(0o400))
         assert await client.is_saved(scan, "projections", 11)
+
+
+@pytest.mark.parametrize("window", [None, 12])
+@pytest.mark.parametrize("time_ns", [0, 10**9], ids=["its time kept", "a new time"])
+@pytest.mark.parametrize("more", [0, 1], ids=["the same pixels", "another pixel"])
+def test_bands_that_were_read_stand_if_the_file_still_has_them(tmp_path, window, time_ns, more):
+    data, theta = np.tile(PROJECTIONS, (2, 1, 1)), (np.arange(24) * 15.0, "degrees")
+    os.utime(path := dxchange(tmp_path / "scan.h5", data=data, theta=theta), ns=(0, 0))
+    with Guard(path, Choices(window=window), by_bands=True) as guard:
+        last = guard.source.volume(bool(window))
+        last.read_band("projections", range(last.settings.angles), range(1))
+        data[17, 0, 0] += more
+        path.write_bytes(dxchange(tmp_path / "other.h5", data=data, theta=theta).read_bytes())
+        os.utime(path, ns=(0, time_ns))
+        with pytest.raises(Problem, match="other pixels") if more else contextlib.nullcontext():
+            guard.confirm()

@@ -12,6 +12,7 @@ import time
 import h5py
 import numpy as np
 import pytest
+import tifffile
 
 from tests.sources.scan_files import dxchange, write_hdf5
 from tests.system import writers
@@ -184,3 +185,50 @@ def test_a_change_of_a_linked_file_is_noticed(watch, tmp_path):
             file["data"][7] += 9
         eventually((watch.out / "rock~2.h5").exists, patience_s=120)
     assert watch.has_exported(path, "rock~2")
+
+
+def take_tiffs(folder, seed, frames):
+    folder.mkdir(exist_ok=True)
+    for kind, index in frames:
+        tifffile.imwrite(file := folder / f"{kind}_{index}.tif", writers.FRAMES[kind][index] + np.uint16(seed))
+        os.utime(file, (0, 1e9 + 600 * seed + writers.ORDER.index((kind, index))))
+
+
+@pytest.mark.parametrize("was_sent", [True, False])
+def test_a_folder_whose_retake_pauses_is_not_sent_until_that_goes_on(watch, was_sent):
+    angles = "--angle-range", 0, 172.8, "--planned", 25
+    take_tiffs(path := watch.folder / "rock", 0, writers.ORDER)
+    assert not was_sent or watch.once(*angles).returncode == 0
+    take_tiffs(path, 1, writers.ORDER[:14])
+    paused = watch.once(*angles)
+    assert len(watch.scans()) == was_sent
+    assert paused.returncode == 1 and "two acquisitions" in paused.stderr
+    flags = "--follow", "--quiet-s", 3, "--scan", f"{watch.group}/own", "--cluster", watch.farm.file
+    assert "two acquisitions" in refusal("submit", path, *flags, *angles)
+    take_tiffs(path, 1, writers.ORDER[14:])
+    assert watch.once(*angles).returncode == 0
+    assert watch.has_exported(path, "rock~2" if was_sent else "rock", *angles)
+
+
+def test_a_file_whose_retake_pauses_is_not_sent(watch):
+    path = watch.write("rock.h5", 0)
+    for some, status in (slice(0), 0), (slice(10), 1), (slice(10, None), 0):
+        with h5py.File(path, "a") as file:
+            file["exchange/data"][some] += 7
+        assert watch.once().returncode == status
+    assert set(watch.scans()) == {"rock", "rock~2"} and watch.has_exported(path, "rock~2")
+
+
+def test_new_rights_and_other_flags_send_no_old_scan_again(watch, tmp_path):
+    write_hdf5(path := watch.write("rock.h5", 0), {"measurement/instrument/objective/resolution": ([0.69], "um")}, "a")
+    flats = dxchange(tmp_path / "flats.h5", data_white=writers.FRAMES["flats"][-2:])
+    assert watch.once("--pixel-size-um", 2, "--flats", flats).returncode == 0
+    for rights in 0o640, 0o600:
+        path.chmod(rights)
+        assert watch.once().returncode == 0
+        assert watch.scans() == {"rock": "complete"}
+    before = path.stat()
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][7] += 9
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert watch.once().returncode == 0 and watch.has_exported(path, "rock~2")

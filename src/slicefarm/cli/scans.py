@@ -170,7 +170,7 @@ def reconstruct(
             raise invalid(f"{listed[0]} has several numbers. Give one, or add --sweep ROW to try them all.")
         recipe[listed[0]] = listed[1][0]
     with (
-        Guard(file, Choices(**recipe, **flags, metadata=metadata)) as guard,
+        Guard(file, Choices(**recipe, **flags, metadata=metadata), by_bands=True) as guard,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
         reconstruction = Reconstruction(file, guard.source, pool, out, guard.confirm)

@@ -13,6 +13,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -31,7 +32,8 @@ from slicefarm.sources.files.comparison import CHANGED, Guard, differences
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.files.plans import NO_MATTER, unlike
-from slicefarm.sources.files.settling import rest_after_s
+from slicefarm.sources.files.settling import overwritten_head, rest_after_s
+from slicefarm.sources.files.stamps import stamp_of
 from slicefarm.sources.source import Pixels
 
 log = logging.getLogger(__name__)
@@ -45,6 +47,18 @@ _TOLD_AFTER_S = 3
 _NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
 _RETAKEN = "has been taken again, since its first projection is another now. Submit it under a new name."
+
+
+def half_retaken(path: Path, evidence: str) -> Problem:
+    return invalid(
+        f"{path} seems to hold two acquisitions, since {evidence}. Finish the second, or remove what is left of the "
+        "first. If it is right as it is, submit it without --follow."
+    )
+
+
+def _written_s(source: FileScan) -> list[float]:
+    paths = (source.frame("projections", index).stack.path for index in range(source.settings.angles))
+    return [stamp.written_ns / 1e9 for stamp in map(functools.cache(stamp_of), filter(None, paths)) if stamp]
 
 
 class _Stillness:
@@ -221,6 +235,8 @@ class Follower:
                 return fault
 
     async def vet(self, source: FileScan) -> None:
+        if count := await asyncio.to_thread(lambda: overwritten_head(_written_s(source))):
+            raise half_retaken(self._path, f"its first {count} projections were written after all the others")
         await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
 
     async def _put(self, frame: Frame, pixels: Pixels) -> None:

@@ -14,14 +14,15 @@ import math
 import os
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from msgspec.structs import fields
+from msgspec.structs import fields, replace
 
 from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.following import Follower
+from slicefarm.detector.following import Follower, half_retaken
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
 from slicefarm.detector.watching import Needs, Phase
@@ -30,17 +31,38 @@ from slicefarm.model.processing import COUNTING, given
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.net.tasks import all_of
-from slicefarm.sources.files import FileScan
+from slicefarm.sources.files import Choices, FileScan
 from slicefarm.sources.files.assembly import SOURCE_FILE
 from slicefarm.sources.files.comparison import CHANGED, Guard, digest_of_pixels
 from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.files.plans import unlike
+from slicefarm.sources.files.stamps import Stamps
 
-_UNFINISHED = ("acquiring", "stalled")
+_UNFINISHED, _WHOLE = ("acquiring", "stalled"), ("reconstructing", "complete")
 _COMPARED_AT_ONCE = 8
 _FREE, _DELETED = "unknown_scan", "deleted"
 _FOLLOWED, _GIVEN_UP = "followed", "given up"
-"""Notes on unfinished scans. That on a scan whose frames are all saved is the digest of its files' stamps."""
+"""Notes on unfinished scans. That on a scan whose frames are all saved is a `_Sent`."""
+
+
+class _Sent(NamedTuple):
+    """Digests of the flags that a scan was sent with, and of its files' stamps when they last matched it."""
+
+    flags: str = ""
+    stamps: str = ""
+    writes: str = ""
+    """Without the times that new rights move too."""
+
+    @classmethod
+    def of(cls, choices: Choices, stamps: Stamps) -> "_Sent":
+        flags = replace(choices, reused=frozenset()), sorted(choices.reused)
+        writes = sorted((name, stamp and stamp.of_writes) for name, stamp in stamps.items())
+        parts = flags, sorted(stamps.items()), writes
+        return cls(*(digest_of(repr(part).encode(errors="replace")) for part in parts))
+
+    @classmethod
+    def read(cls, note: str) -> "_Sent":
+        return cls(*words) if len(words := note.split()) == len(cls._fields) else cls()
 
 
 class Unattended:
@@ -81,22 +103,27 @@ class Unattended:
 
     async def _send_finished(self, phase: Phase) -> str | None:
         with Guard(self._growing.path, self._growing.choices) as guard:
-            stamps = digest_of(repr(sorted(guard.stamps.items())).encode(errors="replace"))
-            deleted = None
+            now, deleted, earlier = _Sent.of(self._growing.choices, guard.stamps), None, list[str]()
             async for scan, state in self._names():
                 if state == _FREE and deleted:
                     return deleted
                 if deleted := scan if state == _DELETED else None:
                     continue
-                if state == _FREE or await self._is_of(guard, scan, state, stamps):
+                for other in earlier if state == _FREE else ():
+                    if ("projections", 0) in (new := await self._new_beginning(guard, other)) and len(new) > 1:
+                        raise half_retaken(self._growing.path, f"it begins with new frames, but ends as {other} does")
+                if state == _FREE or await self._is_of(guard, scan, state, now):
                     if state == "cancelled":  # If a follower did that for the file's faults, they are told again.
                         await (await self._follower(scan)).vet(guard.source)
                         return scan
                     if state not in (_FREE, *_UNFINISHED) or await self._sends(guard, scan):
-                        await self._write_note(scan, stamps)
+                        flags = _Sent.read(await self._note(scan)).flags or now.flags
+                        await self._write_note(scan, " ".join(now._replace(flags=flags)))
                         return scan
-                elif phase != "quiet" and state == "complete" and await self._is_being_replaced(guard, scan):
-                    return None
+                elif state in _WHOLE:
+                    if phase != "quiet" and await self._new_beginning(guard, scan):
+                        return None
+                    earlier.append(scan)
                 elif state in _UNFINISHED and await self._has_its_path(guard.source, scan):
                     await self._write_note(scan, _GIVEN_UP)
                     await self._client.cancel(scan)  # It can never be finished, and would keep its room.
@@ -130,13 +157,16 @@ class Unattended:
                     raise
             yield scan, state
 
-    async def _is_of(self, guard: Guard, scan: str, state: str, stamps: str) -> bool:
+    async def _is_of(self, guard: Guard, scan: str, state: str, now: _Sent) -> bool:
         """Whether it has all that the file says, and every saved frame has the digest of the file's."""
         settings, note, source = (await self._client.recipe(scan)).settings, await self._note(scan), guard.source
         kinds = tuple(kind for kind in reversed(FRAME_KINDS) if self._has_own(source, kind))
         other = unlike(settings, source.settings).keys() & self._said_by(source.settings, kinds)
-        if note == stamps and "angles_deg" not in other:
-            return True
+        if (then := _Sent.read(note)).writes == now.writes and "angles_deg" not in other:
+            if then.stamps == now.stamps:
+                return True
+            if then.flags != now.flags:  # The earlier flags may have given it any other settings, flats or darks.
+                kinds, other = ("projections",), set()
         if (note == _GIVEN_UP or (other and note != _FOLLOWED)) if state == "cancelled" else other:
             return False
         frames = (frame for frame in frames_of(source.settings, kinds) if frame[1] < settings.count(frame[0]))
@@ -171,13 +201,15 @@ class Unattended:
             said.discard("flat_value")
         return said - given(choices).keys() - ({"center"} if self._reuse.center_from else set())
 
-    async def _is_being_replaced(self, guard: Guard, scan: str) -> bool:
-        """Whether the files begin with other frames than that scan, but still end with its last projection."""
+    async def _new_beginning(self, guard: Guard, scan: str) -> list[Frame]:
+        """Those of the files' first frames that differ from that scan's, if they still end with its last projection."""
         own, theirs = guard.source.settings, (await self._client.recipe(scan)).settings
-        if own.angles != theirs.angles or await self._differs(guard, scan, ("projections", own.angles - 1)):
-            return False
-        kinds = (kind for kind in FRAME_KINDS if own.count(kind) and theirs.count(kind))
-        return any([await self._differs(guard, scan, (kind, 0)) for kind in kinds])
+        last: Frame = "projections", own.angles - 1
+        if own.angles != theirs.angles or await self._differs(guard, scan, last) or not guard.read(*last).any():
+            return []
+        first: list[Frame] = [*((kind, 0) for kind in FRAME_KINDS), ("projections", 1)]
+        shared = (frame for frame in first if frame[1] < min(own.count(frame[0]), theirs.count(frame[0])))
+        return [frame for frame in shared if await self._differs(guard, scan, frame)]
 
     async def _differs(self, guard: Guard, scan: str, frame: Frame) -> bool:
         saved = await self._digest(scan, frame)

@@ -1,6 +1,7 @@
 """The one comparison of what was sent with what the files hold, which comes before a scan's last frame."""
 
 import contextlib
+import functools
 import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.selection import runs
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import READERS, listed, reading
-from slicefarm.sources.files.file_scan import FileScan
+from slicefarm.sources.files.file_scan import Band, FileScan
 from slicefarm.sources.files.hdf5_writers import refusing_open_files
 from slicefarm.sources.files.opening import open_scan
 from slicefarm.sources.files.plans import unlike
@@ -29,6 +30,8 @@ _TICK_S = 2
 """Some file systems give one time to all writes that are so close."""
 _LARGE_BYTES = 1 << 20
 _MOST_BESIDE = 16
+_MOST_BANDS = 1 << 18
+"""Their digests take about 100 MB."""
 
 
 def digest_of_pixels(pixels: Pixels) -> str:
@@ -49,8 +52,8 @@ def differences(declared: ScanSettings, digests: Mapping[Slot, str], found: File
 class Guard(contextlib.ExitStack):
     """Reads a finished scan, and raises a `CHANGED` problem if its files do not stay as they were."""
 
-    def __init__(self, path: Path, choices: Choices) -> None:
-        """The files are stamped before they are read."""
+    def __init__(self, path: Path, choices: Choices, by_bands: bool = False) -> None:
+        """The files are stamped before they are read. A caller that reads `source` itself does so `by_bands`."""
         super().__init__()
         self._path, self._choices = path, choices
         with reading(path):
@@ -65,6 +68,11 @@ class Guard(contextlib.ExitStack):
         young_s = _TICK_S + time.monotonic() - began_s
         self._is_in_doubt = any(stamp and stamp.age_s < young_s for stamp in self.stamps.values())
         self._digests: dict[Slot, str] = {}
+        self._bands: dict[Band, str] = {}
+        self._knows_all_reads = by_bands
+        """Then a new time alone, as after `touch`, is no change."""
+        if by_bands:
+            source.on_read = self._note_band
         self._beside: list[Path] = []
         if source.settings.is_series:  # Its volumes turn final before its last frame, so it cannot wait for `confirm`.
             slots = ((kind, index) for kind in FRAME_KINDS for index in range(source.settings.count(kind)))
@@ -86,21 +94,36 @@ class Guard(contextlib.ExitStack):
             now = own_stamps(self._path, self.stamps)
         if now == self.stamps and not self._is_in_doubt:
             return
+        if self._knows_all_reads:
+            self.stamps = now
         self._require_unwritten((earlier := self.source).files)
         self.close()  # HDF5 answers from its cache about a file that is open already.
         try:
             self.source = self.enter_context(open_scan(self._path, self._choices))
-            words = differences(self._settings, self._digests, self.source)
+            words = differences(self._settings, self._digests, self.source) or self._other_bands()
         except Problem as problem:
             raise self._changed(str(problem)) from problem
         if words:
             raise self._changed(f"It now has {listed(words)}.")
         self._require_unwritten(earlier.files)
 
+    def _note_band(self, band: Band, pixels: Pixels) -> None:
+        digest = digest_of_pixels(pixels)
+        if len(self._bands) >= _MOST_BANDS or self._bands.setdefault(band, digest) != digest:
+            self._knows_all_reads = False
+
+    def _other_bands(self) -> list[str]:
+        volume = functools.lru_cache(1)(self.source.volume)
+        for band, digest in self._bands.items():
+            source = self.source if band.volume is None else volume(band.volume)
+            if digest_of_pixels(source.read_band(band.kind, band.frames, band.rows)) != digest:
+                return [f"other pixels in its {band.kind}"]
+        return []
+
     def _require_unwritten(self, files: Iterable[Path]) -> None:
         for file in files:
             then, now = self.stamps.get(str(file)), stamp_of(file)
-            if (then and then._replace(changed_ns=0)) != (now and now._replace(changed_ns=0)):
+            if (then and then.of_writes) != (now and now.of_writes):
                 raise self._changed(f"{file} {'has been written to' if now else 'is gone'}.")
 
     def _changed(self, how: str) -> Problem:

@@ -1,9 +1,9 @@
 """A scan whose frames are still in their files."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -18,6 +18,14 @@ from slicefarm.sources.files.pixels import convert
 from slicefarm.sources.source import Pixels
 
 
+class Band(NamedTuple):
+    kind: FrameKind
+    frames: Sequence[int]
+    rows: range
+    volume: int | None = None
+    """The one whose frames are counted, if not the whole scan."""
+
+
 class FileScan:
     """A `Source` that reads frames only when they are asked for."""
 
@@ -30,6 +38,7 @@ class FileScan:
         self.packed = any(frame.stack.packed for frame in frames["projections"])
         self.readers = READERS if self.packed else 1
         """How many threads it pays to read with."""
+        self.on_read: Callable[[Band, Pixels], object] = lambda band, pixels: None
 
     def frame(self, kind: FrameKind, index: int) -> Frame:
         return self._frames[kind][index]
@@ -43,9 +52,15 @@ class FileScan:
         blanks = [settings.position("projections", place - window.start) for place in self.blanks.intersection(window)]
         volume = FileScan(skipping_blanks(settings, blanks), {**self._frames, "projections": projections})
         volume.files = self.files
+        volume.on_read = lambda band, pixels: self.on_read(band._replace(volume=number), pixels)
         return volume
 
     def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
+        pixels = self._read_band(kind, frames, rows)
+        self.on_read(Band(kind, frames if isinstance(frames, range) else tuple(frames), rows), pixels)
+        return pixels
+
+    def _read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
         some, dtype = [self._frames[kind][index] for index in frames], self.settings.dtype
         if (together := read_together(some, rows)) is not None and together.dtype == dtype:
             return together

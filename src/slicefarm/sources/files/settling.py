@@ -1,6 +1,7 @@
 """Which files are wholly written. It works by polling, as it must on a network's disk."""
 
 import contextlib
+import itertools
 import re
 import time
 from collections import Counter
@@ -33,6 +34,14 @@ def own_stamps(path: Path, linked: Iterable[str] = ()) -> Stamps:
 def rest_after_s(pause_s: float) -> float:
     """How long files that look finished must stay as they are, if this was their writer's longest pause."""
     return max(2, 3 * pause_s)
+
+
+def overwritten_head(times_s: Sequence[float]) -> int:
+    """How many of the first files were written anew, in order, well after all the others. One alone may be a repair."""
+    earliest = list(itertools.accumulate(times_s, min))
+    latest = list(itertools.accumulate(reversed(times_s), max))[::-1]
+    counts = (count for count in range(2, len(times_s)) if times_s[0] <= times_s[count - 1])
+    return next((count for count in counts if earliest[count - 1] - latest[count] > rest_after_s(0)), 0)
 
 
 class Succession:

@@ -22,6 +22,10 @@ class Stamp(NamedTuple):
         return cls(found.st_size, found.st_mtime_ns, found.st_ino, found.st_ctime_ns)
 
     @property
+    def of_writes(self) -> "Stamp":
+        return self._replace(changed_ns=0)
+
+    @property
     def age_s(self) -> float:
         return max(0, time.time() - self.changed_ns / 1e9)
 

@@ -55,7 +55,7 @@ OPEN_BUGS = {
     "Slices and previews can be wrong": [
         *shared(
             """
-            commands/rerun_of_one_turn_keeps_blended_centre sectors/measured_angles_freeze_previews
+            commands/rerun_of_one_turn_keeps_blended_centre
             """
         ),
     ],
@@ -95,9 +95,6 @@ OPEN_BUGS = {
         Plain("test_operating.py::test_a_scan_that_has_lost_its_manifest_advises_no_rerun_that_is_refused"),
     ],
     "A restore can leave a false state": [
-        Script("restore_revives_revoked_token", timed=True, needs=["etcd"]),
-        Script("restore_shuts_out_rejoined_stores", timed=True),
-        Script("restore_hides_missed_events", timed=True),
         *shared(
             """
             recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk
@@ -112,7 +109,6 @@ OPEN_BUGS = {
             """
             leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
             sectors/departed_store_fails_the_scan history/losing_a_vote_stalls_the_ledger
-            sectors/forks_outgrow_the_container
             """
         ),
     ],
@@ -135,7 +131,7 @@ OPEN_BUGS = {
             viewers/cut_off_home_keeps_its_chunks viewers/silent_store_stalls_zarr
             viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
             viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
-            outside/conda_python_pins_view_cache sectors/center_guess_stops_small_previews
+            outside/conda_python_pins_view_cache
             """
         ),
     ],

@@ -182,6 +182,18 @@ def test_what_a_killed_writer_left_can_be_submitted_as_advised(run):
     assert np.array_equal(Read(run.path, stopped_early=True).projections, writers.FRAMES["projections"][:20])
 
 
+@pytest.mark.parametrize("move", [0, 400])
+def test_a_position_of_unknown_units_may_jitter_but_not_move(run, move):
+    places = np.random.default_rng(0).normal(1500, 2, len(writers.ORDER))
+    places[14:] += move
+    run.start(writers.nxtomo, sample={"x_translation": places})
+    run.follow()
+    run.write(9)
+    run.until_saved(7)
+    run.write()
+    assert "stage_x" in run.said(1) if move else run.has_the_files_slices()
+
+
 def test_a_scan_that_is_taken_again_under_its_name_is_cancelled(run):
     run.start(writers.tiffs)
     run.follow()

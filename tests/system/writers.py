@@ -55,12 +55,13 @@ def tomoscan(path, theta=ANGLES, swmr=True, more=()):
     write_hdf5(path, {"exchange/theta": theta} | dict(more), "a")
 
 
-def nxtomo(path):
+def nxtomo(path, sample=()):
     """It lays out the whole scan first, for a detector that is upside down."""
     with h5py.File(path, "w", libver="latest") as file:
         detector = file.create_group("entry/instrument/detector")
         detector.update(image_key=[2 - FRAME_KINDS.index(kind) for kind, _ in ORDER], y_flipped=True)
         file["entry/sample/rotation_angle"] = [ANGLES[index] * (kind == "projections") for kind, index in ORDER]
+        file["entry/sample"].update(sample)
         stack = detector.create_dataset("data", (len(ORDER), 6, 32), "u2", chunks=(4, 6, 32))
         file.swmr_mode = True
         for place, (kind, index) in enumerate(ORDER):

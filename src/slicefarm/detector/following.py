@@ -11,7 +11,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -109,7 +109,7 @@ class Follower:
     async def send_finished(self, guard: Guard) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
-        settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S))
+        settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
         await send_rounds(
             self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse, guard
         )
@@ -139,7 +139,7 @@ class Follower:
         at_s, rest_s = time.monotonic(), await self._in_thread(functools.partial(self._growing.rest_s, self._quiet_s))
         return still(self._growing.stamps, at_s) > min(self._quiet_s, max(rest_s, rest_after_s(pause_s)))
 
-    async def _open(self, own: ScanSettings) -> tuple[ScanSettings, bool]:
+    async def _open(self, own: ScanSettings, jitters: Mapping[str, float]) -> tuple[ScanSettings, bool]:
         """A scan that is begun keeps all that makes no difference to its slices. Also says whether it is new."""
         settings = await self._reuse.settings(self._client, own)
         self._frames = settings.frames - sum(map(settings.count, self._reuse.lenders))
@@ -147,7 +147,7 @@ class Follower:
             return settings, await self._client.open(self._scan, settings)
         except Problem as problem:
             if problem.code == "conflict" and not unlike(
-                begun := (await self._client.recipe(self._scan)).settings, settings
+                begun := (await self._client.recipe(self._scan)).settings, settings, jitters
             ):
                 settings = replace(settings, **{name: getattr(begun, name) for name in NO_MATTER})
             elif problem.status == 429:
@@ -159,7 +159,7 @@ class Follower:
 
     async def _follow(self, planned: FileScan) -> ScanSettings:
         """As for a finished file, the saved frames are compared first, and the last waits for all others."""
-        settings, is_new = await self._open(planned.settings)
+        settings, is_new = await self._open(planned.settings, planned.jitters)
         await self._record(False)
         declared = replace(planned.settings, metadata=settings.metadata)
         own = [frame for frame in frames_of(settings) if frame[0] not in self._reuse.lenders]

@@ -51,12 +51,12 @@ class _Sent(NamedTuple):
     flags: str = ""
     stamps: str = ""
     writes: str = ""
-    """Without the times that new rights move too."""
+    """Without the times that new rights move too, and the files elsewhere that flags may name."""
 
     @classmethod
-    def of(cls, choices: Choices, stamps: Stamps) -> "_Sent":
+    def of(cls, path: Path, choices: Choices, stamps: Stamps) -> "_Sent":
         flags = replace(choices, reused=frozenset()), sorted(choices.reused)
-        writes = sorted((name, stamp and stamp.of_writes) for name, stamp in stamps.items())
+        writes = sorted((name, it.of_writes) for name, it in stamps.items() if it and Path(name).is_relative_to(path))
         parts = flags, sorted(stamps.items()), writes
         return cls(*(digest_of(repr(part).encode(errors="replace")) for part in parts))
 
@@ -103,7 +103,8 @@ class Unattended:
 
     async def _send_finished(self, phase: Phase) -> str | None:
         with Guard(self._growing.path, self._growing.choices) as guard:
-            now, deleted, earlier = _Sent.of(self._growing.choices, guard.stamps), None, list[str]()
+            now = _Sent.of(self._growing.path, self._growing.choices, guard.stamps)
+            deleted, earlier = None, list[str]()
             async for scan, state in self._names():
                 if state == _FREE and deleted:
                     return deleted
@@ -161,7 +162,7 @@ class Unattended:
         """Whether it has all that the file says, and every saved frame has the digest of the file's."""
         settings, note, source = (await self._client.recipe(scan)).settings, await self._note(scan), guard.source
         kinds = tuple(kind for kind in reversed(FRAME_KINDS) if self._has_own(source, kind))
-        other = unlike(settings, source.settings).keys() & self._said_by(source.settings, kinds)
+        other = unlike(settings, source.settings, source.jitters).keys() & self._said_by(source.settings, kinds)
         if (then := _Sent.read(note)).writes == now.writes and "angles_deg" not in other:
             if then.stamps == now.stamps:
                 return True

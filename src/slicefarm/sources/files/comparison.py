@@ -40,7 +40,7 @@ def digest_of_pixels(pixels: Pixels) -> str:
 
 def differences(declared: ScanSettings, digests: Mapping[Slot, str], found: FileScan) -> list[str]:
     """In words. Every frame that has a digest is read again."""
-    if words := unlike(declared, found.settings):
+    if words := unlike(declared, found.settings, found.jitters):
         return list(words.values())
     with ThreadPoolExecutor(READERS if declared.frame_bytes > _LARGE_BYTES else found.readers) as pool:
         now = pool.map(lambda slot: digest_of_pixels(read_frame(found, *slot)), digests)

@@ -234,6 +234,9 @@ class Contents:
     def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
         return {}
 
+    def jitters(self) -> dict[str, float]:
+        return {}
+
     def recorded(self) -> Recorded | None:
         return None
 

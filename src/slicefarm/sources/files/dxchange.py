@@ -17,7 +17,7 @@ from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.further_axes import WHOLE
 from slicefarm.sources.files.hdf5_frames import count_frames, frames_of, without_spare_places
-from slicefarm.sources.files.hdf5_metadata import DXCHANGE, read_metadata
+from slicefarm.sources.files.hdf5_metadata import DXCHANGE, read_jitters, read_metadata
 from slicefarm.sources.files.places import places_of
 
 _ROTATION = "/process/acquisition/rotation"
@@ -157,6 +157,9 @@ class Dxchange(Contents):
 
     def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
         return read_metadata([self._file], DXCHANGE)
+
+    def jitters(self) -> dict[str, float]:
+        return read_jitters([self._file], DXCHANGE)
 
     def recorded(self) -> Recorded | None:
         json = hdf5.text(hdf5.get(self._file, RECORDED))

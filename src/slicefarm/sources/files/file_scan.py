@@ -38,6 +38,8 @@ class FileScan:
         self.packed = any(frame.stack.packed for frame in frames["projections"])
         self.readers = READERS if self.packed else 1
         """How many threads it pays to read with."""
+        self.jitters: Mapping[str, float] = {}
+        """Of the stage's places, by their keys in the metadata."""
         self.on_read: Callable[[Band, Pixels], object] = lambda band, pixels: None
 
     def frame(self, kind: FrameKind, index: int) -> Frame:

@@ -1,5 +1,7 @@
 """What an unfinished file says about the scan that it will hold, and whether the finished one kept to that."""
 
+from collections.abc import Mapping
+
 import numpy as np
 
 from slicefarm.model.scan import ScanSettings
@@ -34,7 +36,7 @@ def planned_projections(contents: Contents, given: AngleList | None, there: int,
     return count if covers and (count := len(while_moving(values))) > there + 1 else None
 
 
-def unlike(planned: ScanSettings, found: ScanSettings) -> dict[str, str]:
+def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, float]) -> dict[str, str]:
     """All that differs, in words, by the setting's name or as `metadata.KEY`."""
     words = dict[str, str]()
     if planned.angles != found.angles:
@@ -49,13 +51,13 @@ def unlike(planned: ScanSettings, found: ScanSettings) -> dict[str, str]:
             words[name] = f"{name} {getattr(found, name)} in place of {getattr(planned, name)}"
     then, now = planned.metadata or {}, found.metadata or {}
     for key in sorted((then.keys() | now.keys()) - {SOURCE_FILE}) if then else ():  # 0.8.0 recorded none.
-        if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0):
+        if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0, jitters.get(key, 0)):
             words[f"metadata.{key}"] = f"{key} {now.get(key)!r} in place of {then.get(key)!r}"
     return words
 
 
-def _is_same(key: str, one: object, other: object, pixel_um: float) -> bool:
+def _is_same(key: str, one: object, other: object, pixel_um: float, jitter: float) -> bool:
     """A stage's place is the median of its readings so far, and an encoder jitters."""
     if key.startswith("stage_") and isinstance(one, float) and isinstance(other, float):
-        return abs(one - other) <= max(_SAME_UM, pixel_um / 2) / 1000
+        return abs(one - other) <= max(_SAME_UM / 1000, pixel_um / 2000, jitter)
     return one == other

@@ -17,7 +17,8 @@ import tifffile
 
 from slicefarm.bridges import bridge as running
 from slicefarm.bridges import buffer, spool, uploader
-from slicefarm.bridges.assembly import Geometry, References
+from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
+from slicefarm.bridges.borrowing import Previous
 from slicefarm.bridges.choices import Choices
 from slicefarm.bridges.pixels import Packed, Shape
 from slicefarm.bridges.state import StateDrafts
@@ -376,3 +377,29 @@ async def test_frames_are_spooled_after_the_time_to_drain_although_the_detector_
     scan, options = new_scan(), running.RunOptions(farm.file, bridges.spool, 10**8, bridges.group)
     async with asyncio.timeout(60):
         assert await running.run_bridge(lambda intake: Busy([scan], intake), Choices(recipe={}), options) == 4
+
+
+async def test_a_scan_whose_lender_is_out_of_reach_holds_up_no_other(farm, bridges, monkeypatch):
+    lender, borrower, later = new_scan(), new_scan(), new_scan()
+    borrower.frames["flats"], real = borrower.frames["flats"][:0], AsyncClient.frame
+
+    async def frame(client, name, *arguments):
+        if name == lender.name and farm.ask("GET", scan_path(later.name)).status_code != 200:
+            await asyncio.sleep(0.1)
+            raise Problem(503, "unavailable", "The archive is away.")
+        return await real(client, name, *arguments)
+
+    monkeypatch.setattr(AsyncClient, "frame", frame)
+    async with asyncio.timeout(60):
+        assert await run(farm, bridges, [lender, borrower, later], flats_from="previous") == 0
+    borrower.frames["flats"] = lender.frames["flats"]
+    farm.check(borrower), farm.check(later)
+
+
+@pytest.mark.parametrize("darks_from", [None, "previous"])
+@pytest.mark.parametrize("came", [{}, {0: Frame(1, 0, Shape(9, 9, "uint16"))}], ids=["lost", "of another size"])
+async def test_a_scan_whose_own_darks_are_of_no_use_waits_for_others(darks_from, came):
+    lead = {"darks": References(1, came, were_taken=not came)}
+    (assembly := Assembly("g/s")).begin("1", "", Shape(2, 4, "uint16"), Geometry(angles_deg=(0, 90)), lead)
+    with pytest.raises(Problem, match="Give --darks-from"):
+        await Choices(recipe={}, flat_value=9, darks_from=darks_from).settings(None, assembly.open, Previous())

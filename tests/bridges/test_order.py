@@ -114,3 +114,55 @@ def test_stamps_that_are_late_and_catch_up_cost_no_frame(at, delay, gain):
         draw = random.Random(seed)
         delays = [max(delay - (i - at) * gain, 0) * (i >= at) + draw.uniform(0, 0.01) for i in range(100)]
         assert fly(delays, lost=projections(*range(80, 90))).stop() == {0: projections(*range(80, 90))}
+
+
+def ramped(ramp, count=100):
+    """The delays of a motor with no run-up, which takes `ramp` periods to reach its speed, and as long to stop."""
+
+    def time(gone, left):
+        if 2 * gone < ramp:
+            return math.sqrt(2 * gone * ramp)
+        return ramp + count + 0.5 - math.sqrt(2 * left * ramp) if 2 * left < ramp else ramp / 2 + gone
+
+    return [time(index + 1, count - index - 0.5) - index for index in range(count)]
+
+
+@pytest.mark.parametrize("ramp", [3, 5, 6, 7, 8, 10, 12, 15, 20, 40, 100])
+def test_a_stage_that_speeds_up_and_brakes_ignores_no_trigger(ramp):
+    for seed in range(10):
+        draw = random.Random(seed)
+        assert fly([delay + draw.uniform(0, 0.05) for delay in ramped(ramp)]).stop() == {0: []}
+
+
+@pytest.mark.parametrize("ignored", [50, 88, 91])
+def test_braking_does_not_hide_an_ignored_trigger(ignored):
+    assert fly(ramped(20), [ignored]).stop() == {0: projections(*range(ignored, 100))}
+
+
+def test_rounded_stamps_and_a_long_gap_cost_no_later_frame():
+    beamline, lost = Beamline(variables=FLY | {"NumAngles": 400}), projections(*range(100, 300))
+    stamps_s = [round(index * 0.01008, 3) for index in range(60, 461)]
+    beamline.scan(lost, steps_s=[after - before for before, after in itertools.pairwise(stamps_s)])
+    assert beamline.stop() == {0: lost}
+
+
+@pytest.mark.parametrize(("late", "lacks_from"), [(60, 60), (30, 60)])
+def test_an_overtaken_frame_must_keep_pace_too(late, lacks_from):
+    beamline = Beamline("None", "None", variables=FLY)
+    shots = unheard(beamline, steps_s=[0.02] * 60 + [0.04] + [0.02] * 39)
+    shots.insert(late + 20, shots.pop(late))
+    for shot in shots:
+        beamline.sequencer.take(shot)
+    assert beamline.stop() == {0: projections(*range(lacks_from, 100))}
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_run_while_the_camera_has_never_been_heard_is_a_loss(comes_back):
+    (beamline := Beamline()).sequencer.numbering.last = None
+    since = beamline.plan
+    beamline.says(running=True), beamline.says(running=False)
+    beamline.sequencer.was_out_of_reach(since, beamline.plan)
+    if comes_back:
+        beamline.scan()
+    beamline.sequencer.stop(beamline.plan)
+    assert "Up to 1 scans never came" in beamline.log

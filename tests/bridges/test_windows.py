@@ -12,6 +12,7 @@ from slicefarm.bridges.dectris.messages import Image, Start
 from slicefarm.bridges.dectris.series import Sorter
 from slicefarm.bridges.uploader import Uploader
 from slicefarm.client import Problem, ScanSettings
+from tests.bridges.beamline import Beamline
 from tests.bridges.rig import CENTER, START_DEG, new_scan
 from tests.bridges.test_dectris_bridge import send, series
 from tests.bridges.test_pva_bridge import PLAN, Shooter, connect, searches_only_loopback
@@ -91,3 +92,26 @@ async def test_a_series_that_finds_no_room_is_declared_with_the_length_at_which_
     uploader = Uploader(Mock(open=open_if_short), choices, "g", Mock(state=Mock(assembly=assembly)), Mock(), Mock())
     settings = ScanSettings(rows=2, columns=4, flats=1, **choices._rotation(geometry))
     assert (await uploader._declare(assembly.scans[0], settings))[1].angles == 30
+
+
+@pytest.mark.parametrize("taken", [35, 48])
+@pytest.mark.parametrize("counted", [(), ("--flats", 2)])
+def test_a_dectris_series_does_not_wait_for_closing_flats(farm, bridges, dectris, taken, counted):
+    flags = "--center", CENTER, "--order", "darks,flats,projections,flats", *counted, *WINDOWS[:4]
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan(48)
+    start, *images, end = series(3, scan.frames["projections"], step=15.0)
+    send(dectris, series(1, scan.frames["darks"], "dark") + series(2, scan.frames["flats"], "flat"))
+    send(dectris, [start, *images[:taken], end, *series(4, new_scan().frames["flats"], "flat")])
+    assert bridge.says(r"frames are (\w+)") == ["saved"]
+    bridge.name(scan)
+    check(farm, scan, range(5 if taken == 48 else 3))
+    bridge.stops(0 if taken == 48 else 4)  # After an abort they may lead the next scan.
+    assert len(list(bridges.spool.glob("aside/closing/flats/*"))) + len(bridges.held_files()) == 2
+
+
+@pytest.mark.parametrize("abort_at", [7, None])
+def test_a_pvaccess_series_does_not_wait_for_closing_flats(abort_at):
+    (beamline := Beamline("Both", "Both")).assembly.chosen = {"window": 4}
+    beamline.scan(abort_at=abort_at)
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+    assert len(beamline.aside) == (0 if abort_at else 5)

@@ -189,7 +189,7 @@ def test_a_position_of_unknown_units_may_jitter_but_not_move(run, move):
     run.start(writers.nxtomo, sample={"x_translation": places})
     run.follow()
     run.write(9)
-    run.until_saved(7)
+    run.until_saved(6)
     run.write()
     assert "stage_x" in run.said(1) if move else run.has_the_files_slices()
 

@@ -17,6 +17,8 @@ from slicefarm.model.selection import runs_of
 NEVER_CAME, NOT_HELD, DAMAGED = "never came", "could not be held", "came damaged"
 UNHEARD = "Nothing has come since the connection to the detector was lost. Any frames that it took meanwhile are lost."
 _SETTLE_EVERY = 256
+SPARED = 1 << 40
+"""The first index of closing flats or darks that their series does without."""
 
 
 class Frame(msgspec.Struct, frozen=True, array_like=True):
@@ -71,6 +73,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
     has_lost_flats: bool = False
     has_lost_darks: bool = False
     """It took some, and none of them is in a slot. It may borrow older ones, but does not lend those on."""
+    has_unfit_darks: bool = False
+    """Some that led it had another size or type."""
     placed: dict[FrameKind, dict[int, int | None]]
     """By index, the serial number of each frame that is to be sent, and None once it is saved or lost."""
     settled: list[tuple[int, int]] = []
@@ -258,6 +262,7 @@ class Assembly(msgspec.Struct):
             usable = {index: frame for index, frame in frames if self._is_held(frame) and frame.shape == shape}
             if others := [frame for _, frame in frames if frame.shape != shape]:
                 self.set_aside(f"{label}/{kind}", others, f"they are {others[0].shape}, and the projections {shape}")
+                scan.has_unfit_darks |= kind == "darks"
             if missing := [index for index in range(references.taken) if index not in usable]:
                 text = f"Of {references.taken} leading {kind}, these were lost and are left out: {ranges(missing, 20)}."
                 scan.notes.append(text)
@@ -271,8 +276,15 @@ class Assembly(msgspec.Struct):
                 self.place(kind, index, frame)
             scan.unchecked[kind] = counts[kind]
 
+    def spares(self, kind: FrameKind) -> bool:
+        """Every volume of a series would wait for closing flats or darks, and none come if it is stopped early."""
+        return bool(self.scans[-1].geometry.turning and self.scans[-1].counts[kind])
+
     def expect(self, kind: FrameKind, count: int) -> int:
         """Adds slots for flats or darks to the open scan, and returns the index of the first."""
+        if self.spares(kind):
+            self.remark(f"{self.scans[-1].name}: A series uses only its leading {kind}. Others go to aside/closing.")
+            return SPARED
         scan = self.scans[-1]
         first = scan.counts[kind]
         scan.counts[kind] = min(first + count, MAX_REFERENCE_FRAMES)
@@ -282,6 +294,9 @@ class Assembly(msgspec.Struct):
 
     def place(self, kind: FrameKind, index: int, frame: Frame) -> None:
         """The scan ends by itself once every slot is accounted for."""
+        if index >= SPARED:
+            self.set_aside(f"closing/{kind}", [frame], None)
+            return
         index -= self.open.left_out.get(kind, 0) if self.open else 0
         if (scan := self.open) is None or scan.knows(kind, index) or index >= scan.counts[kind]:
             self.set_aside(f"surplus/{kind}", [frame], f"their scan has no free slot for {kind} {index}")

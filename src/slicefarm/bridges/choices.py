@@ -107,6 +107,8 @@ class Choices:
         if not (scan.counts["flats"] or reuse.flats_from or self.flat_value):
             notes.append(f"There are no flats, so the open beam is taken as FlatFieldValue, {flat_value:g}.")
         if not (darks or reuse.darks_from):
+            if geometry.dark_value is None and (scan.has_lost("darks") or scan.has_unfit_darks):
+                raise invalid("Its darks were lost, or do not fit its projections. Give --darks-from.")
             darks = int(geometry.dark_value is not None)
             level = f"DarkFieldValue, {dark_level(scan):g}" if darks else "zero"
             notes.append(f"There are no darks, so the dark level is taken as {level}.")

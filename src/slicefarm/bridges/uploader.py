@@ -202,7 +202,9 @@ class Uploader:
         previous = await self._find_previous(scan, choices)
         while True:
             try:
-                settings = await self._retrying(functools.partial(choices.settings, self._client, scan, previous))
+                settings = await self._borrowing(
+                    functools.partial(choices.settings, self._client, scan, previous), scan
+                )
                 break
             except Problem:  # A lender may have been deleted meanwhile.
                 tried, previous = previous, await self._find_previous(scan, choices)
@@ -220,7 +222,8 @@ class Uploader:
 
     async def _find_previous(self, scan: LiveScan, choices: Choices) -> Previous:
         try:
-            return await self._retrying(lambda: find_previous(self._client, self._spool, scan, choices.from_previous))
+            find = functools.partial(find_previous, self._client, self._spool, scan, choices.from_previous)
+            return await self._borrowing(find, scan)
         except OSError as error:
             raise self._unreadable(scan, f"The previous scan's frames cannot be copied: {error}.") from error
 
@@ -269,8 +272,7 @@ class Uploader:
         room = asyncio.Semaphore(min(max(self._spool.buffer.under_way_bytes // settings.frame_bytes, 4), 64))
         scan.queue, errors = [(kind, index) for kind, index, _ in scan.unsaved()], list[OSError]()
         async with together() as senders:
-            for kind in scan.lenders:
-                senders.create_task(self._copy(scan, kind, settings))
+            copies = [senders.create_task(self._copy(scan, kind, settings)) for kind in scan.lenders]
             senders.create_task(self._send_dark_value(scan, settings))
             if id(scan) in self._unreconciled:
                 senders.create_task(self._reconcile(scan, settings))
@@ -282,11 +284,14 @@ class Uploader:
                     sender.add_done_callback(lambda _: room.release())
         if errors:
             raise self._unreadable(scan, f"{len(errors)} frames in the spool cannot be read: {errors[0]}.")
+        for copy in copies:
+            if reason := copy.result():
+                raise reason
         for cause, slots in scan.lost.items():
             slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders or cause == _NOT_LENT]
 
-    async def _copy(self, scan: LiveScan, kind: FrameKind, settings: ScanSettings) -> None:
-        """The lender may be gone by now. That must not keep the scan's own frames from the cluster."""
+    async def _copy(self, scan: LiveScan, kind: FrameKind, settings: ScanSettings) -> _NotNowError | None:
+        """The lender may be gone or out of reach by now. That must not keep the scan's own frames from the cluster."""
         reuse = Reuse(**{f"{kind}_from": scan.lenders[kind]})
 
         async def copy() -> None:
@@ -297,12 +302,15 @@ class Uploader:
                 await self._client.put_frame(scan.name, kind, index, pixels)
 
         try:
-            await self._saving(scan, copy)
+            await self._saving(scan, lambda: self._unless_in_the_way(copy, scan))
+        except _NotNowError as reason:
+            return reason
         except Problem as problem:
             log.warning("%s: Cannot copy the %s of %s. %s", scan.name, kind, scan.lenders[kind], problem)
             slots = scan.lost.setdefault(_NOT_LENT, [])
             slots += [(kind, index) for index in range(settings.count(kind)) if (kind, index) not in slots]
             scan.is_unsure = True
+        return None
 
     async def _send_dark_value(self, scan: LiveScan, settings: ScanSettings) -> None:
         if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
@@ -413,6 +421,19 @@ class Uploader:
                 raise
 
         await self._retrying(attempt)
+
+    async def _borrowing(self, request: Callable[[], Awaitable[T]], scan: LiveScan) -> T:
+        return await self._retrying(lambda: self._unless_in_the_way(request, scan))
+
+    async def _unless_in_the_way(self, request: Callable[[], Awaitable[T]], scan: LiveScan) -> T:
+        """A lender can be out of reach in a cluster that would take later scans, as when the archive is away."""
+        try:
+            return await request()
+        except Problem as problem:
+            if problem.status != 503 or not scan.ended or len(self._scans) == 1:
+                raise
+            await self._client.scans(scan.group, limit=1)  # While the cluster is away, the scans keep their order.
+            raise _NotNowError(problem, _LONGEST_WAIT_S, is_worth_waiting=True) from problem
 
     async def _retrying(self, request: Callable[[], Awaitable[T]], wait_for_room: bool = True) -> T:
         while True:

@@ -8,7 +8,7 @@ unless the user said that they follow the projections.
 import bisect
 import dataclasses
 
-from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Owner, References
+from slicefarm.bridges.assembly import SPARED, UNHEARD, Assembly, Frame, Owner, References
 from slicefarm.bridges.dectris import leading
 from slicefarm.bridges.dectris.memory import Memory, Part, Series, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Marker, Message, Start
@@ -232,7 +232,9 @@ class Sorter:
 
     def _begin_references(self, series: Series, part: Part, follows: bool) -> None:
         scan, to_follow = self._assembly.open, self.memory.to_follow
-        for place, (kind, series_id, first_slot) in enumerate(to_follow if scan and follows else ()):
+        for place, (kind, series_id, first_slot) in enumerate(to_follow):
+            if not (follows if scan else first_slot == SPARED and series_id == part.series_id):
+                continue
             # Where a kind comes both before and after, only the series id tells one from the other.
             in_turn = series_id == part.series_id
             if first_slot is None and scan and kind not in scan.uncounted:  # `deliver` has sent the scan without.
@@ -285,9 +287,9 @@ class Sorter:
         part.first_slot, separate = 0, len(series.parts or ()) == 1
         for distance, kind in enumerate(self._given.after if follows else (), 1):
             count = self._given.counts.get(kind)
-            first_slot = self._assembly.expect(kind, count) if count else None
+            first_slot = self._assembly.expect(kind, count or 0) if count or self._assembly.spares(kind) else None
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
-            self._assembly.scans[-1].uncounted += [] if count else [kind]
+            self._assembly.scans[-1].uncounted += [kind] if first_slot is None else []
 
     def _take_lead(self, series: Series) -> tuple[dict[FrameKind, References], list[str]]:
         """The flats and darks for the projections of this series, and warnings. All others that wait are set aside."""

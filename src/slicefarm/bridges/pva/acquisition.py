@@ -23,7 +23,7 @@ class Acquisition:
         self.due: int | None = None
         """Where it begins if the ids count nothing but scans. That is believed if it also ends where it then would."""
         self._has_jumped, self._step_s = False, 0.0
-        self.pace = Pace()
+        self.pace, self._is_paced = Pace(), kind == "projections" and first.plan.is_triggered
 
     @property
     def end(self) -> int:
@@ -43,7 +43,7 @@ class Acquisition:
         self._has_jumped |= tick.restarted and tick is not self.first
         self._step_s, self.last = abs(tick.stamp_s - self.last.stamp_s), tick
         self.waiting.append(tick)
-        if self.kind == "projections" and self.first.plan.is_triggered:
+        if self._is_paced:
             self.pace.add(tick)
         self._numbering.learn_from_id(self.first, tick, self.length)
         if self.origin is None and not self.must_be_whole:
@@ -55,6 +55,8 @@ class Acquisition:
         """Says whether the frame belongs in one of its gaps."""
         if fits := self.first.position < late.position < self.last.position and late.marks.kind == self.kind:
             bisect.insort(self.waiting, late, key=lambda tick: tick.position)
+            if self._is_paced:
+                self.pace.add_late(late)
         return fits
 
     def proved(self) -> list[Tick]:

@@ -19,7 +19,7 @@ from slicefarm.bridges.pva import updates
 from slicefarm.bridges.pva.marks import Marking
 from slicefarm.bridges.pva.numbering import Shot
 from slicefarm.bridges.pva.order import Arrival, ReorderBuffer
-from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, RESOLUTION, VARIABLES
+from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, RESOLUTION, VARIABLES, Plan
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.pva.timeline import Span, Timeline
 from slicefarm.bridges.pva.tomoscan import Tomoscan
@@ -81,6 +81,8 @@ class Monitor:
         self._is_cut_off = False
         """The connection broke after the latest frame, and nothing has shown that the camera took none meanwhile."""
         self._latest: tuple[int, float | None] | None = None
+        self._unreached_since = Plan()
+        """tomoscan's state when the connection was last there."""
         self._arrived = asyncio.Event()
         intake.recall(type(None))
 
@@ -103,6 +105,7 @@ class Monitor:
                     await self._take(self._backlog.popleft(), lambda: 0)
                 await self._wait()
             await self._hear_until(lambda: not self._arrivals.waiting, _LAST_ANSWER_S)
+        self._note_unreached()
         last_word = self._timeline.now()
         self._timeline.lose_touch(Span(self._tomoscan.heard_until_s, time.monotonic()))
         self._sort(math.inf)
@@ -180,14 +183,21 @@ class Monitor:
             self._sequencer.gave_up_waiting(self._is_cut_off)
         self._intake.settle()
 
+    def _note_unreached(self) -> None:
+        """Once a frame has come, the sequencer sees a break for itself."""
+        if not self._is_connected and self._latest is None:
+            self._sequencer.was_out_of_reach(self._unreached_since, self._timeline.now())
+
     async def _take(self, value: Any, queued: Callable[[], int]) -> None:
         if isinstance(value, Exception):
             log.warning("Lost %s, and trying again. %s", self._channel, value)
+            self._unreached_since = self._timeline.now() if self._is_connected else self._unreached_since
             self._is_connected, self._is_cut_off = False, not self._is_first
             return
         is_first, self._is_first = self._is_first, False
         if not self._is_connected:
             log.info("Connected to %s.", self._channel)
+        self._note_unreached()
         self._is_connected = True
         try:
             update = updates.read(value, self._marking)

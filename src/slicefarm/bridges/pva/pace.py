@@ -2,13 +2,15 @@
 
 A camera that is busy ignores a trigger. Its ids and its counter then have no gap, but every later frame lags by a
 period. Time stamps also lag while the IOC is busy, but those catch up. So a frame that lags waits for the next ones.
+A stage that speeds up or brakes changes the beat too, but only a little from one frame to the next.
 """
 
+import bisect
 import math
 import statistics
 from collections import deque
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from slicefarm.bridges.pva.numbering import Tick
 
@@ -16,10 +18,16 @@ _LAG = 0.8
 """In periods. tomoscan's class for 32-ID-C found frames up to 0.76 late, and ignored triggers from 0.94 on."""
 _CAUGHT_UP = 0.4
 _JITTER = 0.2
+_ROUNDED_S = 0.001
+"""Stamps may be rounded to this, and then show no jitter although their period is a little off."""
 _GAIN = 0.02
 """Frames that catch up do so by at least this much each."""
 _INTERVALS, _MOST_INTERVALS = 8, 64
 """How many show the period."""
+_STEEPEST = 1.6
+"""Next to its standstill, a stage makes one interval 1.45 times as long as its neighbour."""
+_SLOW, _CRAWLING = 1.1, 1.4
+"""In periods. At the second, the camera has too much time to ignore a trigger."""
 
 
 class Pace:
@@ -41,14 +49,23 @@ class Pace:
     def finish(self) -> None:
         if self.unproved and not self._proved:
             self._begin()
+        if self.unproved and not self.is_broken:
+            self._excuse_braking()
         self.is_broken = bool(self.unproved)
+
+    def add_late(self, late: Tick) -> None:
+        """A frame that was overtaken is in pace if a later one is. Otherwise it shares the fate of the later ones."""
+        if not self._proved or late.position > self._proved[-1].position:
+            bisect.insort(self.unproved, late, key=lambda tick: tick.position)
 
     def _begin(self) -> None:
         """The first frames are judged by their own period."""
         ticks, self.unproved = self.unproved, []
         self._intervals_s.extend(_intervals_s(ticks))
-        self._proved.append(ticks[0])
-        for tick in ticks[1:]:
+        shortenings = (_SLOW * after <= before < _STEEPEST * after for before, after in pairwise(self._intervals_s))
+        run_up = sum(takewhile(bool, shortenings))
+        self._proved.append(ticks[run_up])
+        for tick in ticks[run_up + 1 :]:
             self._judge(tick, is_counted=True)
 
     def _judge(self, tick: Tick, is_counted: bool = False) -> None:
@@ -63,12 +80,25 @@ class Pace:
             latest_s = _intervals_s(self.unproved[-1 - _INTERVALS :])
             pace = statistics.median_low(latest_s) / period_s
             is_another_beat = pace > 1 and min(abs(pace - whole) for whole in (1, 2, 3)) > _JITTER
-            if is_another_beat and len(self._intervals_s) < _MOST_INTERVALS:  # The first frames came in a burst.
+            may_brake = len(self.unproved) > 2 * _INTERVALS and pace < 3
+            if is_another_beat and not may_brake and len(self._intervals_s) < _MOST_INTERVALS:
+                # The first frames came in a burst.
                 self._intervals_s = deque(latest_s, _MOST_INTERVALS)
                 self._judge(self.unproved.pop())
             elif len(self.unproved) > _MOST_INTERVALS:
                 (mean_s,) = _intervals_s([self.unproved[-1 - _MOST_INTERVALS], tick])
-                self.is_broken = mean_s > (1 - _GAIN) * period_s
+                self.is_broken = mean_s > (1 - _GAIN) * period_s and not self._excuse_braking()
+
+    def _excuse_braking(self) -> bool:
+        """Proves the frames that lag, if they have slowed down with no jump, and stay slow."""
+        period_s, intervals_s = statistics.median_low(self._intervals_s), _intervals_s([*self._proved, *self.unproved])
+        pairs = ((max(before, period_s), after) for before, after in pairwise([period_s, *intervals_s]))
+        has_jumped = any(before < _CRAWLING * period_s and after > _STEEPEST * before for before, after in pairs)
+        if is_braking := not has_jumped and min(intervals_s[-2:]) > _SLOW * period_s:
+            self._intervals_s = deque(intervals_s[-_INTERVALS:], _MOST_INTERVALS)
+            self._proved.extend(self.unproved)
+            self.unproved = []
+        return is_braking
 
     def _lags(self, period_s: float) -> bool:
         """Of the latest frame. Never if the stamps keep no steady beat, as in a scan that stops for each angle."""
@@ -78,10 +108,14 @@ class Pace:
         jitter = sorted(abs(each - max(round(each), 1)) for each in beats)[len(beats) * 2 // 3]
         # Over many frames, a small error in the period would hide the lag. So those that wait refine it.
         every = [*beats, *(each / period_s for each in _intervals_s(self.unproved[-_MOST_INTERVALS:]))]
-        period_s *= statistics.fmean(each for each in every if abs(each - 1) <= min(4 * jitter + 3 * _GAIN, 0.5))
+        are_rounded = statistics.median(abs(math.remainder(each, _ROUNDED_S)) for each in self._intervals_s) < 1e-6
+        rounding = min(_ROUNDED_S / period_s, _JITTER) * are_rounded
+        width = min(max(4 * jitter, rounding) + 3 * _GAIN, 0.5)
+        period_s *= statistics.fmean(each for each in every if abs(each - 1) <= width)
         lost = self.unproved[-1].position - self._proved[0].position + 1 - len(self.unproved) - len(self._proved)
         least = _LAG if len(self.unproved) == 1 else _CAUGHT_UP
-        return jitter < _JITTER and self._lag(period_s) >= least + lost * jitter / math.sqrt(len(beats))
+        drift = max(jitter / math.sqrt(len(beats)), rounding / len(beats))
+        return jitter < _JITTER and self._lag(period_s) >= least + lost * drift
 
     def _lag(self, period_s: float) -> float:
         last = self.unproved[-1]

@@ -125,6 +125,10 @@ class Sequencer:
         self._report_unseen_runs(now.run)
         self._leftovers.report()
 
+    def was_out_of_reach(self, since: Plan, now: Plan) -> None:
+        """For a camera of which no frame has come yet. The plans have tomoscan's state."""
+        self._unseen_runs.update(range(max(since.run + since.is_idle, 1), now.run + 1))
+
     def _note_break(self, before: Tick | None, tick: Tick) -> None:
         """Lists what may have been taken unseen between two frames."""
         if before and tick.gap >= tick.plan.angles > 1:  # Ids also jump while the channel's plugin is switched off.

@@ -18,7 +18,7 @@ from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames, reach
 from slicefarm.sources.files.further_axes import Part
 from slicefarm.sources.files.hdf5_frames import count_frames, frames_of
-from slicefarm.sources.files.hdf5_metadata import NXTOMO, read_metadata
+from slicefarm.sources.files.hdf5_metadata import NXTOMO, read_jitters, read_metadata
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
 _INVALID, _ALIGNMENT = 3, -1
@@ -126,13 +126,19 @@ class KeyedFrames(Contents):
         nexus_geometry.refuse_motion(self._entry, functools.partial(self._of, chosen), pixel_um, self.notes)
 
     def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
+        """A subentry leaves some to its entry."""
+        return read_metadata([self._entry, self._entry.parent], NXTOMO, self._listed_at(chosen))
+
+    def jitters(self) -> dict[str, float]:
+        return read_jitters([self._entry, self._entry.parent], NXTOMO, self._listed_at(None))
+
+    def _listed_at(self, chosen: Indexes | None) -> NDArray[np.intp]:
         own = np.flatnonzero(self._keys == _KEYS["projections"])
         if self._files.writer == "alive":  # Its lists may be laid out ahead, and lag a frame behind.
             own = own[: max(1, reach(self.frames("projections")) - 1)]
         if chosen is not None and (come := chosen[chosen < len(own)]).size:
             own = own[come]
-        own = np.array(self._part.numbers)[own[own < self._stored]] if self._part.numbers else own
-        return read_metadata([self._entry, self._entry.parent], NXTOMO, own)  # A subentry leaves some to its entry.
+        return np.array(self._part.numbers)[own[own < self._stored]] if self._part.numbers else own
 
     def _of(self, chosen: Indexes | None, field: h5py.Dataset) -> NDArray[np.float64]:
         """Its values for the chosen projections, or for all. There are none unless it lists frames or projections."""

@@ -166,3 +166,9 @@ def test_a_run_while_the_camera_has_never_been_heard_is_a_loss(comes_back):
         beamline.scan()
     beamline.sequencer.stop(beamline.plan)
     assert "Up to 1 scans never came" in beamline.log
+
+
+@pytest.mark.parametrize(("at", "delay"), [(99, 0.85), (20, 7.5), (70, 1.4)])
+def test_a_lag_that_is_no_whole_number_of_periods_is_no_ignored_trigger(at, delay):
+    draw = random.Random(0)
+    assert fly([draw.uniform(0, 0.02) + delay * (index >= at) for index in range(100)]).stop() == {0: []}

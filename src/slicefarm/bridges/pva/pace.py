@@ -50,7 +50,7 @@ class Pace:
         if self.unproved and not self._proved:
             self._begin()
         if self.unproved and not self.is_broken:
-            self._excuse_braking()
+            self._excuse()
         self.is_broken = bool(self.unproved)
 
     def add_late(self, late: Tick) -> None:
@@ -87,18 +87,33 @@ class Pace:
                 self._judge(self.unproved.pop())
             elif len(self.unproved) > _MOST_INTERVALS:
                 (mean_s,) = _intervals_s([self.unproved[-1 - _MOST_INTERVALS], tick])
-                self.is_broken = mean_s > (1 - _GAIN) * period_s and not self._excuse_braking()
+                self.is_broken = mean_s > (1 - _GAIN) * period_s and not self._excuse()
 
-    def _excuse_braking(self) -> bool:
-        """Proves the frames that lag, if they have slowed down with no jump, and stay slow."""
+    def _excuse(self) -> bool:
+        """Proves the frames that lag, if no ignored trigger explains how they do."""
+        if self._is_braking():
+            self._intervals_s = deque(_intervals_s([*self._proved, *self.unproved])[-_INTERVALS:], _MOST_INTERVALS)
+        elif not self._is_off_the_beat():
+            return False
+        self._proved = deque(self.unproved, self._proved.maxlen)
+        self.unproved = []
+        return True
+
+    def _is_off_the_beat(self) -> bool:
+        """Whether they all lag alike, and clearly by no whole number of periods, as after a step of the clock."""
+        usual_s = sorted(self._intervals_s)[(tenth := len(self._intervals_s) // 10) : len(self._intervals_s) - tenth]
+        period_s = statistics.fmean(usual_s)
+        slack = 3 * _GAIN + (usual_s[-1] - usual_s[0]) / period_s
+        lags = [[_lag(before, tick, period_s) for tick in self.unproved[:_INTERVALS]] for before in self._proved]
+        is_steady = max(lags[0]) - min(lags[0]) < 2 * slack
+        return is_steady and all(abs(lag - round(lag)) > slack for some in lags for lag in some)
+
+    def _is_braking(self) -> bool:
+        """Whether they have slowed down with no jump, and stay slow."""
         period_s, intervals_s = statistics.median_low(self._intervals_s), _intervals_s([*self._proved, *self.unproved])
         pairs = ((max(before, period_s), after) for before, after in pairwise([period_s, *intervals_s]))
         has_jumped = any(before < _CRAWLING * period_s and after > _STEEPEST * before for before, after in pairs)
-        if is_braking := not has_jumped and min(intervals_s[-2:]) > _SLOW * period_s:
-            self._intervals_s = deque(intervals_s[-_INTERVALS:], _MOST_INTERVALS)
-            self._proved.extend(self.unproved)
-            self.unproved = []
-        return is_braking
+        return not has_jumped and min(intervals_s[-2:]) > _SLOW * period_s
 
     def _lags(self, period_s: float) -> bool:
         """Of the latest frame. Never if the stamps keep no steady beat, as in a scan that stops for each angle."""
@@ -118,8 +133,11 @@ class Pace:
         return jitter < _JITTER and self._lag(period_s) >= least + lost * drift
 
     def _lag(self, period_s: float) -> float:
-        last = self.unproved[-1]
-        return max((last.stamp_s - tick.stamp_s) / period_s - (last.position - tick.position) for tick in self._proved)
+        return max(_lag(tick, self.unproved[-1], period_s) for tick in self._proved)
+
+
+def _lag(before: Tick, after: Tick, period_s: float) -> float:
+    return (after.stamp_s - before.stamp_s) / period_s - (after.position - before.position)
 
 
 def _intervals_s(ticks: Sequence[Tick]) -> list[float]:

@@ -169,7 +169,9 @@ def assemble(
     settings = settings.changed(contents.optics() | merged(inherited, recipe))
     if recorded and own.blank_projections is UNSET and "skip_projections" not in recipe:
         settings = settings.as_wide_as_in_0_7()
-    return FileScan(skipping_blanks(settings, blanks), frames)
+    scan = FileScan(skipping_blanks(settings, blanks), frames)
+    scan.jitters = contents.jitters()
+    return scan
 
 
 def _moves_beside(chosen: Indexes, contents: Contents, pixel_um: float | None, notes: list[str]) -> bool:

@@ -80,7 +80,8 @@ class Pace:
             latest_s = _intervals_s(self.unproved[-1 - _INTERVALS :])
             pace = statistics.median_low(latest_s) / period_s
             is_another_beat = pace > 1 and min(abs(pace - whole) for whole in (1, 2, 3)) > _JITTER
-            may_brake = len(self.unproved) > 2 * _INTERVALS and pace < 3
+            off_s = statistics.median(abs(each - period_s) for each in _intervals_s(self.unproved[:_INTERVALS]))
+            may_brake = off_s < _JITTER / 4 * period_s and pace < 3  # They had gone on in the old beat.
             if is_another_beat and not may_brake and len(self._intervals_s) < _MOST_INTERVALS:
                 # The first frames came in a burst.
                 self._intervals_s = deque(latest_s, _MOST_INTERVALS)

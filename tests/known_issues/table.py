@@ -20,8 +20,6 @@ OPEN_BUGS = {
         *shared(
             """
             detectors/killed_pva_bridge_loses_frames
-            detectors/unreachable_lender_blocks_later_scans
-            detectors/series_stopped_early_awaits_closing_flats
             """
         ),
     ],

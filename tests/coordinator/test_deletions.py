@@ -5,7 +5,10 @@ import itertools
 import pytest
 
 from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.coordinator.core.upkeep.deletions import inherited
 from slicefarm.coordinator.upkeep.eraser import confirm_deletions
+from slicefarm.model.records import Header
+from tests.coordinator.stage import config
 from tests.coordinator.world import in_no_time, world_of
 
 TRIAL = ("trial", 7)
@@ -41,3 +44,14 @@ async def test_at_most_one_machine_erases_for_a_deletion_that_it_missed_until_th
     await confirm_deletions(world.term)
     await world.come_to_rest()
     assert not (world.is_on_stores(stored) or world.is_in_archive(archived) or doubts(world))
+
+
+@pytest.mark.parametrize(
+    ("witnesses", "archive", "vouches"),
+    [({"s0", "s1"}, None, True), ({"s0"}, None, False), ({"s0", "s1"}, "done", False)],
+)
+def test_a_disk_vouches_for_a_deletion_only_on_the_word_of_two_machines_and_never_for_the_archive(
+    witnesses, archive, vouches
+):
+    deleted = Header("ab", "deleted", 1, "engine", archive=archive, deleted_at=("run", 5))
+    assert bool(inherited(config().membership, "g/a", deleted, witnesses).deleted_at) == vouches

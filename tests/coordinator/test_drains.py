@@ -268,7 +268,7 @@ async def test_a_dead_store_is_let_go_once_a_forgotten_folder_is_whole_without_i
 
 async def test_large_slices_leave_a_draining_store_although_the_disks_are_slow():
     stage = Upkeep()
-    stage.scan = stage.accept("g/wide", settings(rows=1, columns=4096, angles=4))
+    stage.scan = stage.accept("g/wide", settings(rows=1, columns=4096, angles=4, tolerance=0))
     stage.disks.scan_id = stage.scan.id
     stage.finish(stage.scan)
     stage.write()

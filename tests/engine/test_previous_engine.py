@@ -5,6 +5,7 @@ import pytest
 import xxhash
 
 from benchmarks.phantoms import Phantom
+from slicefarm import engine
 from slicefarm.engine.probe import OLDER, PREVIOUS, keeps_bytes
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
@@ -71,5 +72,10 @@ def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(chan
     }
     noise = (np.arange(160 * 2 * 512) ** 2 * 7919 % 1009).reshape(160, 2, 512).astype(np.uint16)
     frames = {"darks": noise[:0], "flats": noise[:4] + 3300, "projections": noise + 1500}
-    slices = slices_of(AsIfNarrow.of(ScanSettings(**fields | changes)), frames)
+
+    def read_band(kind, indices, rows):
+        return np.ascontiguousarray(frames[kind][list(indices), rows.start : rows.stop])
+
+    with engine.Threads(1) as threads:
+        slices = np.stack([*engine.reconstruct(AsIfNarrow.of(ScanSettings(**fields | changes)), read_band, threads)])
     assert xxhash.xxh3_64_hexdigest(slices.tobytes()) == digest

@@ -1,4 +1,4 @@
-"""Room and erasing, where today's rules keep more than they should."""
+"""Copies, room and erasing."""
 
 import contextlib
 import shutil
@@ -6,6 +6,7 @@ import shutil
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.upkeep.room import Purpose
+from slicefarm.model.changes import Nodes
 from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_reservations import stalled, wait_long
@@ -58,3 +59,14 @@ def test_a_deleted_scan_leaves_two_old_disks_by_itself(tmp_path):
         eventually(lambda: not blobs_on(farm) or "unconfirmed_deletions" in farm.get("/v1/cluster").text)
         with the_bug():
             eventually(lambda: not blobs_on(farm), patience_s=3)
+
+
+@open_bug
+def test_a_slice_that_was_saved_before_its_store_moved_is_saved_again():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()))
+    moved = replace(stage.farm.fleet.members["s0"], port=99, data_dir="new")
+    stage.farm.enrolling.joining_requested(Nodes(stores=[moved]), stage.farm.roll_call)
+    stage.result("w0", scan, 0, holders=("s0", "s1"))
+    with the_bug():
+        assert not scan.published(0)

@@ -6,11 +6,12 @@ from pathlib import Path
 import pytest
 
 from tests.system.commands import refusal, succeeds
-from tests.system.farm import problem_code
+from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_drains import drain
-from tests.system.test_retention import blobs_on
+from tests.system.test_retention import archived, blobs_on
 from tests.system.test_series import EDGE, begin, finish, put, random_series, send
+from tests.waiting import eventually
 
 
 def holders_of(farm, stem):
@@ -58,3 +59,15 @@ def test_a_leave_that_is_refused_drains_nothing(start_farm, other):
     assert other in refusal("leave", "store-0", other, "--cluster", farm.file)
     assert not any(store["draining"] for store in farm.cluster()["stores"])
     assert farm.get("/v1/cluster/members").json()["left"] == []
+
+
+def test_a_frame_that_a_cancelled_series_refused_leaves_the_stores_when_that_is_archived(start_farm, tmp_path):
+    farm, series = start_farm(workers=1, archive_dir=tmp_path / "archive"), random_series(EDGE + 1)
+    farm.begin_archive(tmp_path / "archive")
+    begin(farm, series)
+    farm.ingest = farm.ingest[:1]
+    send(farm, series, range(5))
+    assert farm.ask("POST", f"{scan_path(series.name)}/cancel").ok
+    archived(farm, series)
+    assert problem_code(put(farm, series, [EDGE]), 409) == "cancelled"
+    eventually(lambda: not blobs_on(farm))

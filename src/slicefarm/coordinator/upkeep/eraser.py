@@ -70,9 +70,8 @@ class Eraser:
         self._being_erased.add(header.id)
         await self._term.settle()
         answers = await self._ask_stores(header.id, header.deleted_at)
-        if answers.kept and speak_for_a_machine(self._stores.members, answers.attended):
-            for store in answers.kept:  # See `inherited`.
-                await self._stores.bury(store, Tombstone(outer_id(header.id), outer_name(name), None))
+        is_proven = answers.kept and speak_for_a_machine(self._stores.members, answers.attended)
+        if is_proven and await self._mark(answers.kept, Tombstone(outer_id(header.id), outer_name(name), None)):
             answers = await self._ask_stores(header.id, self._term.ledger.last_call)
             if answers.kept:  # It was first served only after that call.
                 return Outcome(RETRY_S)
@@ -90,6 +89,14 @@ class Eraser:
             return Outcome(RETRY_S)
         self._being_erased.discard(header.id)
         return Outcome()
+
+    async def _mark(self, stores: set[str], tombstone: Tombstone) -> bool:
+        """Before they erase on others' word: see `inherited`. If one cannot be marked, the deletion is in doubt."""
+        with self._complaints.noting("Cannot leave a tombstone"):
+            for store in stores:
+                await self._stores.bury(store, tombstone)
+            return True
+        return False
 
     async def erase_from_archive(self, name: str, header: Header) -> Outcome:
         """Of a deleted scan. If it must stay, the next look at the archive brings it up again."""

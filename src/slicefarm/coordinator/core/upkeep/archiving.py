@@ -18,8 +18,9 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
+from slicefarm.model.sidecars import is_sidecar
 
-BATCH_BYTES = 100e6
+BATCH_BYTES, _SIDECAR_BYTES = 100e6, 1 << 16
 MOST_FILES, MOST_BUNDLED, _NEIGHBOURS = 256, 2048, 64
 """Of blobs in a batch. Each file has its own sync, so a request might not get through more."""
 
@@ -59,7 +60,8 @@ def how_far(scan: Stored) -> tuple[int, ...]:
 def size_in(scan: Stored) -> Callable[[str], float]:
     """A blob's bytes at most, by its slot or name."""
     frame_bytes, slice_bytes = scan.volume_settings.frame_bytes, scan.volume_settings.packed_slice_bytes
-    return lambda slot: slice_bytes if slot.startswith("slices") else frame_bytes
+    sidecar_bytes = min(frame_bytes, _SIDECAR_BYTES)
+    return lambda slot: slice_bytes if slot.startswith("slices") else sidecar_bytes if is_sidecar(slot) else frame_bytes
 
 
 def first_batch(blobs: Iterable[str], size_of: Callable[[str], float], most: int = MOST_FILES) -> list[str]:

@@ -15,6 +15,7 @@ OPEN_BUGS = {
     ],
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
+        Plain("test_copies.py::test_a_slice_that_was_saved_before_its_store_moved_is_saved_again"),
     ],
     "A bridge can lose or strand frames": [
         *shared(

@@ -38,6 +38,9 @@ OPEN_BUGS = {
             """
         ),
     ],
+    "A re-run of a series can lose part of its recipe": [
+        Plain("test_series.py::test_a_reruns_volume_keeps_its_recipe_when_the_original_is_deleted"),
+    ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
@@ -87,16 +90,6 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "A series can get stuck": [
-        *shared(
-            """
-            suspected/eight_failed_volumes_end_a_series
-            suspected/volume_lacking_a_frame_cannot_be_made
-            series/preview_keeps_series_from_stalling
-            detectors/client_volumes_never_returns
-            """
-        ),
-    ],
     "Views can stall or fail": [
         *shared(
             """
@@ -115,13 +108,8 @@ OPEN_BUGS = {
     "Answers can be untrue": [
         *shared(
             """
-            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers series/archived_event_comes_too_early
-            history/archived_event_of_series_is_early series/rerun_counts_frames_never_sent
-            history/rerun_of_series_miscounts_frames series/late_finish_counts_as_missed_deadline
-            history/late_finish_counts_as_missed_deadline history/takeover_gives_series_a_false_tail
+            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers
             viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
-            history/finish_beside_delete_hits_assertion
-            commands/volume_commands_give_no_reason
             """
         ),
     ],

@@ -110,8 +110,8 @@ async def _accept_rerun(
         await term.look_for_frames(each)
     if isinstance(source, Series) and asked.incomplete:
         await term.series.learn_all_gaps(source)
-    if source.header.in_archive and not term.farm.config.capacities:
-        await term.archive_timer.require_rate(await term.series.with_projections(source))
+    if (archived := [each for each in sources if each.header.in_archive]) and not term.farm.config.capacities:
+        await term.archive_timer.require_rate(await term.series.with_projections(archived[0]))
     new = not await term.entry(name)
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.

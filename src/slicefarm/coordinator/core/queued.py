@@ -26,6 +26,8 @@ from slicefarm.model.speed import Speed
 
 log = logging.getLogger(__name__)
 
+_DISORDER_S = 2.0
+"""Frames can be saved this far out of order, above all a scan's first ones, which wait for new connections."""
 _UNTOLD = "This scan's report and warnings cannot be worked out, for an error in slicefarm. Please report it."
 
 
@@ -115,6 +117,14 @@ class Queued(Stored):
     @property
     def late_flats(self) -> int:
         return 0 if self.sweep else late_flats(self.volume_settings)
+
+    def awaits_references(self, late_flats: int = 0) -> bool:
+        """Whether some flat or dark, but for the last so many, comes after the projections."""
+        declared = self.declared
+        references = declared.position("projections", 0) - late_flats
+        overtaking = self.frames - len(self.unsaved) - references - declared.fps * _DISORDER_S
+        flats_last = (declared.flats_last and not late_flats) or overtaking > 0
+        return flats_last and self.unsaved.first_position < references
 
     def take_new(self, frames: Mapping[str, Record]) -> Mapping[str, Record]:
         new = {place: record for place, record in frames.items() if place in self.unsaved}

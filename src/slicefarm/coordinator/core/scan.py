@@ -15,9 +15,6 @@ from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
 
-_DISORDER_S = 2.0
-"""Frames can be saved this far out of order, above all a scan's first ones, which wait for new connections."""
-
 
 class Scan(ScanRecords):
     placing: Placing | None = None
@@ -89,11 +86,7 @@ class Scan(ScanRecords):
     @property
     def is_cold(self) -> bool:
         """Computing cannot begin before its end: it lacks a centre, or its projections come before its flats."""
-        settings, late = self.settings, self.late_flats
-        references = settings.position("projections", 0) - late
-        overtaking = settings.frames - len(self.unsaved) - references - settings.fps * _DISORDER_S
-        flats_last = (settings.flats_last and not late) or overtaking > 0
-        return self.awaits_center or (flats_last and self.unsaved.first_position < references)
+        return self.awaits_center or self.awaits_references(self.late_flats)
 
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}

@@ -84,4 +84,5 @@ class Timetable:
 
     def _passed(self, since_s: Values, count: int) -> Values:
         """Of so many moments that are a stride apart, by the time since the first."""
-        return np.clip(np.floor(since_s / self.stride_s + _ROUNDING) + 1, 0, count)
+        passed: Values = np.clip(np.floor(since_s / self.stride_s + _ROUNDING) + 1, 0, count)
+        return passed

@@ -191,7 +191,8 @@ class Series(Queued):
 
     @property
     def is_cold(self) -> bool:
-        return False
+        """No volume is opened before all the flats and darks have come."""
+        return (self.lender or self.source or self).awaits_references()
 
     @property
     def blocked(self) -> bool:

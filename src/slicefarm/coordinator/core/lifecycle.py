@@ -78,8 +78,8 @@ class Lifecycle:
                 self._volumes.frame_lost(series, volume, loss)
         owner, had_stopped = source or series, series.has_stopped
         is_silent = owner.header.phase != "active" or self._fleet.now_s - owner.silent_since_s > silence_s
-        series.has_stopped = bool(owner.unsaved) and is_silent
-        if had_stopped and not series.has_stopped and owner.unsaved:  # Later scans were admitted without its frames.
+        series.has_stopped = series.awaits_frames and is_silent
+        if had_stopped and series.awaits_frames and not is_silent:  # Later scans were admitted without its frames.
             series.has_resumed, series.overran_s = True, self._fleet.now_s
         self._volumes.look_after(series)
         self._segments.rest(series, silence_s)

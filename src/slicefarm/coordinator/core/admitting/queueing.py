@@ -160,9 +160,7 @@ def _is_sending(scan: Queued) -> bool:
 
 
 def _followed(rerun: Queued) -> Queued | None:
-    """The series whose further frames it waits for."""
-    source = rerun.source
-    return source if source and source.header.is_series and source.unsaved and not source.header.ended else None
+    return rerun.source if isinstance(rerun, Series) and rerun.awaits_frames else None
 
 
 def _waited_s(scan: Queued, now_s: float, unix_s: float) -> float:

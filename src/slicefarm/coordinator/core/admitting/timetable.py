@@ -33,7 +33,7 @@ class Timetable:
         """At the declared rate, unless `acquiring_s` is given. Frames that have stopped are not counted on."""
         owner, windowing = series.source or series, series.declared.windowing
         saved, due = owner.saved_projections, min(series.volumes_due, series.volumes_left)
-        frames = 0 if series.has_stopped or owner.header.ended else len(owner.unsaved)
+        frames = len(owner.unsaved) if series.awaits_frames and not series.has_stopped else 0
         if series.has_stopped and all(volume.unsaved for volume in series.open.values()):
             due = 0  # Each lacks some frame.
         frame_s = acquiring_s / frames if acquiring_s and frames else 1 / series.declared.fps

@@ -211,7 +211,15 @@ class Series(Queued):
         return self._course.volumes.limit - self._course.volumes.done
 
     @property
+    def awaits_frames(self) -> bool:
+        """Its own, or those of the series that it follows."""
+        owner = self.source or self
+        return bool(owner.unsaved) and not (owner.header.ended or self.does_without)
+
+    @property
     def volumes_due(self) -> int:
+        if self.does_without:
+            return self.volumes_left
         saved = (self.source or self).course.projections.done
         return max(0, self.declared.windowing.within(saved).count - self._course.volumes.done)
 

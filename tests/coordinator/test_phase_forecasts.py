@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.speed import Speed
 from tests.coordinator.stage import Stage, settings
@@ -24,3 +25,21 @@ def test_each_value_of_a_sweep_filters_margins_of_its_own():
     sweep = Sweep(row=200, setting="paganin", values=tuple(range(981, 1001)))
     assert forecast_s("g/sweep", sweep=sweep) == pytest.approx(20 * one_s, rel=0.15)
     assert forecast_s("g/rows", paganin=1000, row_range=(200, 220)) < 2 * one_s
+
+
+@pytest.mark.parametrize("rows", [None, (0, 60), (30, 90), "sweep"], ids=str)
+def test_the_link_is_forecast_to_carry_only_the_rows_that_tasks_read(rows):
+    stage = Stage(workers=0, link_mb_s=2)
+    stage.workers = {f"w{n}": {"gups": 0.01} for n in range(2)}
+    stage.wait(0.2)
+    scan = stage.accept("g/a", whole := settings(120, 256, 600, paganin=25, deadline_s=9000, **OPTICS))
+    shares = range(60), range(60, 120)
+    if rows:
+        stage.finish(scan)
+        asked = {"sweep": Sweep(row=60, centers=tuple(range(100)))} if rows == "sweep" else {"row_range": rows}
+        scan = stage.rerun("g/b", scan, **asked)
+        shares = [range(60, 61)] * 2 if rows == "sweep" else [range(*rows)[:30], range(*rows)[30:]]
+    fleet = stage.farm.fleet
+    outlook = Outlook(fleet, stage.config, [it.report for it in fleet.workers_in_use()], [scan], "bad_data")
+    read_bytes = sum(len(whole.with_margins(share)) for share in shares) * whole.row_bytes * whole.frames
+    assert outlook.demand(scan).fetching["fetching"] * fleet.meters.fetching.rate == pytest.approx(read_bytes)

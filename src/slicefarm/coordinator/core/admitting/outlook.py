@@ -335,10 +335,9 @@ class Outlook:
         tasks = fewest_shares(scan, settings.slices, most, usual, [0] * workers, link)
         if not settings.margin_rows:  # A busier cluster would give it more workers, at no cost to the link.
             return tasks, 1, 1
-        height, detector_rows = math.ceil(settings.slices / tasks), scan.origin.rows if scan.origin else settings.rows
+        height = math.ceil(settings.slices / tasks)
         longest_s = math.ceil(tasks / workers) * usual.speed.on(scan.sweep).adding_s(settings, height, settings.angles)
-        read_rows = tasks * min(settings.band_rows(height), detector_rows)
-        return tasks, read_rows / settings.rows, max(1, longest_s / computing_s)
+        return tasks, _read_rows(scan, tasks) / settings.rows, max(1, longest_s / computing_s)
 
     def _writing(self, size_bytes: float, frames: int = 0, raw_bytes: float = 0) -> dict[Supply, float]:
         return {
@@ -366,6 +365,17 @@ class Outlook:
 
     def _left_of(self, ascending: list[float]) -> list[float]:
         return ascending[:-1] or ascending if self._loses else ascending
+
+
+def _read_rows(scan: Queued, tasks: int) -> float:
+    """By so many equal tasks together. Margins end at the detector's edges, and a sweep's slices share one row."""
+    settings, origin = scan.volume_settings, scan.origin
+    first = origin.asked.row_range[0] // settings.bin if origin and origin.asked.row_range else 0
+    starts = first + (height := settings.slices / tasks) * np.arange(tasks)
+    if scan.sweep:
+        starts, height = np.full(tasks, scan.sweep.row // settings.bin), 1
+    stops = np.minimum(starts + height + settings.margin_rows, (origin or settings).rows // settings.bin)
+    return settings.bin * float((stops - np.maximum(0, starts - settings.margin_rows)).sum())
 
 
 def _has_two_passes_in_its_tail(scan: Queued) -> bool:

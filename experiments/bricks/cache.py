@@ -78,7 +78,7 @@ class BrickCutter(Cutter):
         async def decode(held: Held) -> None:
             holder = node.name if node.name in held.holders else held.holders[held.row % 2]
             path = Link(held.folder, held.blob, [holder], {}, packed_with=[]).path(key)
-            async with self._lane_of(piece).under_way:
+            async with self._lane_of(piece).stores._places:
                 blob = await self._pool.request("GET", config.url(config.membership[holder], node.zone), path)
                 image = layer[held.row % N, :side, :side]
                 await self.threads.run(lambda: np.copyto(image, unpack_slice(held.blob, blob)))

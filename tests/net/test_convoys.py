@@ -34,7 +34,10 @@ async def store(request, unused_tcp_port):
     async def guard(request, handler):
         if request.headers["Authorization"] not in store.tokens:
             raise unauthorized()
-        return await handler(request)
+        response = await handler(request)
+        if not store.tokens:
+            raise unauthorized()
+        return response
 
     async def save(request):
         store.requests.append(numbers := request.match_info["numbers"].split(","))
@@ -129,6 +132,18 @@ async def test_no_request_gets_in_on_an_earlier_or_another_token(store):
     store.tokens.clear()
     assert await store.put((1, "a"), (2, "b")) == [(401, None)] * 2
     assert store.saved == {"0": "zero"}
+
+
+@pytest.mark.parametrize("store", [10], indirect=True)
+async def test_each_member_is_refused_if_the_token_ends_while_they_are_handled(store):
+    store.has_turn.clear()
+    putting = asyncio.create_task(store.put((1, "a"), (2, "b")))
+    while sum(map(len, store.requests)) < 2:
+        await asyncio.sleep(0.01)
+    store.tokens.clear()
+    store.has_turn.set()
+    assert await putting == [(401, None)] * 2
+    assert store.meter.totals["PUT /frames/{numbers}"].statuses[201] == 1
 
 
 async def test_pipelined_requests_keep_their_bodies_and_their_order(store):

@@ -5,6 +5,8 @@ import contextlib
 import functools
 import itertools
 import os
+import socket
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -16,7 +18,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.accepting import accepting
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import _SWEEP_S, IDLE_S, TICK_S, Connection, Connections
-from slicefarm.net.front import Front, route
+from slicefarm.net.front import Front, Pieces, Streamed, route
 from slicefarm.net.keys import server_keys
 from slicefarm.net.loops import run_together
 from slicefarm.net.openssl import answering
@@ -194,6 +196,9 @@ async def test_the_server_hangs_up_first_on_a_caller_who_reads_to_the_end(server
         (PUT + b"Content-Encoding: gzip\r\nContent-Length: 1\r\n\r\nz" + PUT + b"\r\n", [422, 200], b"a"),
         (PUT + b"Long: " + b"x" * 200_000, [422], b"}"),
         (b"\r\n\r\n", [422], b"}"),
+        (b"PUT /echo/a HTTP/1.1\nHost: h\n\n", [422], b"}"),
+        (PUT + b"Host: h\n\n", [422], b"}"),
+        (b"\x16\x03\x01\x02\x00\x01", [422], b"}"),
         (
             b"PUT /echo/refuse HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 24\r\n\r\n" + PUT + b"\r\n",
             [503],
@@ -208,6 +213,48 @@ async def test_what_other_clients_may_send(server, sent, statuses, ending):
     received = await server.raw(sent)
     assert [int(answer[:3]) for answer in received.split(b"HTTP/1.1 ")[1:]] == statuses
     assert received.endswith(ending)
+
+
+@pytest.mark.parametrize(("sent", "is_dropped"), [(PUT + b"Host", True), (b"", False), (b"\r\n", False)])
+async def test_a_sender_that_stops_within_its_head_is_dropped_and_an_idle_one_is_not(
+    server, monkeypatch, sent, is_dropped
+):
+    monkeypatch.setattr("slicefarm.net.front._BODY_SILENCE_S", 1)
+    reader, writer = await asyncio.open_connection(server.node.host, server.node.port)
+    with contextlib.closing(writer):
+        writer.write(sent)
+        await asyncio.sleep(0.5)
+        assert not reader.at_eof()
+        await asyncio.sleep(1.5)
+        assert reader.at_eof() == is_dropped
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("share_of_least_rate", [0.6, 1.2])
+async def test_a_reader_is_dropped_only_below_the_least_rate(is_streamed, share_of_least_rate, monkeypatch):
+    async def give(request):
+        if not is_streamed:
+            return Pieces(bytes(MOST_BYTES))
+        (response := Streamed()).content_length = MOST_BYTES
+        with contextlib.suppress(TimeoutError):
+            await response.prepare(request)
+            for _ in range(20):
+                await response.write(bytes(MOST_BYTES // 20))
+        return response
+
+    monkeypatch.setattr("slicefarm.net.front._READER_SILENCE_S", 1)
+    (near, far), taken = socket.socketpair(), 0
+    near.setblocking(False)
+    far.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20_000)
+    async with contextlib.aclosing(Front([route("GET", "/large", give)], [])) as front:
+        with near:
+            front.adopt(far, None)
+            near.send(b"GET /large HTTP/1.0\r\n\r\n")
+            began_at = time.monotonic()
+            while piece := await asyncio.get_running_loop().sock_recv(near, 50_000):
+                taken += len(piece)
+                await asyncio.sleep(began_at + taken / 2**20 / share_of_least_rate - time.monotonic())
+    assert (taken > MOST_BYTES) == (share_of_least_rate > 1)
 
 
 async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():

@@ -180,3 +180,16 @@ async def test_a_failure_of_the_readers_connection_is_no_damage(disk, monkeypatc
         request = make_mocked_request("GET", "/", match_info={"link": link})
         await ReaderService(CONFIG, disk, Previews(), pool, AsyncMock())._get(request)
     assert disk.listing(SCAN).sound == {BLOB}
+
+
+@pytest.mark.parametrize("size", [None, 256])
+async def test_an_archive_may_take_any_time_over_a_slice_while_it_answers(read, disk, tmp_path, monkeypatch, size):
+    def get_range(_, key, size_bytes, offset):
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0.4), loop).result(60)
+        return blob[offset : offset + size_bytes]
+
+    monkeypatch.setattr("slicefarm.store.archiving.source._TIMEOUT_S", 0.6)
+    blob, loop = bytes(disk.read_whole(SCAN, BLOB)), asyncio.get_running_loop()
+    monkeypatch.setattr(disk, "has", lambda *_: False)
+    monkeypatch.setattr(FolderArchive, "get_range", get_range)
+    np.testing.assert_array_equal(await read(size, archived=True), reduced(IMAGE, size or 1100))

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import mmap
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -58,6 +59,12 @@ def test_a_lone_bright_pixel_is_kept_exactly(peak, pixel_bytes):
     plane, out = Plane(image, STEP), np.empty_like(image)
     assert Plane.take([(plane, 0)], Box((0, 0, 0), (1, 601, 601)), out) == [True] and np.array_equal(out, image)
     assert plane.nbytes == pixel_bytes * image.size
+
+
+def test_the_kernel_may_take_a_plane_back_under_a_python_with_no_name_for_that(monkeypatch):
+    monkeypatch.delattr(mmap, "MADV_FREE", raising=False)
+    (plane := Plane(rounded((2048, 2048)), STEP)).loosen()
+    assert int(Path("/proc/self/smaps_rollup").read_text().partition("LazyFree:")[2].split()[0]) > plane.nbytes / 2048
 
 
 class Stores:

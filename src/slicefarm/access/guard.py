@@ -12,6 +12,7 @@ all else               nodes, by their roles
 """
 
 import re
+import secrets
 import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
@@ -74,6 +75,13 @@ class Guard:
         if location := response.headers.get("Location"):
             response.headers["Location"] = _bound(location, key, holder)
         return response
+
+    async def revocable(self, caller: Caller, url: str, scan: str, expires_s: float) -> str:
+        """Signs a link that will be handed on. The operator's token cannot be revoked, so its link gets another."""
+        if not (holder := caller.holder):
+            fresh = Holder(scan.partition("/")[0], f"link-{secrets.token_hex(8)}", secrets.token_hex(8))
+            _, holder = await self._register.issue(fresh, f"The operator's link to {scan}", "read", expires_s)
+        return _bound(url, self._links[caller.key], holder)
 
     async def _within_limits(self, holder: Holder, request: web.Request, handler: Handler) -> web.StreamResponse:
         # A sender's liveness probe has no route, and must not wait.

@@ -18,6 +18,8 @@ _FIRST_SILENCE_S = 1.0
 _LONGEST_SILENCE_S = 8.0
 _MOST_REDIRECTS = 10
 _AVOID_STORE_S = 30.0
+_NO_TOKEN = {"Authorization": ""}
+"""A link needs none, and its store could do far more with it."""
 
 
 class _Outage(NamedTuple):
@@ -37,6 +39,7 @@ class Endpoints:
     """
 
     def __init__(self, pool: Pool, urls: Sequence[str], retrier: Retrier) -> None:
+        """With the empty URL, paths are whole links."""
         self._pool, self._retrier = pool, retrier
         self._urls = [url.rstrip("/") for url in urls]
         self._turns = itertools.cycle(self._urls)
@@ -67,16 +70,16 @@ class Endpoints:
             due, answer = time.monotonic() + held_s, None
             exchange = functools.partial(self._pool.exchange, method, body=data, silence_s=silence_s)
             try:
-                answer = await exchange(*server_and_path(asked := url + path), headers=headers, held_s=held_s)
+                fields = headers if url else {**headers, **_NO_TOKEN}
+                answer = await exchange(*server_and_path(asked := url + path), headers=fields, held_s=held_s)
                 for _ in range(_MOST_REDIRECTS * follow):
-                    if answer.status == 307:  # A link needs no token.
+                    if answer.status == 307:
                         store, link = server_and_path(urljoin(asked, answer.headers["Location"]))
                         store = min([store, *answer.headers.get(ALSO_AT_HEADER, "").split()], key=self._distrust)
                         try:
-                            asked, answer = (
-                                store + link,
-                                await exchange(store, link, headers={**headers, "Authorization": ""}),
-                            )
+                            asked, answer = store + link, await exchange(store, link, headers={**headers, **_NO_TOKEN})
+                            if answer.status == 503:
+                                answer.checked(asked)
                         except Problem:
                             self._unreached_at[store] = time.monotonic()
                             raise
@@ -100,7 +103,7 @@ class Endpoints:
         return await self._retrier.persist(attempt)
 
     def _distrust(self, store: str) -> float:
-        """The leader cannot see that only this reader's way to a store is cut."""
+        """The leader cannot see that only this reader's way to a store is cut, nor all that keeps one from serving."""
         unreached_at = self._unreached_at.get(store, -math.inf)
         return unreached_at if time.monotonic() - unreached_at < _AVOID_STORE_S else -math.inf
 

@@ -16,7 +16,7 @@ from typing import Protocol
 import numpy as np
 
 _CACHE_LINE_FLOATS = 16
-_MADV_FREE, _MADV_HUGEPAGE = 8, 14
+MADV_FREE, MADV_HUGEPAGE = 8, 14
 """Linux's numbers. A Python that was built against old headers, as conda-forge's is, lacks names for them."""
 
 
@@ -71,7 +71,7 @@ class SumsMemory:
     def reserve(self, size_bytes: int, threads: int) -> None:
         """Takes the faults now, before any scan needs them. Call it once. No sum goes there until it is ready."""
         reserve = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-        _advise(reserve, _MADV_HUGEPAGE)
+        advise(reserve, MADV_HUGEPAGE)
         with ThreadPoolExecutor(threads) as pool:
             for pages in np.array_split(np.frombuffer(reserve, np.uint8)[:: mmap.PAGESIZE], threads):
                 pool.submit(pages.fill, 0)
@@ -124,7 +124,7 @@ class SumsMemory:
                 self._scratch.pop(other, None)
             if not (self._scratch.pop(mapping, 0) and thread and used_bytes == size_bytes):
                 mapping.resize(size_bytes)
-                _advise(mapping, _MADV_HUGEPAGE)
+                advise(mapping, MADV_HUGEPAGE)
             self._scratch |= {mapping: thread} if thread else {}
             self._users[mapping] = weakref.ref(sums := np.frombuffer(mapping, np.float32, floats))
         # A mapping that shrank and grew again may have old bytes up to the end of its page.
@@ -134,9 +134,9 @@ class SumsMemory:
         """Lets the operating system take the free mappings' pages, should it run short."""
         with self._lock:
             for mapping in self._free():
-                _advise(mapping, _MADV_FREE)
+                advise(mapping, MADV_FREE)
             if self._reserve and all(user() is None for *_, user in self._reserved):
-                _advise(self._reserve, _MADV_FREE)
+                advise(self._reserve, MADV_FREE)
 
     def _from_reserve(self, floats: int) -> np.ndarray | None:
         if not self._reserve:
@@ -160,7 +160,7 @@ def aligned(*shape: int) -> np.ndarray:
     return floats[-floats.ctypes.data // floats.itemsize % _CACHE_LINE_FLOATS :][: math.prod(shape)].reshape(shape)
 
 
-def _advise(mapping: mmap.mmap, advice: int) -> None:
+def advise(mapping: mmap.mmap, advice: int) -> None:
     """A kernel may refuse any advice. A real-time one has no huge pages, for example."""
     with contextlib.suppress(OSError):
         mapping.madvise(advice)

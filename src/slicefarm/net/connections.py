@@ -99,7 +99,7 @@ class Connection:
 
     def __init__(self, among: Connections) -> None:
         self.unread = bytearray()
-        self.silent_s, self.timeout_s = 0.0, math.inf
+        self.silent_s, self.timeout_s, self._s_per_byte = 0.0, math.inf, 0.0
         self.is_lost = self.is_overdue = self._is_reading_paused = self._is_sending = False
         self._among, self._loop = among, asyncio.get_running_loop()
         self._scratch = among.scratch[:_UNREAD_BYTES]
@@ -135,7 +135,8 @@ class Connection:
             self._scratch = self._among.scratch[: size_bytes + 1]
 
     def received(self, room: memoryview, count: int) -> None:
-        self.silent_s = 0
+        if not self._s_per_byte:
+            self.silent_s = 0
         if room is self._room:
             self._room = room[count:] or None
         elif room is self._scratch:  # Otherwise that body was given up while a thread was filling it.
@@ -146,9 +147,12 @@ class Connection:
         if not self._room:
             self.wake()
 
-    def sent(self) -> None:
-        if self._is_sending:
+    def sent(self, count: int) -> None:
+        if self._s_per_byte:
+            self.silent_s = max(0, self.silent_s - count * self._s_per_byte)
+        elif self._is_sending:
             self.silent_s = 0
+        if self._is_sending:
             if self.on_upload:
                 self.on_upload()
             if not self.transport.is_writing:
@@ -176,20 +180,24 @@ class Connection:
         if self._waiter and not self._waiter.done():
             self._waiter.set_result(None)
 
-    def allow(self, timeout_s: float) -> None:
-        self.silent_s, self.timeout_s = 0, timeout_s
+    def allow(self, timeout_s: float, least_bytes: int = 0, behind_s: float = 0) -> None:
+        """With `least_bytes`, the peer must take so many in that time. Its silence is then how far it is behind."""
+        self.silent_s, self.timeout_s, self._s_per_byte = behind_s, timeout_s, least_bytes and timeout_s / least_bytes
         if timeout_s < IDLE_S and self in self._among.open:
             self._among.watched.add(self)
             self._among.keep_ticking()
         else:
             self._among.watched.discard(self)
 
-    async def read_head(self) -> bytearray:
-        searched = 0
-        while (end := self.unread.find(b"\r\n\r\n", searched)) < 0:
+    async def read_head(self, on_part: Callable[["Connection", int], None] | None = None) -> bytearray:
+        """While only some has come, `on_part` is told of each addition, and where in `unread` it begins."""
+        seen = 0
+        while (end := self.unread.find(b"\r\n\r\n", max(0, seen - 3))) < 0:
             if len(self.unread) > _UNREAD_BYTES:
                 raise invalid(f"The headers may have at most {_UNREAD_BYTES} bytes.")
-            searched = max(0, len(self.unread) - 3)
+            if on_part and len(self.unread) > seen:
+                on_part(self, seen)
+            seen = len(self.unread)
             await self._receive()
         return self._take(end + 4)
 
@@ -233,6 +241,10 @@ class Connection:
         try:
             while self.transport.is_writing:
                 await self._wait()
+        except TimeoutError:
+            if self._s_per_byte:  # Closing would go on sending.
+                self.transport.reset()
+            raise
         finally:
             self._is_sending = False
 

@@ -33,7 +33,6 @@ from slicefarm.net.connections import (
     Bytes,
     Connection,
     Connections,
-    pieces_of,
     size_of,
 )
 from slicefarm.net.convoys import Convoys, Manner, Member, Sharing
@@ -43,10 +42,13 @@ from slicefarm.net.server import CALLER, CALLER_LEFT, STATUSES, Wrapper, answer_
 log = logging.getLogger(__name__)
 
 _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 20, 30, 10
-_STOPPED = "The body stopped arriving."
+_READER_BYTES = 1 << 20
+"""A reader must take so many in that time."""
+_STOPPED, _NO_HTTP = "The body stopped arriving.", "This is no HTTP/1 request."
 _MAX_MESSAGE_BYTES = 16_000_000
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
+_METHOD_SO_FAR, _BARE_LF = re.compile(rb"(?:\r\n)?[A-Z]+(?: |\Z)"), re.compile(rb"(?<!\r)\n")
 _LAST_LENGTH = re.compile(rb"\r\nContent-Length: ([1-9][0-9]*)\r\n\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 _STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
@@ -107,7 +109,7 @@ class Request(_Base):
 
     def __init__(self, connection: Connection, head: Bytes) -> None:
         if not (line := _REQUEST_LINE.match(head)):
-            raise invalid("This is no HTTP/1 request.")
+            raise invalid(_NO_HTTP)
         rest, length = bytes(head[line.end() :]), None
         if last := _LAST_LENGTH.search(rest, len(rest) - 40):  # Between nodes, nothing else differs.
             rest, length = rest[: last.start(1)] + b"1\r\n\r\n", int(last[1])
@@ -193,13 +195,12 @@ class Convoy(Request):
     def __init__(self, head: bytes, members: list[Member]) -> None:
         super().__init__(members[0].connection, head)
         self.transport, self.handling = _Callers(members), asyncio.current_task()
-        self._members, self.statuses = members, list[int]()
-        self[STATUSES] = self.statuses
+        self._members, self.answers = members, list[tuple[int, Bytes]]()
 
     def answer_each(self, statuses: list[int], bodies: list[Bytes]) -> "Pieces":
-        """The bodies are JSON, and all of one length."""
-        self.statuses += statuses
-        return Pieces(bodies, content_type="application/json")
+        """The bodies are JSON, and problem documents for refusals."""
+        self[STATUSES], self.answers = statuses, [*zip(statuses, bodies, strict=True)]
+        return Pieces(bodies)
 
     async def read_body(self, size_bytes: int, exactly: bool = False) -> Any:
         """A list of the callers' own."""
@@ -211,6 +212,7 @@ class Streamed(web.StreamResponse):
     """An answer that this server sends piece by piece. It must be given its length."""
 
     _connection: Connection | None = None
+    _behind_s = 0.0
 
     @property
     def prepared(self) -> bool:
@@ -222,8 +224,9 @@ class Streamed(web.StreamResponse):
 
     async def write(self, data: Body) -> None:
         assert self._connection
-        self._connection.allow(_READER_SILENCE_S)
+        self._connection.allow(_READER_SILENCE_S, _READER_BYTES, self._behind_s)
         await self._connection.send(b"", data)
+        self._behind_s = self._connection.silent_s  # The time until the next piece is not the reader's fault.
 
 
 class Pieces(_Response):
@@ -299,7 +302,7 @@ class Front:
         """Returns whether another request may follow, or raises if the connection can be closed at once."""
         connection.allow(IDLE_S)
         try:
-            head, self._handled[connection] = bytes(await connection.read_head()), None
+            head, self._handled[connection] = bytes(await connection.read_head(_check_beginning)), None
             caller.begin()
             try:
                 shared = await self._convoys.answer(connection, caller, head, _BODY_SILENCE_S)
@@ -362,13 +365,15 @@ class Front:
         except Exception:
             log.exception("Cannot answer %s %s", convoy.method, convoy.path)
             return
-        bodies, kind = pieces_of(response.body), response.headers.get("Content-Type")
-        if response.status == 503:
-            convoy.statuses, bodies = [503] * len(members), bodies * len(members)
-        heads = {status: convoy.head_of(Pieces(bodies[0], status, kind)) for status in set(convoy.statuses)}
-        for member, status, body in zip(members, convoy.statuses, bodies, strict=False):
+        if response.status >= 300:  # The guard may have overruled the handler.
+            convoy.answers = [(503, response.body)] * len(members) if response.status == 503 else []
+        heads = dict[tuple[int, int], bytes]()
+        for member, (status, body) in zip(members, convoy.answers, strict=False):
+            if (key := (status, len(body))) not in heads:
+                kind = "application/json" if status < 300 else "application/problem+json"
+                heads[key] = convoy.head_of(Pieces(body, status, kind))
             if not member.answer.done():
-                member.answer.set_result([heads[status], body])
+                member.answer.set_result([heads[key], body])
 
     def _find_route(self, request: Request) -> None:
         request.path = path = request.target.partition("?")[0]
@@ -417,8 +422,17 @@ class _Served(Connection):
         self._task = None
 
 
+def _check_beginning(connection: Connection, new_from: int) -> None:
+    """A broken head may never end. An empty line may follow a body, and begins no request."""
+    if b"\r\n".startswith(part := connection.unread):
+        return
+    if not _METHOD_SO_FAR.match(part) or _BARE_LF.search(part, new_from):
+        raise invalid(_NO_HTTP)
+    connection.allow(_BODY_SILENCE_S)
+
+
 def _send(request: Request, response: Any) -> Awaitable[None]:
-    request.connection.allow(_READER_SILENCE_S)
+    request.connection.allow(_READER_SILENCE_S, _READER_BYTES)
     return request.connection.send(request.head_of(response), (request.method != "HEAD" and response.body) or b"")
 
 

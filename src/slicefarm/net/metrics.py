@@ -50,7 +50,7 @@ class Meter(Collector):
         finally:
             totals = self.totals[f"{request.method} {resource.canonical}" if resource else "unknown"]
             bucket = bisect.bisect_left(_BUCKETS_S, took_s := time.monotonic() - began)
-            for each in (statuses := request.get(STATUSES) or [status]):
+            for each in (statuses := (status < 300 and request.get(STATUSES)) or [status]):
                 totals.statuses[each] = totals.statuses.get(each, 0) + 1
             totals.buckets[bucket] = totals.buckets.get(bucket, 0) + len(statuses)
             totals.received_bytes += request.content.total_bytes if request.body_exists else 0

@@ -93,11 +93,13 @@ class Pool:
         held_s: float = 0,
         awaits_turn: bool = False,
         may_trickle: bool = False,
+        times_body: bool = True,
     ) -> Answer:
         """Raises a 503 after `timeout_s`, or `silence_s` of silence. Before its head, an answer has `held_s` more.
 
         With `awaits_turn`, the body is sent and `timeout_s` begins only once the server asks for it. With
-        `may_trickle`, it begins anew whenever more of the body has left.
+        `may_trickle`, it begins anew whenever more of the body has left. Without `times_body`, it ends with the
+        answer's head.
         """
         url, authorization = self._about(server)
         fields = {"Authorization": authorization, **headers}
@@ -121,6 +123,8 @@ class Pool:
             began_at, found = time.monotonic(), answer.headers
             connection.allow(silence_s)
             flow.answered_at = began_at
+            if flow.timer and not times_body:
+                flow.timer.cancel()
             if method == "HEAD":
                 content: Bytes = b""
             elif "Transfer-Encoding" in found:

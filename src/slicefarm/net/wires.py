@@ -35,8 +35,8 @@ class Owner(Protocol):
 
     def received(self, room: memoryview, count: int) -> None: ...
 
-    def sent(self) -> None:
-        """The socket has taken more of what had to wait."""
+    def sent(self, count: int) -> None:
+        """The socket has taken more."""
 
     def lost(self) -> None: ...
 
@@ -203,7 +203,7 @@ class Wire:
         self.is_writing = bool(self._unsealed_bytes or sealed)
         self._await_room(self.is_writing)
         if has_moved:
-            self._owner.sent()
+            self._owner.sent(count)
         if self._is_closing and not self._awaits_room:
             if self._session:
                 self._session.take_leave()

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import socket
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -46,7 +45,7 @@ from slicefarm.store.serving.bands import BAND_THREADS, BandService
 from slicefarm.store.serving.deletions import Deletions
 from slicefarm.store.serving.peers import PeerService
 from slicefarm.store.serving.readers import READER_THREADS, Previews, ReaderService
-from slicefarm.store.viewing.process import fork_viewing
+from slicefarm.store.viewing.channel import Channel
 from slicefarm.store.viewing.service import ViewService
 
 _WRITER_THREADS = _MOST_CORES = 16
@@ -58,10 +57,10 @@ def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
     """No loop or thread may be running yet. Returns what this process must run."""
     keep_freed_memory()
     node = node_named([*config.membership.values()], name)
-    return _own(config, node, fork_viewing(config, node, cores_of(node)))
+    return _own(config, node, Channel(config, node, cores_of(node)))
 
 
-async def _own(config: ClusterConfig, node: StoreNode, viewing: socket.socket) -> None:
+async def _own(config: ClusterConfig, node: StoreNode, viewing: Channel) -> None:
     with claim_folder(Path(node.data_dir)):
         await _serve(config, node, viewing)
 
@@ -70,7 +69,7 @@ def cores_of(node: StoreNode) -> int:
     return node.cores or min(_MOST_CORES, len(os.sched_getaffinity(0)))
 
 
-async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket) -> None:
+async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> None:
     outbox, previews = Outbox(node.name), Previews()
     places = LedgerPlaces(config.ledgers, node, config.membership)
     archive = open_archive(config) if config.archive_dir and node.zone == "tier" else None
@@ -114,7 +113,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: socket.socket)
                 *parts.routes(),
                 *bands,
                 *readers.routes(),
-                *ViewService(viewing, config.membership, disk, intake.gate.step).routes(),
+                *ViewService(viewing, config.membership, disk, intake.gate.step, deletions.require_kept).routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk, places, ledger.require_served).routes() if archive else ()),
                 web.get("/metrics", intake.meter.report),

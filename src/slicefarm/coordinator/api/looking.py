@@ -12,8 +12,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from slicefarm.access.guard import CALLER, GUARD
 from slicefarm.blobs.protocol import ALSO_AT_HEADER
 from slicefarm.coordinator.api.requests import scan_of, scan_or_volume
+from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import Term
@@ -43,7 +45,6 @@ from slicefarm.net.server import (
     BODY,
     ROLE,
     SCAN_PATH,
-    bound_link,
     json_response,
     message_response,
     read_json,
@@ -60,7 +61,7 @@ class _Guide(msgspec.Struct, frozen=True):
     scan_id: str
     pyramid: Pyramid | None
     stores: list[str]
-    """The URLs of the tier's stores. That of one which is down is empty."""
+    """The URLs of the tier's stores. That of one which viewers should pass over is empty."""
     endpoint: str
     """What links should name: all coordinators if they share an address, or else a standby if there is one."""
 
@@ -89,12 +90,23 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
             size_um=settings.pixel_size_um,
         )
     members, leader = farm.fleet.members, term.fence.coordinator
-    tier = members.in_zone("tier")
-    stores = [farm.config.url(members[name], "tier") if farm.fleet.is_up(name) else "" for name in tier]
+    tier, fit = members.in_zone("tier"), _fit_for_viewers(farm.fleet)
+    stores = [farm.config.url(members[name], "tier") if name in fit else "" for name in tier]
     urls = {node.name: node.url for node in members.coordinators}
     standbys = [url for name, url in urls.items() if name != leader and name in farm.roll_call.coordinators]
     endpoint = random.choice(standbys) if standbys else urls.get(leader) or next(iter(urls.values()))
     return message_response(_Guide(scan.name, outer_id(scan.id), pyramid, stores, farm.config.viewers_url or endpoint))
+
+
+def _fit_for_viewers(fleet: Fleet) -> set[str]:
+    """The tier's stores with the fewest faults. A viewer's store needs the ledger and the other stores."""
+    up = set(filter(fleet.is_up, fleet.members.in_zone("tier")))
+    faults = dict.fromkeys(up, 0)
+    for name in up:
+        if report := fleet.stores[name].report:
+            faults[name] = bool(report.trouble) + (0 if report.reaches is None else len(up - {name} - report.reaches))
+    fewest = min(faults.values(), default=0)
+    return {name for name in up if faults[name] == fewest}
 
 
 async def locate(term: Term, asked: Locate) -> Located:
@@ -176,7 +188,8 @@ class Looking:
         expires_at = time.time() + asked.expires_s
         shared = Shared(guide.scan, guide.scan_id, grey_of(asked.bits, asked.grey_range), expires_at)
         url = f"{guide.endpoint}{shared.path('volumes', self._key)}/volume.zarr"
-        return json_response(Links(bound_link(request, url), expires_at), 201)
+        url = await request[GUARD].revocable(request[CALLER], url, guide.scan, asked.expires_s)
+        return json_response(Links(url, expires_at), 201)
 
     def _zarr(self, guide: _Guide, key: str, shared: Shared) -> web.Response:
         if not is_chunk(key):

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import functools
+import math
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,7 +23,14 @@ from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 T = TypeVar("T")
 
 _TIMEOUT_S = 10.0
+"""For so long, a job may get nothing from the archive."""
 _PROBE_S = 0.25
+
+
+@dataclass
+class _Job:
+    moved_at: float | None = None
+    """When it began, or last got some bytes."""
 
 
 class ArchiveSource(BlobSource):
@@ -29,15 +39,27 @@ class ArchiveSource(BlobSource):
     def __init__(self, archive: Archive, on_bad_copy: Callable[[str], None]) -> None:
         super().__init__(Path(archive.location), on_bad_copy)  # Native code reads bands straight from its files.
         self._archive = archive
-        self._pool = ThreadPoolExecutor(archive.reads_at_once)
+        self._pool, self._thread = ThreadPoolExecutor(archive.reads_at_once), threading.local()
+        self._moved_at = -math.inf
 
     async def run(self, work: Callable[[], T]) -> T:
+        """It may take any time while its reads are answered. Until it has a thread, those of the others count."""
+
+        def begin() -> T:
+            self._thread.job, job.moved_at = job, time.monotonic()
+            return work()
+
+        job, asked_at = _Job(), time.monotonic()
+        outcome = asyncio.get_running_loop().run_in_executor(self._pool, begin)
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
-                return await asyncio.get_running_loop().run_in_executor(self._pool, work)
-        except TimeoutError as error:
-            self.complaints.add("The archive does not answer", f"a read took over {_TIMEOUT_S:g} s")
-            raise NoCopyError("The archive does not answer") from error
+            while (left_s := (job.moved_at or max(asked_at, self._moved_at)) + _TIMEOUT_S - time.monotonic()) > 0:
+                await asyncio.wait([outcome], timeout=left_s)
+                if outcome.done():
+                    return outcome.result()
+        finally:
+            outcome.cancel()
+        self.complaints.add("The archive does not answer", f"a read took over {_TIMEOUT_S:g} s")
+        raise NoCopyError("The archive does not answer") from TimeoutError()
 
     async def bands_per_s(self, asked: BandRequest) -> float:
         """Reads some of them, on all its threads."""
@@ -80,12 +102,12 @@ class ArchiveSource(BlobSource):
 
         def read_at(size: int, offset: int) -> Bytes:
             try:
-                return reader(first)(size, offset)
+                found = reader(first)(size, offset)
             except (FileNotFoundError, PermissionError, UnreadableError):
                 self._on_bad_copy(scan_id)
-            except BlockingIOError:  # A server may be busy with just one object.
-                pass
-            return reader(other)(size, offset)
+                found = reader(other)(size, offset)
+            self._moved_at = getattr(self._thread, "job", _Job()).moved_at = time.monotonic()
+            return found
 
         yield read_at
 

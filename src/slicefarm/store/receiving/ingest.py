@@ -6,7 +6,7 @@ import math
 import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -26,7 +26,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
 from slicefarm.net.convoys import Sharing
 from slicefarm.net.front import Convoy, Pieces, Request, route
-from slicefarm.net.server import SCAN_PATH, parse, requested_scan, require_still_in_force
+from slicefarm.net.server import SCAN_PATH, parse, problem_response, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
@@ -145,10 +145,18 @@ class Ingest:
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
         if phase not in ("active", "stalled"):
             self._scans.pop(name, None)
+
+        def verdict(slot: str, digest: str, angle_deg: float | None) -> tuple[int, Any]:
+            try:
+                _compare(name, [slot], [digest], [angle_deg], records, phase)
+            except Problem as problem:
+                return problem.status, problem_response(problem).body
+            return 201 if saved.claim([slot]) else 200, msgspec.json.encode({"digest": digest})
+
+        if isinstance(request, Convoy):  # Its frames are saved by now, so none may be handled again as a repeat.
+            verdicts = list(map(verdict, slots, digests, angles))
+            return request.answer_each([status for status, _ in verdicts], [body for _, body in verdicts])
         _compare(name, slots, digests, angles, records, phase)
-        if isinstance(request, Convoy):
-            statuses = [201 if saved.claim([slot]) else 200 for slot in slots]
-            return request.answer_each(statuses, [msgspec.json.encode({"digest": digest}) for digest in digests])
         request.sharing = None if slots[1:] else Sharing(layout.most_bytes, layout.is_exact)
         answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return Pieces(msgspec.json.encode(answer), 201 if saved.claim(slots) else 200, "application/json")

@@ -12,7 +12,7 @@ import functools
 import io
 import re
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable
 from typing import Protocol, TypeVar
 
@@ -51,6 +51,7 @@ READER_THREADS = 4
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
 _UNUSED_S = 30.0
+_FETCHED_BYTES = 8 << 20
 _STRIP_BYTES = 4 * STRIP_PIXELS
 _PART = re.compile(rf"{KIND}\.[0-9]{{1,12}}\.[0-9a-f]+")
 
@@ -89,7 +90,7 @@ class Previews:
 
 
 class _Run(Protocol):
-    async def __call__(self, work: Callable[[], T], /, priority: Priority = ..., is_huge: bool = ...) -> T: ...
+    async def __call__(self, work: Callable[[], T], /, priority: Priority = ...) -> T: ...
 
 
 class ReaderService:
@@ -111,7 +112,8 @@ class ReaderService:
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._allowance, self._pictures = Allowance(), (Allowance(), Allowance(huge_limit_bytes()))
-        self._reductions, self._reducing = Previews(_REDUCED_BYTES), (asyncio.Lock(), asyncio.Lock())
+        self._reductions = Previews(_REDUCED_BYTES)
+        self._reducing = defaultdict[tuple[BlobSource, bool], asyncio.Lock](asyncio.Lock)
         self._unpacking = asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
@@ -160,9 +162,9 @@ class ReaderService:
         archive = self._archive if looks_in_archive and self._archive and not await self._is_here(link) else None
         source = archive or self._disk
 
-        async def run(work: Callable[[], T], priority: Priority = Priority.NEW_READ, is_huge: bool = False) -> T:
+        async def run(work: Callable[[], T], priority: Priority = Priority.NEW_READ) -> T:
             """Only what fails in the thread counts against the copy, and not what fails on the reader's connection."""
-            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), priority, is_huge, archive)
+            return await self._in_thread(source.judging(link.scan_id, link.blob)(work), priority, archive=archive)
 
         return source, source.opened(link.scan_id, link.blob), run
 
@@ -193,27 +195,43 @@ class ReaderService:
             file = await self._reduction(copy, run, found, is_huge)
             return await stream(Content(len(file), [file]))
         allowance = self._pictures[is_huge]
-        await allowance.wait_for_room(owner, found.payload_bytes)
-        with allowance.holding(owner, found.payload_bytes) as hold:
-            content = await run(functools.partial(copy.unpacked, found), is_huge=is_huge)
+        size_bytes = found.payload_bytes + found.offsets[-1] * (copy.source is self._archive)
+        await allowance.wait_for_room(owner, size_bytes)
+        with allowance.holding(owner, size_bytes) as hold:
+            content = await self._with_whole(copy, found, run, lambda whole: whole.unpacked(found))
             async with allowance.giving_way(hold):
                 return await stream(content)
 
     async def _reduction(self, copy: Copy, run: _Run, index: Index, is_huge: bool) -> Bytes:
-        link, _, read_at = copy
+        link = copy.link
 
-        def reduce() -> bytes:
-            whole, small = unpack_slice(link.blob, read_at(index.offsets[-1], 0)), io.BytesIO()
+        def reduce(stored: Copy) -> bytes:
+            whole, small = unpack_slice(link.blob, stored.read_at(index.offsets[-1], 0)), io.BytesIO()
             np.save(small, reduced(whole, link.size or 0))
             return small.getvalue()
 
         key = link.scan_id, f"{link.blob} {link.size}"
         if file := self._reductions.get(*key):
             return file
-        async with self._reducing[is_huge]:
-            file = self._reductions.get(*key) or await run(reduce, is_huge=is_huge)  # Another reader may have made it.
+        async with self._reducing[copy.source, is_huge]:  # Another reader may make it meanwhile.
+            file = self._reductions.get(*key) or await self._with_whole(copy, index, run, reduce)
             self._reductions.keep(*key, file)
             return file
+
+    async def _with_whole(self, copy: Copy, index: Index, run: _Run, work: Callable[[Copy], T]) -> T:
+        """An archived blob is fetched first. So unpacking neither waits for the archive, nor passes for its silence."""
+        link, source, read_at = copy
+        if source is self._archive:
+            blob = bytearray()
+
+            def fetch(start: int) -> None:
+                blob.extend(read_at(min(_FETCHED_BYTES, index.offsets[-1] - start), start))
+
+            for start in range(0, index.offsets[-1], _FETCHED_BYTES):
+                await run(functools.partial(fetch, start), Priority.READING)
+            copy = copy._replace(read_at=blob_format.in_memory(blob))
+        judged = source.judging(link.scan_id, link.blob)(functools.partial(work, copy))
+        return await self._in_thread(judged, is_huge=index.payload_bytes > HUGE_BYTES)
 
     async def _in_thread(
         self,

@@ -5,12 +5,13 @@ import contextlib
 import functools
 import math
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numcodecs import blosc
 from numpy.typing import NDArray
 
@@ -34,6 +35,7 @@ from slicefarm.model.ngff import BLOSC
 from slicefarm.net.tasks import all_of
 from slicefarm.store.viewing.pieces import Cutter, Piece, planes_of, room_for
 from slicefarm.store.viewing.planes import Sketch
+from slicefarm.store.viewing.sources import SLOW_FAILURE_S
 
 _MOST_VOLUMES = 256
 _ASK_GAP_S = 0.05
@@ -41,6 +43,8 @@ _ASK_GAP_S = 0.05
 _LEADER_S = 4.0
 _SMALL_VOXELS = 2 * CHUNK_SIDE**3
 _LARGE_AT_ONCE = 8
+"""Of those from the stores, and again of those that need the archive."""
+_SHUNNED_S = 30.0
 _FINISHED_PER_S = 3e8
 """About so many voxels are packed, or made grey."""
 _Ask = Callable[[str, Piece], Coroutine[Any, Any, Bytes]]
@@ -59,12 +63,17 @@ class _Volume:
     doubts_holders: bool = False
     ahead: dict[tuple[bool, bool], asyncio.Task[None]] = field(default_factory=dict)
     """By whether it was begun for Zarr, and for a coarse level."""
+    shunned_until: dict[str, float] = field(default_factory=dict)
+    """Stores that have kept it waiting in vain are asked last."""
     _choices: dict[tuple[int, tuple[str, ...]], list[str]] = field(default_factory=dict)
 
     def hear(self, told: Located, asked_at: float) -> None:
         if told.slices or not told.known:
             self.slices = (self.slices if told.known else {}) | {each.row: each for each in told.slices}
         self.told, self.asked_at, self._choices = told, asked_at, {}
+
+    def shun(self, store: str) -> None:
+        self.shunned_until[store], self._choices = time.monotonic() + _SHUNNED_S, {}
 
     def shares(self, rows: Iterable[int], failed: Mapping[str, str] = {}) -> dict[str, list[Held]]:
         """Every store deals the rows out alike, so each is decoded in one place. `failed` has each store's reason."""
@@ -80,6 +89,7 @@ class _Volume:
         if (key := (held.row // CHUNK_SIDE, held.holders)) not in self._choices:
             names = in_turn(self.scan, held.holders, held.row, self.told.stores)
             up = [name for name in names if name not in self.told.down]
+            up.sort(key=lambda name: self.shunned_until.get(name, -math.inf) > self.asked_at)
             self._choices[key] = up if held.holders else up[:2]
         return self._choices[key]
 
@@ -127,7 +137,7 @@ class Gatherer:
         """`name` and `cutter` are this store's."""
         self._name, self._cutter, self._locate, self._ask = name, cutter, locate, ask
         self._volumes: OrderedDict[tuple[str, str], _Volume] = OrderedDict()
-        self._large = asyncio.Semaphore(_LARGE_AT_ONCE)
+        self._large = defaultdict[bool, asyncio.Semaphore](lambda: asyncio.Semaphore(_LARGE_AT_ONCE))
 
     async def gather(self, look: Look, band: Box) -> Bytes:
         """The bytes of one band of the box, if the whole box is final and in reach."""
@@ -140,11 +150,31 @@ class Gatherer:
             volume.shares(look.box.rows)
         if volume.told.state == "complete" and (kind := (bool(look.chunk), Sketch.serves(band))) not in volume.ahead:
             volume.ahead[kind] = asyncio.create_task(self._decode_ahead(volume, *kind))
-        async with self._large if band.voxels > _SMALL_VOXELS else contextlib.nullcontext():
+        async with self._place_for(volume, band):
             finish = functools.partial(_finished, look, await self._sums(volume, band))
             answer = await self._cutter.threads.run_briefly(finish, band.voxels / _FINISHED_PER_S)
         await self._hear_since(volume, time.monotonic() - LEASE_S)
         return answer
+
+    def _place_for(self, volume: _Volume, band: Box) -> contextlib.AbstractAsyncContextManager[None]:
+        if band.voxels <= _SMALL_VOXELS:
+            return contextlib.nullcontext()
+        return self._large[all(volume.slices[row].holders for row in band.rows)]
+
+    async def _ask_while_up(self, volume: _Volume, store: str, piece: Piece) -> Bytes:
+        """A store whose disk hangs still says that it is at work. So the leader's word ends the wait."""
+        asking, began_at = asyncio.create_task(self._ask(store, piece)), time.monotonic()
+        try:
+            while not (await asyncio.wait([asking], timeout=LEASE_S))[0]:
+                if store in volume.told.down:
+                    raise unavailable("It is down.")
+                self._asking(volume)
+            if asking.exception() and time.monotonic() - began_at > SLOW_FAILURE_S:
+                volume.shun(store)
+            return asking.result()
+        finally:
+            if not (asking.cancel() or asking.cancelled()):
+                asking.exception()  # Or the loop would log it, if the viewer has just left.
 
     async def _require_final(self, volume: _Volume, rows: range) -> None:
         if (came_at := time.monotonic()) - volume.asked_at > LEASE_S / 2:
@@ -156,7 +186,7 @@ class Gatherer:
                 raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {volume.told.state}.")
 
     async def _sums(self, volume: _Volume, box: Box) -> NDArray[Any]:
-        sums, slices = _Sums(volume, box, self._ask), volume.slices
+        sums, slices = _Sums(volume, box, functools.partial(self._ask_while_up, volume)), volume.slices
         own = [] if Sketch.serves(box) else list(filter(self._cutter.has_plane, map(slices.__getitem__, box.rows)))
         try:
             if len(own) == len(box.rows):
@@ -185,7 +215,8 @@ class Gatherer:
             await all_of(
                 self._ask(store, Piece(None, some, told.side, is_zarr and is_coarse)) for store, some in shares
             )
-        near = (each for each in slices if is_zarr and not set(each.holders).isdisjoint(told.stores))
+        up = set(told.stores if is_zarr else ()) - volume.told.down
+        near = (replace(each, holders=(*some,)) for each in slices if (some := up.intersection(each.holders)))
         if adopted := [each for each in near if told.stores[home_of(volume.scan, each.row, told.stores)] == self._name]:
             await self._cutter.adopt(Piece(None, adopted, told.side))
 

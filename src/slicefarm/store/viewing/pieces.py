@@ -4,11 +4,9 @@ import asyncio
 import contextlib
 import functools
 import math
-import os
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
@@ -25,9 +23,7 @@ from slicefarm.net.loops import Bell
 from slicefarm.net.tasks import all_of
 from slicefarm.net.threads import Threads
 from slicefarm.store.viewing.planes import SKETCH_BIN, Cache, Plane, Sketch
-
-Place = tuple[str, int, int]
-"""A file, and a blob's offset and size in it. The size is 0 if the store knows of no such place."""
+from slicefarm.store.viewing.sources import Place, SilentError, Source, read_place
 
 _Need = Literal["sketch", "image", "plane"]
 """Each includes those before it. An image is a plane that is not kept."""
@@ -75,8 +71,9 @@ class _Lane:
     def __init__(self, threads: int, memory_bytes: float, side: int) -> None:
         at_once = max(1, min(threads, int(memory_bytes / (_DECODING_BYTES_A_PIXEL * side**2))))
         self.width = at_once + at_once // 4
-        """So many may be under way, and then a thread that ends one finds the next."""
-        self.under_way, self.decoders = asyncio.Semaphore(self.width), ThreadPoolExecutor(at_once)
+        """So many from one source may be under way, and then a thread that ends one finds the next."""
+        self.disk, self.stores, self.archive = (Source(self.width) for _ in range(3))
+        self.readers, self.decoders = ThreadPoolExecutor(self.width), ThreadPoolExecutor(at_once)
         self.needed = 0
         """How many viewers' decodings are under way, or wait to be."""
 
@@ -217,28 +214,37 @@ class Cutter:
     async def _decoded(
         self, held: Held, place: Place, lane: _Lane, need: _Need, is_needed: bool = True
     ) -> _Decoded | Problem:
-        """All who ask share one decoding, which meets the first one's need, and outlasts those who leave."""
+        """All who ask share one decoding, which meets the first one's need, and outlasts those who leave.
+
+        It returns a problem with this slice, and raises one with its source.
+        """
         if held.blob not in self._decoding:
             self._decoding[held.blob] = asyncio.create_task(self._decode_and_keep(held, place, lane, need))
         lane.needed += is_needed
         try:
-            return await asyncio.shield(self._decoding[held.blob])
+            if isinstance(decoded := await asyncio.shield(self._decoding[held.blob]), SilentError):
+                raise unavailable(f"Slice {held.row} cannot be read. {decoded}")
+            return decoded
         finally:
             lane.needed -= is_needed
             if lane.needed < lane.width:
                 self._progress.ring()
 
     async def _decode_and_keep(self, held: Held, place: Place, lane: _Lane, need: _Need) -> _Decoded | Problem:
-        def decode(read: Callable[[], Bytes]) -> Awaitable[_Decoded]:
-            return asyncio.wrap_future(lane.decoders.submit(lambda: _decode(held.blob, read(), need)))
+        async def decode(source: Source, read: Callable[[], Awaitable[Bytes]]) -> _Decoded:
+            async with source.blob(read) as blob:
+                return await asyncio.wrap_future(lane.decoders.submit(_decode, held.blob, blob, need))
+
+        async def decode_nearest() -> _Decoded:
+            if place[2]:
+                with contextlib.suppress(OSError, DamagedError):
+                    return await decode(lane.disk, lambda: read_place(lane.readers, *place))
+            return await decode(lane.stores if held.holders else lane.archive, lambda: self._fetch(held))
 
         try:
-            async with lane.under_way:
-                try:
-                    plane, sketch = await decode(lambda: _read(*place))
-                except (OSError, DamagedError):
-                    blob = await self._fetch(held)
-                    plane, sketch = await decode(lambda: blob)
+            plane, sketch = await decode_nearest()
+        except SilentError as error:
+            return SilentError(error.detail)  # Without the traceback.
         except (Problem, DamagedError, OSError, MemoryError) as error:
             return unavailable(f"Slice {held.row} cannot be read. {error}")
         finally:
@@ -257,8 +263,3 @@ def _decode(name: str, blob: Bytes, need: _Need) -> _Decoded:
     if not name.endswith(digest_of(npy_header(image.shape), image.data)):
         raise DamagedError(f"{name} does not have the digest in its name")
     return Plane(image, describe_slice(name, blob)[1] if lasts else 0, lasts), Sketch.of(image)
-
-
-def _read(path: str, offset: int, size: int) -> bytes:
-    with Path(path).open("rb", buffering=0) as pack:
-        return os.pread(pack.fileno(), size, offset)

@@ -1,6 +1,5 @@
 """Decoded slices, in memory that the kernel may take back whenever anything else needs it."""
 
-import contextlib
 import mmap
 from collections import OrderedDict
 from collections.abc import Sequence
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 
 from slicefarm.blobs.strips import Image
 from slicefarm.engine.sectors.codec import SUMMED_SIDE
+from slicefarm.engine.sums_memory import MADV_FREE, MADV_HUGEPAGE, advise
 from slicefarm.model.looking import Box
 from slicefarm.store.viewing import _native
 
@@ -35,8 +35,7 @@ class Plane:
     def loosen(self) -> None:
         """From now on its pages may be lost."""
         if isinstance(self._values, mmap.mmap):
-            with contextlib.suppress(OSError):  # It is only advice.
-                self._values.madvise(mmap.MADV_FREE)
+            advise(self._values, MADV_FREE)
 
     @staticmethod
     def take(planes: Sequence[tuple["Plane", int]], box: Box, out: NDArray[Any]) -> list[bool]:
@@ -121,6 +120,5 @@ def _memory(size_bytes: int) -> mmap.mmap | memoryview:
     if size_bytes < _MAPPED_BYTES:
         return np.empty(size_bytes, np.uint8).data
     memory = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE)
+    advise(memory, MADV_HUGEPAGE)
     return memory

@@ -50,17 +50,13 @@ _NICENESS = 10
 _MEMORY_SHARE = 1 / 4
 _IDLE_S = 1800.0
 _MOST_MESSAGE_BYTES = 1 << 18
+_ADOPTED_A_TURN = 64
+_DISK_S = 30.0
+"""For a store to begin an answer from its disk. One whose disk hangs says for ever that it is at work."""
 
 
-def fork_viewing(config: ClusterConfig, node: StoreNode, cores: int) -> socket.socket:
-    """Call it before any loop or thread runs. Both processes end once the channel that it returns is closed."""
-    near, channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    if os.fork():
-        channel.close()
-        near.setblocking(False)
-        return near
+def be_parent(config: ClusterConfig, node: StoreNode, cores: int, channel: socket.socket) -> NoReturn:
     try:
-        near.close()
         signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
         gc.freeze()  # Or collections would copy the pages that it shares with the store.
         while select.select([channel], [], []) and channel.recv(1, socket.MSG_PEEK):
@@ -97,18 +93,20 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
     leader, pool, used_at = LeaderClient(session, config, node.zone), pool_of(session), time.monotonic()
     as_reader = Pool(lambda _: "", authorities(config))
 
-    async def post(store: StoreNode, path: str, message: object) -> Bytes:
-        return await pool.request("POST", config.url(store, node.zone), path, msgspec.msgpack.encode(message))
+    async def post(store: StoreNode, path: str, message: object, timeout_s: float | None = None) -> Bytes:
+        body = msgspec.msgpack.encode(message)
+        return await pool.request("POST", config.url(store, node.zone), path, body, timeout_s=timeout_s)
 
     async def find(slices: list[Held]) -> list[Place]:
-        return msgspec.msgpack.decode(await post(node, "/places", slices), type=list[Place])
+        return msgspec.msgpack.decode(await post(node, "/places", slices, _DISK_S), type=list[Place])
 
     async def fetch(held: Held) -> Bytes:
         """From this store, unless only others of the tier hold it."""
         others = [name for name in config.membership.in_zone("tier") if name in held.holders]
         name = random.choice(others) if others and node.name not in held.holders else node.name
         link = Link(held.folder, held.blob, [name], {}, archived=not held.holders, packed_with=[])
-        return await as_reader.request("GET", config.url(config.membership[name], node.zone), link.path(links))
+        url, timeout_s = config.url(config.membership[name], node.zone), _DISK_S if held.holders else None
+        return await as_reader.request("GET", url, link.path(links), timeout_s=timeout_s, times_body=False)
 
     async def locate(asked: Locate) -> Located:
         return await leader.call("/locations", asked, Located)
@@ -133,6 +131,12 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
         nonlocal used_at
         used_at = time.monotonic()
         return handler(request)
+
+    def adopt_some() -> None:
+        """A busy loop turns too seldom to take a crowd one by one."""
+        for _ in range(_ADOPTED_A_TURN):
+            if waiting.poll(0):
+                adopt()
 
     def adopt() -> None:
         message, descriptors, _, _ = socket.recv_fds(channel, _MOST_MESSAGE_BYTES, 2)
@@ -159,5 +163,6 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
     routes = [web.post("/bands", give_band), web.post("/pieces", give_piece)]
     front = Front(routes, checks(noting_use))
     keep_collecting_garbage()
-    asyncio.get_running_loop().add_reader(channel, adopt)
+    (waiting := select.poll()).register(channel, select.POLLIN)
+    asyncio.get_running_loop().add_reader(channel, adopt_some)
     await run_together(leader.keep_greeting(), end_when_idle())

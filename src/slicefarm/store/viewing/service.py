@@ -6,7 +6,7 @@ import itertools
 import socket
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -19,24 +19,50 @@ from slicefarm.model.looking import TALLY, Held, Look, Tally, dtype_of
 from slicefarm.model.membership import Membership
 from slicefarm.model.pyramid import never_empty
 from slicefarm.net.allowance import Allowance
+from slicefarm.net.connections import TICK_S
 from slicefarm.net.front import Pieces, Streamed
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import charged_to, message_response, read_message, require_still_in_force
 from slicefarm.store.keeping.disk import Disk
-from slicefarm.store.viewing.trays import TIMEOUT_S, Trays
+from slicefarm.store.viewing.channel import Channel
+from slicefarm.store.viewing.trays import Trays
 
 _BAND_VOXELS, _BANDS_AT_ONCE = 1 << 20, 3
 """A region is made while it is sent, so it takes little memory, however large it is."""
+_RESERVE_BYTES = 1 << 15
+"""They last for two hours."""
+
+
+class _Trickle:
+    """No interim answer can follow a head. So a body shows life by its own bytes, of which some are held back."""
+
+    def __init__(self, response: Streamed) -> None:
+        self._response, self._reserve = response, b""
+
+    async def write(self, body: Bytes, is_last: bool) -> None:
+        if len(body) < _RESERVE_BYTES:
+            body, self._reserve = self._reserve + body, b""
+        end = len(body) if is_last else max(0, len(body) - _RESERVE_BYTES)
+        await self._response.write([self._reserve, memoryview(body)[:end]])
+        self._reserve = bytes(body[end:])
+
+    async def during(self, band: asyncio.Task[Bytes]) -> Bytes:
+        while self._reserve and not (await asyncio.wait([band], timeout=TICK_S))[0]:
+            await self._response.write(self._reserve[:1])
+            self._reserve = self._reserve[1:]
+        return await band
 
 
 class ViewService:
     def __init__(
         self,
-        channel: socket.socket,
+        channel: Channel,
         members: Membership,
         disk: Disk,
         step: Callable[[Priority], contextlib.AbstractAsyncContextManager[object]],
+        require_kept: Callable[[str], Awaitable[None]],
     ) -> None:
+        self._require_kept = require_kept
         self._channel, self._members, self._disk, self._step = channel, members, disk, step
         self._pool, self._allowance = Pool(lambda _: "", dial=self._dial), Allowance()
         self._trays, self._queues = Trays(self._hand_over), defaultdict[Priority, asyncio.Lock](asyncio.Lock)
@@ -50,6 +76,8 @@ class ViewService:
 
     async def _look(self, request: web.Request) -> web.StreamResponse:
         look = Look.from_text(request.match_info["link"], time.time())
+        with never_empty(bool(look.chunk)):
+            await self._require_kept(look.scan_id)
         size_bytes = 4 * min(look.box.voxels, (_BANDS_AT_ONCE + 1) * _BAND_VOXELS)
         response = Streamed(headers={"Content-Type": "application/octet-stream"})
         with self._allowance.holding(charged_to(request), size_bytes) as hold:
@@ -72,14 +100,16 @@ class ViewService:
         response.content_length = len(body)
         await response.prepare(request, [body] * (request.method != "HEAD"))
 
-    async def _stream(self, request: web.Request, response: web.StreamResponse, look: Look) -> None:
+    async def _stream(self, request: web.Request, response: Streamed, look: Look) -> None:
         messages = (msgspec.msgpack.encode((look, band)) for band in look.box.bands(_BAND_VOXELS))
         asking = (asyncio.create_task(self._ask("/bands", message, Priority.NEW_READ)) for message in messages)
         under_way, dtype = deque(itertools.islice(asking, _BANDS_AT_ONCE)), dtype_of(look.grey)
         tally, tally_bytes = Tally(), TALLY.size * bool(look.grey and look.grey.tallied)
+        trickle = _Trickle(response)
         try:
             while under_way:
-                body = await under_way.popleft()
+                body = await trickle.during(under_way[0])
+                under_way.popleft()
                 under_way.extend(itertools.islice(asking, 1))
                 await require_still_in_force(request)
                 if not response.prepared:
@@ -91,7 +121,7 @@ class ViewService:
                     await response.write(head)
                 if tally_bytes:
                     tally, body = tally.plus(body), memoryview(body)[:-tally_bytes]
-                await response.write(body)
+                await trickle.write(body, is_last=not under_way)
             if tally_bytes:
                 await response.write(TALLY.pack(*tally))
         finally:
@@ -112,13 +142,15 @@ class ViewService:
 
     async def _take_turn(self, priority: Priority) -> None:
         """One at a time keeps each turn of the loop short, so a crowd gets what scans leave and is no strain itself."""
-        async with self._queues[priority], self._step(priority):  # While scans lack CPU, viewers wait here.
-            await asyncio.sleep(0)
+        async with self._queues[priority]:
+            async with self._step(priority):  # While scans lack CPU, viewers wait here.
+                await asyncio.sleep(0)
+            await self._channel.wait_for_room()
 
     async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:
         await self._take_turn(priority)
         server = f"//viewing-{self._members.digest}"  # A change takes a new connection, which tells of it.
-        return await self._pool.request("POST", server, path, message, timeout_s=TIMEOUT_S)
+        return await self._pool.request("POST", server, path, message)
 
     def _dial(self, _: str) -> socket.socket:
         near, far = socket.socketpair()
@@ -130,4 +162,4 @@ class ViewService:
         return near
 
     def _hand_over(self, descriptors: list[int]) -> None:
-        socket.send_fds(self._channel, [msgspec.msgpack.encode(self._members.changes)], descriptors)
+        self._channel.send(msgspec.msgpack.encode(self._members.changes), descriptors)

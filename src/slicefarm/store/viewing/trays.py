@@ -24,8 +24,6 @@ from slicefarm.net.server import own_fault
 
 log = logging.getLogger(__name__)
 
-TIMEOUT_S = 120
-"""For any answer of the viewing process."""
 _CHUNK_BYTES = 4 * CHUNK_SIDE**3 + 16
 """With Blosc's header, if nothing could be packed."""
 _MESSAGE_BYTES, _MOST_IDLE = 1 << 14, 64
@@ -75,11 +73,10 @@ class Trays:
 
 
 async def _answer(near: socket.socket) -> Any:
-    for _ in range(TIMEOUT_S):
+    while True:
         async with asyncio.timeout(SILENCE_S):
             if answer := _answers.decode(await asyncio.get_running_loop().sock_recv(near, _MESSAGE_BYTES)):
                 return answer
-    raise TimeoutError
 
 
 class Filler:

@@ -14,11 +14,13 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.accepting import Accepting
 from slicefarm.coordinator.core.admitting.admission import Admission
+from slicefarm.coordinator.core.admitting.rescuing import Rescuing
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.containment import containing
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.frames import Frames
+from slicefarm.coordinator.core.health.headway import Headway
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.health.slowness import Slowness
@@ -30,12 +32,14 @@ from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previewing import Previewing
 from slicefarm.coordinator.core.publishing import Publishing
-from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.statuses import Statuses
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.balancing import Balancing
@@ -99,6 +103,8 @@ class Farm:
         self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
         self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
         self.staffing = Staffing(catalog, fleet, logbook, engine)
+        self._rescuing = Rescuing(config, catalog, fleet, self.staffing, self.tails, notes)
+        self.headway = Headway(fleet, self.staffing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, self.staffing)
         self.segments = Segments(catalog, fleet, audits)
         self.volumes = Volumes(catalog, fleet, leasing, self.segments, self.changed, lambda: self.staffing.may_lease)
@@ -183,6 +189,9 @@ class Farm:
         if self.staffing.admitting:
             with self.notes.surviving("reordering scans"):
                 self.accepting.reorder()
+                self._rescuing.time_passed()
+            with self.notes.surviving("watching the scans' progress"):
+                self.headway.time_passed()
         if self.staffing.may_lease:
             self.placing.time_passed()
             self.accepting.grant()
@@ -219,7 +228,7 @@ class Farm:
         self._catalog.note_free(name for name in names if name not in found)
         return [self._catalog.enter(name, header) for name, header in found.items()]
 
-    def scan_loaded(self, entry: Entry, built: Scan, is_salvaged: bool = False) -> Scan:
+    def scan_loaded(self, entry: Entry, built: Stored, is_salvaged: bool = False) -> Stored:
         """Its silence counts from now. A salvaged one is from another manifest than the one that its header names."""
         scan = self._catalog.take_in(entry, built)
         if is_salvaged:
@@ -229,7 +238,7 @@ class Farm:
         self.tails.scan_loaded(scan)
         self.segments.scan_loaded(scan)
         self.frames.scan_loaded(scan)
-        if not scan.source:  # An active re-run is loaded only now if the takeover could not.
+        if not scan.sources:  # An active re-run is loaded only now if the takeover could not.
             link_rerun(scan, {})
         return scan
 
@@ -265,7 +274,8 @@ class Farm:
                 self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.
         for scan_id, are_slices, blobs, size_bytes in report.packed:
             if scan := self.catalog.open.get(outer_id(scan_id)):
-                most_bytes = scan.settings.packed_slice_bytes if are_slices else scan.settings.frame_bytes
+                settings = scan.volume_settings
+                most_bytes = settings.packed_slice_bytes if are_slices else settings.frame_bytes
                 (scan.slice_packing if are_slices else scan.frame_packing).add(blobs, size_bytes / blobs / most_bytes)
         if self._term in report.sent_at:  # Otherwise it may have waited long for a leader.
             self.clocks.heard(report.sent_at, self.unix_s)
@@ -274,16 +284,17 @@ class Farm:
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
+        self.volumes.open_inherited(report)
         for part in report.parts:
             scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)
-            if scan and part.holders and all(store in self.fleet.stores for store in part.holders):
+            if isinstance(scan, Scan) and part.holders and all(store in self.fleet.stores for store in part.holders):
                 scan.parts.add(part)
         if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):
             self.publishing.set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))
 
     def store_orders(self, members: str = "") -> StoreOrders:
-        fleet, scans = self.fleet, self.catalog.active()
+        fleet, scans = self.fleet, sorted(self.catalog.active(), key=lambda scan: scan.rescue)
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
         unhurried = unhurried.union(
             *(scan.segments for scan in scans if isinstance(scan, Series) and scan.is_unhurried)
@@ -305,7 +316,7 @@ class Farm:
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        orders = orders_for(worker, self._catalog.leasable, self.fleet, self._term, self.containing)
+        orders = orders_for(worker, self._catalog.leasable, self._catalog.open, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
         return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members)

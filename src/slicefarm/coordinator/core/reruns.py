@@ -1,11 +1,11 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
@@ -16,13 +16,30 @@ from slicefarm.model.old_formats import (
     undone_in_reruns,
 )
 from slicefarm.model.processing import QUANTITIES, given
-from slicefarm.model.recipe import CHECK_THE_CENTER, INCOMPLETE, KeptCenter, Origin, Rerun, without_center_doubts
+from slicefarm.model.recipe import (
+    CHECK_THE_CENTER,
+    INCOMPLETE,
+    KeptCenter,
+    Origin,
+    Rerun,
+    lent_note,
+    without_center_doubts,
+)
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
+from slicefarm.model.selection import turns
+from slicefarm.model.wedges import missing_wedges
+
+_FEW_OTHERS = 0.1
+"""Changing this share of the projections leaves a centre as it was."""
 
 
 def plan_rerun(
-    source: Scan, asked: Rerun, lost: Collection[str] = (), lender: Scan | None = None, centered: Scan | None = None
+    source: Queued,
+    asked: Rerun,
+    lost: Collection[str] = (),
+    lender: Queued | None = None,
+    centered: Queued | None = None,
 ) -> tuple[ScanSettings, Origin]:
     """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left.
 
@@ -31,12 +48,14 @@ def plan_rerun(
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.acquired, source.blanks)
-    # A centre that was found with other angles or flats, or another tilt, is searched for again.
+    # A centre that was found with other projections, angles or flats, or another tilt, is searched for again.
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
-    elif not _moves_center(asked, lender is not None):
-        settings = replace(settings, center=source.settings.center, center_guess=source.settings.center_guess)
+    elif not _moves_center(asked, source, lender is not None):
+        settings = replace(
+            settings, center=source.volume_settings.center, center_guess=source.volume_settings.center_guess
+        )
     changes = undone_in_reruns(source.header) | given(asked)
     changes["metadata"] = joined(settings.metadata, asked.metadata)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
@@ -54,11 +73,7 @@ def plan_rerun(
     if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
         changes[sweep.name] = sweep.values[0]
     settings = skipping_blanks(requested := settings.changed(changes), () if settings.is_series else blanks)
-    if (
-        isinstance(source, Series)
-        and (end := source.course.end) is not None
-        and not settings.windowing.within(end).count
-    ):
+    if isinstance(source, Series) and (end := source.length) is not None and not settings.windowing.within(end).count:
         raise invalid(f"{source.name!r} has {end:,} projections, which is too few for one such window.")
     if missing:
         _require_lost_for_good(source, asked)
@@ -84,7 +99,7 @@ def plan_rerun(
     origin = Origin(
         scan=source.name,
         scan_id=source.id,
-        rows=source.settings.rows,
+        rows=source.declared.rows,
         asked=asked,
         missing_frames=missing,
         lender_id=lender.id if lender else "",
@@ -100,29 +115,55 @@ def _other_windows(source: Series, asked: Rerun) -> dict[str, int]:
     return ({"volumes": 1} if asked.sweep else {}) | asked.windows
 
 
-def keeps_center(earlier: Scan, later: Rerun) -> bool:
+def keeps_center(earlier: Queued, later: Rerun) -> bool:
     """Whether a re-run of the re-run `earlier` has that one's centre. If that was searched for, no request holds it."""
     has_other_flats = later.flats_from not in (None, earlier.header.flats_from)
-    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), has_other_flats)
+    return bool(_center_of(earlier)) and not _moves_center(replace(later, sweep=None), earlier, has_other_flats)
 
 
-def _center_of(rerun: Scan) -> KeptCenter | None:
+def _center_of(rerun: Queued) -> KeptCenter | None:
     if rerun.origin and _tries_centers(rerun.origin.asked):
         return rerun.origin.before_sweep or None
-    center = rerun.settings.center
-    return None if center is None else KeptCenter(center, tuple(_center_doubts(rerun)), assumed_center(rerun.settings))
+    center = rerun.volume_settings.center
+    return (
+        None
+        if center is None
+        else KeptCenter(center, tuple(_center_doubts(rerun)), assumed_center(rerun.volume_settings))
+    )
 
 
 def _tries_centers(asked: Rerun) -> bool:
     return bool(asked.sweep and (asked.sweep.centers or asked.sweep.moves_center))
 
 
-def _moves_center(asked: Rerun, has_other_flats: bool) -> bool:
+def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
-    return bool(has_other_flats or asked.angles_deg or tilts)
+    return bool(has_other_flats or asked.angles_deg or tilts or _takes_other_projections(asked, scan))
 
 
-def _center_doubts(scan: Scan) -> list[str]:
+def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
+    """More than a few, and with the half turn that a search needs. A request gives their numbers in the original."""
+    settings, chosen = scan.acquired, given(asked).keys() & {"turn", "pick_projections", "skip_projections"}
+    if settings.is_series or not chosen:
+        return False
+
+    def numbers(indexes: Sequence[int]) -> set[int]:
+        return set(scan.origin.numbers("projections", indexes) if scan.origin else indexes)
+
+    before, skipped = numbers(settings.used("projections")), numbers(settings.skip_projections)
+    if asked.turn is not None:
+        picked = numbers(dict(enumerate(turns(settings.angles_deg))).get(asked.turn, ()))
+    elif "pick_projections" in chosen:
+        picked = set(asked.pick_projections or numbers(range(settings.angles)))
+    else:
+        picked = before | skipped
+    after = picked.difference(skipped if asked.skip_projections is None else asked.skip_projections)
+    every = zip(sorted(numbers(range(settings.angles))), settings.angles_deg, strict=True)
+    angles = [angle for number, angle in every if number in after]
+    return len(before ^ after) > _FEW_OTHERS * len(before) and len(angles) > 1 and not missing_wedges(angles)
+
+
+def _center_doubts(scan: Queued) -> list[str]:
     own = [scan.search.doubt] if scan.search and scan.search.doubt else []
     return own + [note for note in scan.declared.notes if note.endswith(CHECK_THE_CENTER)]
 
@@ -135,7 +176,7 @@ def _blanks_brought_together(settings: ScanSettings, missing: dict[FrameKind, li
     return {left[new] for new in skipping_blanks(fewer, moved).skip_projections} - set(settings.skip_projections)
 
 
-def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[ScanSettings, set[int]]:
+def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tuple[ScanSettings, set[int]]:
     """The source's settings with the lender's flats and darks, and the positions of the blank frames then."""
     theirs = lender.declared
     if lender.origin:
@@ -151,14 +192,15 @@ def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
     fields = theirs.lending("flats") | theirs.lending("darks")
+    fields["notes"] = tuple(note for note in own.notes if not note.startswith((lent_note("flats"), lent_note("darks"))))
     settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}
     return settings, blanks | {position for position in lender.blanks if position < now}
 
 
-def _require_lost_for_good(source: Scan, asked: Rerun) -> None:
-    lack = f"{source.name!r} lacks {len(source.unsaved)} of its {source.settings.frames} frames"
+def _require_lost_for_good(source: Queued, asked: Rerun) -> None:
+    lack = f"{source.name!r} lacks {len(source.unsaved)} of its {source.frames} frames"
     if source.state == "acquiring" and not asked.at_once:
         raise Problem(409, "frames_missing", f"{lack}, and is still acquiring. Wait for them, or cancel it.")
     if not asked.incomplete:

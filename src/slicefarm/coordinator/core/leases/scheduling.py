@@ -32,7 +32,8 @@ from slicefarm.coordinator.core.costs import (
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
-from slicefarm.coordinator.core.scan import Containing, Scan
+from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
 from slicefarm.model.sectors import BUNDLE, is_corrected_late
@@ -112,8 +113,10 @@ def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Work
 
 
 def _only_gives_way(scan: Scan, to: Scan) -> bool:
-    """Its surplus waits, but it keeps its place, and so its memory."""
-    return bool(scan.gives_way_to) and scan.header.order < to.header.order
+    """It waits, but keeps its place, and so its memory. A rescued scan may take that of one that has overrun."""
+    own = scan.queued
+    is_waiting = not own.has_overrun if to.queued.rescue < own.rescue else bool(own.gives_way_to)
+    return is_waiting and scan.header.order < to.header.order
 
 
 def _on_link(loads: Iterable[Load]) -> int:

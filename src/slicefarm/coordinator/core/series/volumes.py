@@ -14,13 +14,14 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.standing import AHEAD_S, MOST_GROWING, volumes_per_s
 from slicefarm.coordinator.core.notes import Topic
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.segments import Kind
+from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.segments import Kind, kind_and_number, outer_id
 
 _OPEN_A_WORKER, _MOST_OPEN, _MOST_OPEN_RECORDS = 16, 256, 100_000
 _MOST_FAILED_IN_A_ROW, _MOST_FAILED = 8, 100_000
@@ -94,7 +95,7 @@ class Volumes:
         if series.header.phase != "active" or series.failures.verdict or series.id in self._catalog.unsettled_reruns:
             return
         owner, volumes, windowing = series.source or series, series.course.volumes, series.declared.windowing
-        saved, settings = owner.course.projections, series.settings
+        saved, settings = owner.course.projections, series.volume_settings
         for each, kind in ((owner, Kind.FRAMES), (series, Kind.SLICES)):
             for number in each.tally_of(kind).unseen:
                 if segment := self._segments.in_memory(each, kind, number):
@@ -122,12 +123,33 @@ class Volumes:
         series.look_from = min(number, limit)
         if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
             for number in windowing.volumes_with(saved.stop - 1)[:MOST_GROWING]:
-                is_final = volumes.next_lacking(number, unseen_lack=False) != number
-                if number < limit and number not in series.open and number not in series.failed and not is_final:
+                if number < limit and self._is_to_make(series, number):
                     self.open(series, number)
 
     def open(self, series: Series, number: int) -> Volume | None:
         """Of a volume that is not final. None until the segments that it needs are in memory."""
+        volume = self._open_unleased(series, number)
+        if volume and self._may_lease() and volume.has_center and not volume.failures.verdict:
+            self._leasing.grant_standing(volume)
+        return volume
+
+    def open_inherited(self, report: WorkerReport) -> bool:
+        """Those that a worker has from an earlier leader, so that its tasks are adopted. False while some must load."""
+        are_open = True
+        for scan_id in () if report.boot in self._fleet.workers else {each.task.scan_id for each in report.tasks}:
+            series = self._catalog.open.get(outer_id(scan_id))
+            if isinstance(series, Series) and series.header.phase == "active" and not series.failures.verdict:
+                _, number = kind_and_number(scan_id)
+                if self._is_to_make(series, number):
+                    are_open &= bool(self._open_unleased(series, number))
+        return are_open
+
+    def _is_to_make(self, series: Series, number: int) -> bool:
+        volumes = series.course.volumes
+        is_lacking = number < volumes.limit and volumes.next_lacking(number, unseen_lack=False) == number
+        return is_lacking and number not in series.open and number not in series.failed
+
+    def _open_unleased(self, series: Series, number: int) -> Volume | None:
         tally = series.course.volumes
         if not tally.has_begun(at := number // tally.size):
             self._segments.begin(series, Kind.SLICES, at)
@@ -138,8 +160,6 @@ class Volumes:
         volume = series.open[number] = series.volume(number, home)
         self._catalog.volumes[volume.id], volume.silent_since_s = volume, self._fleet.now_s
         self._feed(series, volume)
-        if self._may_lease() and volume.has_center and not volume.failures.verdict:
-            self._leasing.grant_standing(volume)
         return volume
 
     def preview_requested(self, series: Series, volume: Volume) -> None:
@@ -186,7 +206,7 @@ class Volumes:
         return [self._segments.in_memory(owner, Kind.FRAMES, number) for number in numbers]
 
     def _feed(self, series: Series, volume: Volume) -> None:
-        references: Scan = series.lender or series.source or series
+        references: Queued = series.lender or series.source or series
         was_open = bool(volume.keepers)
         if volume.take_frames(references, filter(None, self._keepers(series, volume.projections))):
             volume.silent_since_s = self._fleet.now_s

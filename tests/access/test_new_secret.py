@@ -48,7 +48,7 @@ def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_a
 
     def fetched_with_the_old_token():
         """The group's new token is asked for again, and one more is issued."""
-        last = operator.get("/v1/tokens/tests").json()["tokens"][1]
+        last = [each for each in operator.get("/v1/tokens/tests").json()["tokens"] if each["scope"] == "full"][1]
         asked = {"headers": first.http.headers, "json": {"label": last["label"]}}
         return [operator.ask("PUT", f"/v1/tokens/tests/{id}", **asked).json()["token"] for id in (last["id"], "own")]
 

@@ -163,6 +163,8 @@ class Gatherer:
 
     async def _ask_while_up(self, volume: _Volume, store: str, piece: Piece) -> Bytes:
         """A store whose disk hangs still says that it is at work. So the leader's word ends the wait."""
+        if store == self._name and all(map(self._cutter.has_plane, piece.slices)):
+            return await self._ask(store, piece)
         asking, began_at = asyncio.create_task(self._ask(store, piece)), time.monotonic()
         try:
             while not (await asyncio.wait([asking], timeout=LEASE_S))[0]:

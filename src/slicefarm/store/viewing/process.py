@@ -40,7 +40,8 @@ from slicefarm.net.pool import Pool
 from slicefarm.net.server import checks, read_message
 from slicefarm.net.tls import authorities
 from slicefarm.store.viewing.gathering import Gatherer
-from slicefarm.store.viewing.pieces import Cutter, Piece, Place
+from slicefarm.store.viewing.pieces import Cutter, Piece
+from slicefarm.store.viewing.sources import Place
 from slicefarm.store.viewing.trays import Filler
 
 log = logging.getLogger(__name__)

@@ -1,0 +1,20 @@
+# The operator's links could not be ended, and its token went to the stores
+
+The manual of 0.9.0 admitted both. The client's part was found by a model that read the code for this fix.
+
+**How it showed.** A leaked link that the operator had made worked for up to 366 days, unless the secret was changed. The deployment's first scan was
+sent with the operator's token, which gives each store control of the cluster.
+
+**Cause.** Such a link was signed by the secret alone. Besides the manual's steps, the client sent its token along with the links of overviews and of
+early parts, which need none.
+
+**Fix.** `POST S/links` by the operator issues a read-only token for that link alone, whose text is never shown. It is listed and revoked like any
+other, and nodes of 0.9.0 honour it. The client sends no token with any link, and the manual's examples send frames with a group's file.
+
+**Still open.** The links in redirects that answer the operator's own reads are signed as before, like all links that 0.9.0 made. A token for each
+would make every read write to the ledger.
+
+**Cost.** Each such link leaves a record in the ledger. It ends when the group's tokens all do, as after a restore, and its viewers count against the
+group's share.
+
+**Tests.** `tests/viewing/test_faults.py` and `tests/test_documents.py`.

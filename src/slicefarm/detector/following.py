@@ -11,8 +11,9 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -31,7 +32,8 @@ from slicefarm.sources.files.comparison import CHANGED, Guard, differences
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.files.plans import NO_MATTER, unlike
-from slicefarm.sources.files.settling import rest_after_s
+from slicefarm.sources.files.settling import overwritten_head, rest_after_s
+from slicefarm.sources.files.stamps import stamp_of
 from slicefarm.sources.source import Pixels
 
 log = logging.getLogger(__name__)
@@ -45,6 +47,18 @@ _TOLD_AFTER_S = 3
 _NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
 _RETAKEN = "has been taken again, since its first projection is another now. Submit it under a new name."
+
+
+def half_retaken(path: Path, evidence: str) -> Problem:
+    return invalid(
+        f"{path} seems to hold two acquisitions, since {evidence}. Finish the second, or remove what is left of the "
+        "first. If it is right as it is, submit it without --follow."
+    )
+
+
+def _written_s(source: FileScan) -> list[float]:
+    paths = (source.frame("projections", index).stack.path for index in range(source.settings.angles))
+    return [stamp.written_ns / 1e9 for stamp in map(functools.cache(stamp_of), filter(None, paths)) if stamp]
 
 
 class _Stillness:
@@ -95,7 +109,7 @@ class Follower:
     async def send_finished(self, guard: Guard) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
-        settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S))
+        settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
         await send_rounds(
             self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse, guard
         )
@@ -125,7 +139,7 @@ class Follower:
         at_s, rest_s = time.monotonic(), await self._in_thread(functools.partial(self._growing.rest_s, self._quiet_s))
         return still(self._growing.stamps, at_s) > min(self._quiet_s, max(rest_s, rest_after_s(pause_s)))
 
-    async def _open(self, own: ScanSettings) -> tuple[ScanSettings, bool]:
+    async def _open(self, own: ScanSettings, jitters: Mapping[str, float]) -> tuple[ScanSettings, bool]:
         """A scan that is begun keeps all that makes no difference to its slices. Also says whether it is new."""
         settings = await self._reuse.settings(self._client, own)
         self._frames = settings.frames - sum(map(settings.count, self._reuse.lenders))
@@ -133,7 +147,7 @@ class Follower:
             return settings, await self._client.open(self._scan, settings)
         except Problem as problem:
             if problem.code == "conflict" and not unlike(
-                begun := (await self._client.recipe(self._scan)).settings, settings
+                begun := (await self._client.recipe(self._scan)).settings, settings, jitters
             ):
                 settings = replace(settings, **{name: getattr(begun, name) for name in NO_MATTER})
             elif problem.status == 429:
@@ -145,7 +159,7 @@ class Follower:
 
     async def _follow(self, planned: FileScan) -> ScanSettings:
         """As for a finished file, the saved frames are compared first, and the last waits for all others."""
-        settings, is_new = await self._open(planned.settings)
+        settings, is_new = await self._open(planned.settings, planned.jitters)
         await self._record(False)
         declared = replace(planned.settings, metadata=settings.metadata)
         own = [frame for frame in frames_of(settings) if frame[0] not in self._reuse.lenders]
@@ -221,6 +235,8 @@ class Follower:
                 return fault
 
     async def vet(self, source: FileScan) -> None:
+        if count := await asyncio.to_thread(lambda: overwritten_head(_written_s(source))):
+            raise half_retaken(self._path, f"its first {count} projections were written after all the others")
         await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
 
     async def _put(self, frame: Frame, pixels: Pixels) -> None:

@@ -66,3 +66,8 @@ def test_the_manuals_commands_have_the_flags_that_it_gives_them():
             seen += 1
     assert seen > 80
     assert unknown == []
+
+
+def test_no_command_in_the_manual_sends_frames_with_the_operators_file():
+    sending = re.compile(r"slicefarm (?:simulate|submit|watch|bridge)\b[^`\n]*--cluster cluster\.json")
+    assert [page.name for page in MANUAL if sending.search(page.read_text())] == []

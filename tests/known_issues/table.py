@@ -90,28 +90,12 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "Views can stall or fail": [
-        *shared(
-            """
-            viewers/hung_archive_stalls_other_views viewers/hung_disk_stalls_sound_stores_views
-            viewers/cut_off_home_keeps_its_chunks viewers/silent_store_stalls_zarr
-            viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
-            viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
-            outside/conda_python_pins_view_cache
-            """
-        ),
+    "Some of the operator's links cannot be revoked": [
+        Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),
     ],
     "Room can stay taken": [
         Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
         Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
-    ],
-    "Answers can be untrue": [
-        *shared(
-            """
-            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers
-            viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
-            """
-        ),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),

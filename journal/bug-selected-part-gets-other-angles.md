@@ -11,3 +11,6 @@ The cutting moved from `Opening` into `Angles`, where lists and rotations share 
 Refusing every flat list beside an inner axis was considered first. But the two readings differ in their range, which any real sample shows.
 
 `test_flats_in_each_time_step_use_up_no_angles` and `test_the_frames_show_whether_the_stage_turned_along_an_inner_axis` show it.
+
+The next tester found a third form. Each step had stopped halfway, and its plan was taken for the beginning of the whole stack's. A list that is shorter than a stack which is written to its end cannot be that.
+`test_a_plan_that_is_too_short_for_the_written_stack_is_that_of_one_step` shows it.

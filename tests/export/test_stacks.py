@@ -175,3 +175,8 @@ def test_an_overlap_is_compared_beside_a_gap_in_its_middle(client, scanned, tmp_
     scans = scanned(20, unlit=range(27, 35)), scanned(40)
     layers = export_slices(client, Stack(scans, offsets=(0, 22)), tmp_path / "all.npy").request.stack
     assert layers[1].offset[0] == pytest.approx(20, abs=0.2)
+
+
+def test_a_height_is_corrected_although_that_halves_the_overlap(client, scanned, tmp_path):
+    stack = Stack((scanned(15), scanned(48)), offsets=(0, 23))
+    assert export_slices(client, stack, tmp_path / "all.npy").request.stack[1].offset[0] == pytest.approx(33, abs=0.2)

@@ -41,6 +41,7 @@ OPEN_BUGS = {
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
+        Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
         Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),

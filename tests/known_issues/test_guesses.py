@@ -28,6 +28,15 @@ def test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early(tmp_p
 
 
 @open_bug
+def test_a_first_angle_that_was_never_written_is_not_used(tmp_path):
+    true = np.arange(1, 13) * 15.0
+    with contextlib.suppress(Problem):
+        angles = Read(dxchange(tmp_path / "a.h5", theta=(np.r_[0, true[1:]], "degrees"))).settings.angles_deg
+        with the_bug():
+            assert angles == pytest.approx(true, abs=0.1)
+
+
+@open_bug
 def test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused(tmp_path):
     true = np.arange(36) * 15.0
     true[15:20] += 2.5

@@ -170,3 +170,12 @@ def test_a_volume_of_a_long_file_has_the_flats_of_its_own_time(h5, picked):
 
 def test_the_last_projections_of_the_longest_file_can_be_named():
     assert numbers_in("199998-199999", "") == (199_998, 199_999)
+
+
+@pytest.mark.parametrize("planned", [13, 24, 48])
+def test_a_plan_that_is_too_short_for_the_written_stack_is_that_of_one_step(h5, planned):
+    dxchange(h5, data=FRAMES, theta=(np.arange(planned) * 7.5, "deg"))
+    assert Read(h5, select="axis0=1", stopped_early=True).settings.angles_deg == tuple(np.arange(12) * 7.5)
+    lacking(h5, range(planned, 60), np.arange(planned) * 7.5)
+    if planned >= 24:
+        assert Read(h5, select="axis0=1", stopped_early=True).settings.angles_deg == tuple(np.arange(12, 24) * 7.5)

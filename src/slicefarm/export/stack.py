@@ -146,6 +146,22 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
     if as_given:
         return _Step((given, 0.0, 0.0))
     high, low = lit[upper.scan], lit[lower.scan]
+    shared = range(max(high.start, low.start + round(given)), min(high.stop, low.stop + round(given)))
+    try:
+        return await _step_at(min((shared.start + shared.stop) // 2, high.stop - 1), client, upper, lower, lit)
+    except Problem as problem:  # The true overlap may begin below the middle of the given one.
+        if (
+            problem.code != "no_match"
+            or not (step := await _step_at(high.stop - 2, client, upper, lower, lit)).is_evident
+        ):
+            raise
+        return step
+
+
+async def _step_at(place: int, client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[str, range]) -> _Step:
+    """By the upper layer's lit slices that are nearest to this row."""
+    given, pair = lower.offset[0] - upper.offset[0], f"{lower.scan} below {upper.scan}"
+    high, low = lit[upper.scan], lit[lower.scan]
 
     def overlap(down: int) -> range:
         return range(max(high.start, low.start + down), min(high.stop, low.stop + down))
@@ -169,8 +185,7 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
 
     shared = overlap(round(given))
     unlit = _no_match(f"With {pair}, they lie {given:.1f} slices apart, and their rows with beam do not overlap.")
-    halfway = min((shared.start + shared.stop) // 2, high.stop - 1)
-    for middle in sorted({halfway, *shared[::4]}, key=lambda row: abs(row - halfway)):  # A detector may have gaps.
+    for middle in sorted({place, *shared[::4]}, key=lambda row: abs(row - place)):  # A detector may have gaps.
         above = await reduced(upper, range(middle - 2, middle + 2))
         below = await reduced(lower, range(middle - round(given) - _REACH - 2, middle - round(given) + _REACH + 2))
         if is_checked := sum(row - round(given) in below for row in above) >= _LEAST_OVERLAP:

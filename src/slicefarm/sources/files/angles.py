@@ -127,7 +127,7 @@ class Angles:
     def _plans_in(self, values: Degrees, name: str) -> list[Degrees]:
         places = places_of(self._ids, self._stored, len(values))
         is_its_own = places is not None and places[-1] + 1 == len(values) != self._part.total
-        return [values] if is_its_own else self._part.plans_in(values, name, self._stored)
+        return [values] if is_its_own else self._part.plans_in(values, name, self._stored, self._choices.stopped_early)
 
     def _either_way(self, ways: list[list[Reading]], fact: str) -> list[Reading]:
         doubt = str(self._part.in_doubt(fact))

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -25,15 +25,17 @@ class Part(NamedTuple):
     """Of the whole stack. Both are empty if the scan has all of it."""
     step_length: int = 0
     """How many frames each time step has, if they were joined for a series."""
+    is_written: bool = True
+    """Whether the whole stack is, to its end."""
 
     def of(self, values: NDArray[_Value]) -> NDArray[_Value]:
         """Its own, if the list has a value for each frame of the whole stack."""
         return values[list(self.numbers)] if self.numbers and len(values) == self.total else values
 
-    def plans_in(self, values: Degrees, name: str, projections: int) -> list[Degrees]:
+    def plans_in(self, values: Degrees, name: str, projections: int, is_stopped: bool) -> list[Degrees]:
         """Its own angles, in a plan that is for any one part or for the whole stack. A plan may fit in both ways.
 
-        So many of its frames are `projections`, and the others are flats or darks.
+        So many of its frames are `projections`, and the others are flats or darks. The user may say that it `is_stopped`.
         """
         if not (own := self.numbers) or len(values) <= len(own):
             return [values]
@@ -44,7 +46,11 @@ class Part(NamedTuple):
         if len(values) == self.total:
             return [self.of(values)]
         first, is_exact = own.start // len(own) * projections, len(values) * len(own) == self.total * projections
-        if own.step == 1 and (is_exact or (projections == len(own) and moving == len(values) > first)):
+        is_plain = projections == len(own) and moving == len(values)
+        if is_plain and (not first or (self.is_written and len(values) < self.total)):
+            return [values if is_stopped or first else values[:projections]]
+        may_be_its_own = is_stopped and self.is_written
+        if own.step == 1 and (is_exact or (is_plain and len(values) > first and not may_be_its_own)):
             return [values[first : first + projections]]
         raise self.in_doubt(f"{name} has {len(values)} angles")
 
@@ -85,7 +91,13 @@ class Selection:
             self._steps, self._step_length = self._steps or outer, self._step_length or inner
         return is_so or outer == self._steps
 
-    def of(self, name: object, sizes: Mapping[str, int], may_join: bool = False) -> dict[str, int]:
+    def of(
+        self,
+        name: object,
+        sizes: Mapping[str, int],
+        may_join: bool = False,
+        is_written: Callable[[], bool] = lambda: True,
+    ) -> dict[str, int]:
         """The index on each axis but the frames' own, for a stack with these axes beside its rows and columns."""
         self._used.update(sizes)
         chosen = {axis: self._indexes[axis] for axis, size in sizes.items() if axis in self and size > 1}
@@ -102,7 +114,8 @@ class Selection:
             strides = {axis: math.prod(shape[k + 1 :]) for k, axis in enumerate(turning)}
             first = sum(fixed.get(axis, 0) * stride for axis, stride in strides.items())
             own = range(first, first + left[run] * strides[run], strides[run])
-            self._parts.setdefault(left[run], Part(own, math.prod(shape)))
+            if left[run] not in self._parts:
+                self._parts[left[run]] = Part(own, math.prod(shape), is_written=is_written())
         return fixed
 
     def part(self, frames: int) -> Part:

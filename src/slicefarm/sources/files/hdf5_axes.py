@@ -34,7 +34,8 @@ def axes_of(dataset: h5py.Dataset, selection: Selection) -> Axes:
         frame, *sides = _by_labels(dataset)
         return Axes(frame, tuple(sides))
     leading = range(dataset.ndim - 2)
-    chosen = selection.of(dataset.name, {f"axis{axis}": dataset.shape[axis] for axis in leading})
+    sizes, last = {f"axis{axis}": dataset.shape[axis] for axis in leading}, (-1,) * len(leading)
+    chosen = selection.of(dataset.name, sizes, is_written=lambda: bool((dataset[last] != dataset.fillvalue).any()))
     fixed = {axis: chosen[name] for axis in leading if (name := f"axis{axis}") in chosen and dataset.shape[axis]}
     free = (axis for axis in leading if axis not in fixed)
     return Axes(next(free, None), (dataset.ndim - 2, dataset.ndim - 1), tuple(fixed.items()))

@@ -35,7 +35,7 @@ class Part(NamedTuple):
     def plans_in(self, values: Degrees, name: str, projections: int, is_stopped: bool) -> list[Degrees]:
         """Its own angles, in a plan that is for any one part or for the whole stack. A plan may fit in both ways.
 
-        So many of its frames are `projections`, and the others are flats or darks. The user may say that it `is_stopped`.
+        So many of its frames are `projections`, and the others are flats or darks.
         """
         if not (own := self.numbers) or len(values) <= len(own):
             return [values]

@@ -8,3 +8,5 @@ An early answer is now made from a copy that also has the frames that wait, with
 Building every early sinogram afresh would have been simpler, but keeps each checked row's raw counts until the scan ends. The copy costs time only while frames wait, in the checking thread.
 
 `test_early_answers_go_by_all_projections_that_have_come` shows it.
+
+A model that tested this fix got a false `unmirrored` from an encoder that counts against the plan, since the angles to come turned back. They now go the way of the measured ones.

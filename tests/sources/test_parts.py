@@ -179,3 +179,8 @@ def test_a_plan_that_is_too_short_for_the_written_stack_is_that_of_one_step(h5, 
     lacking(h5, range(planned, 60), np.arange(planned) * 7.5)
     if planned >= 24:
         assert Read(h5, select="axis0=1", stopped_early=True).settings.angles_deg == tuple(np.arange(12, 24) * 7.5)
+
+
+def test_a_table_with_as_many_values_as_the_stack_has_frames_is_not_taken_for_their_list(h5):
+    write_hdf5(four_axes(h5, "nxtomo with flat lists"), {"entry0000/sample/y_translation": np.zeros((12, 5))}, "a")
+    assert_windows(volumes(h5, select="axis0=3", flat_value=99), [range(36, 48)], GOING_ON)

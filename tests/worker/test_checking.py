@@ -13,7 +13,7 @@ from slicefarm.coordinator.core.checks import Checks
 from slicefarm.engine.check import check_scan
 from slicefarm.model.messages.work import Task
 from slicefarm.model.scan import FRAME_KINDS
-from slicefarm.worker.checking import Checker
+from slicefarm.worker.checking import Checker, _with_angles
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from tests.bands import cut_band
@@ -107,3 +107,8 @@ async def test_early_answers_go_by_all_projections_that_have_come(checker, is_me
     job.scan.settings = made.settings
     checker.staged(job, late, now_s=1)
     assert [await checker.last_answer(job, row) for row in range(2)] == check_scan(made.settings, made.read_band)
+
+
+def test_the_angles_to_come_go_the_way_of_the_measured_ones():
+    settings = replace(MADE.settings, measured_angles=True)
+    assert _with_angles(settings, {k: 7 - 2.0 * k for k in range(30)}).angles_deg == tuple(7 - MADE.angles)

@@ -124,8 +124,10 @@ class _Watch:
 
 def _with_angles(settings: ScanSettings, measured: Mapping[int, float]) -> ScanSettings:
     """The other projections are taken to be as far from their plan as the last measured one before them."""
-    numbers, planned = sorted(measured), np.array(settings.angles_deg)
-    off = np.array([less_many_turns(measured[k], measured[numbers[0]]) - planned[k] for k in numbers])
+    numbers, planned = sorted(measured), np.array(settings.angles_deg, float)
+    true = np.array([less_many_turns(measured[k], measured[numbers[0]]) for k in numbers])
+    planned *= -1 if np.sign(np.diff(true) * np.diff(planned[numbers])).sum() < 0 else 1  # It may count the other way.
+    off = true - planned[numbers]
     angles = planned + off[(np.searchsorted(numbers, range(len(planned)), "right") - 1).clip(0)]
     return replace(settings, angles_deg=tuple(angles.tolist()), measured_angles=False)
 

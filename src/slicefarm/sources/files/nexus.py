@@ -143,7 +143,12 @@ class KeyedFrames(Contents):
     def _of(self, chosen: Indexes | None, field: h5py.Dataset) -> NDArray[np.float64]:
         """Its values for the chosen projections, or for all. There are none unless it lists frames or projections."""
         is_projection = self._keys == _KEYS["projections"]
-        if not field.size or field.size not in (len(is_projection), is_projection.sum(), self._part.total):
+        is_a_list = field.size in field.shape or field.shape == self._data.shape[:-2]
+        if not (field.size and is_a_list) or field.size not in (
+            len(is_projection),
+            is_projection.sum(),
+            self._part.total,
+        ):
             return np.empty(0)
         values = self._part.of(hdf5_lists.angle_list(field, self._data).values)
         values = values[is_projection] if len(values) == len(is_projection) else values

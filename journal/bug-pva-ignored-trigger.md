@@ -18,3 +18,6 @@ The cost: a fly scan is declared at its ninth projection, and one with an ignore
 
 Of 200 simulated scans each, with stamps that scatter over 0.1, 0.2, 0.3 and 0.5 periods, no sound one lost a frame. An ignored trigger left some frame in a wrong slot in 0, 2, 10 and 135.
 A delay in the first eight frames that takes thirty more to make up is taken for an ignored trigger.
+
+After [ramps were allowed for](bug-braking-taken-for-an-ignored-trigger.md), 100 scans each gave no false alarm, and 0, 0, 8 and 71 misses. The check has not been extended to scans without tomoscan:
+a step scan that pauses for a period has the same stamps, and would lose the rest of its projections.

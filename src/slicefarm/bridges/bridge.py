@@ -99,10 +99,15 @@ class Intake:
         return time.strftime("%Y%m%d-%H%M%S")
 
     async def hold(
-        self, pixels: Packed, number: int, backlog_bytes: Callable[[], int] = int, message: bytes = b""
+        self,
+        pixels: Packed,
+        number: int,
+        backlog_bytes: Callable[[], int] = int,
+        message: bytes = b"",
+        place: tuple[int, int] | None = None,
     ) -> Frame:
         """It waits for room only while few frames queue up behind this one, since they take memory too."""
-        buffer, labelled = self._spool.buffer, msgspec.structs.replace(pixels, label=Label(number, message))
+        buffer, labelled = self._spool.buffer, msgspec.structs.replace(pixels, label=Label(number, message, place))
         serial = await buffer.add(labelled, lambda: backlog_bytes() <= buffer.backlog_bytes, self._patience_s())
         self._spool.state.last_sorted = serial or self._spool.state.last_sorted
         return Frame(serial, number, pixels.shape)

@@ -41,6 +41,8 @@ class Label(msgspec.Struct, frozen=True, array_like=True):
     number: int
     message: bytes = b""
     """A Dectris image's, from which a restart can find its place."""
+    place: tuple[int, int] | None = None
+    """The number of a pvAccess projection's scan, and its index there, if those were certain when it came."""
 
 
 class Packed(msgspec.Struct, frozen=True, array_like=True):

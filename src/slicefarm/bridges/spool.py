@@ -48,13 +48,16 @@ class Spool:
         """The frames that came after a killed bridge's last state. Each says itself what it is."""
         state, images = self.state, list[tuple[bytes, Frame]]()
         self._numbers = dict[int, int]()
-        for serial in sorted(self.buffer.on_disk - state.known()):
+        waiting = set() if state.protocol else set(state.undecided)
+        for serial in sorted(self.buffer.on_disk - (state.known() - waiting)):
             if found := self.buffer.label(serial):
                 label, shape = found
                 self._numbers[serial] = label.number
                 if label.message and serial > state.last_sorted:
                     images.append((label.message, Frame(serial, label.number, shape)))
                     state.last_sorted = serial
+                elif label.place:
+                    state.place(Frame(serial, label.number, shape), *label.place)
         if images and state.protocol:
             from slicefarm.bridges.dectris.replay import replay  # It needs that extra.
 

@@ -7,6 +7,7 @@ synced. Two drafts take turns, so that one is whole whenever the process ends.
 import contextlib
 import logging
 import os
+from itertools import compress
 from pathlib import Path
 
 import msgspec
@@ -43,6 +44,14 @@ class State(msgspec.Struct):
         self.protocol = protocol
         self.undecided = [frame.serial for frame in frames if frame.serial is not None]
         self.undecided_ids = [frame.number for frame in frames if frame.serial is not None]
+
+    def place(self, projection: Frame, scan_number: int, index: int) -> None:
+        """For one that a killed bridge had not got round to."""
+        if (scan := self.assembly.open) and scan.number == scan_number and not scan.knows("projections", index):
+            self.assembly.place("projections", index, projection)
+            others = [serial != projection.serial for serial in self.undecided]
+            self.undecided = list(compress(self.undecided, others))
+            self.undecided_ids = list(compress(self.undecided_ids, others))
 
     def known(self) -> set[int]:
         """The serial numbers of the frames that it says anything of."""

@@ -5,8 +5,10 @@ narrows that as more come. Frames wait until one answer is left.
 """
 
 import bisect
+import dataclasses
 
-from slicefarm.bridges.pva.numbering import Numbering, Tick
+from slicefarm.bridges.pva.numbering import Numbering, Tick, id_step
+from slicefarm.bridges.pva.order import Arrival
 from slicefarm.bridges.pva.pace import Pace
 from slicefarm.model.scan import FrameKind
 
@@ -58,6 +60,16 @@ class Acquisition:
             if self._is_paced:
                 self.pace.add_late(late)
         return fits
+
+    def sure_index(self, new: Arrival, steps: int) -> int | None:
+        """Of a frame so many after the last one, if its id, count and stamp all say so. The very last has none."""
+        last, count = self.last, self.last.marks.count
+        if self.origin is None or self.waiting or count is None or last.position + steps >= self.end - 1:
+            return None
+        due = dataclasses.replace(last.marks, count=count + steps), steps, False
+        is_due = (new.marks, id_step(last.frame.number, new.frame.number), new.reconnected) == due
+        is_in_pace = not self._is_paced or self.pace.would_prove(new.stamp_s, steps)
+        return last.position + steps - self.origin if is_due and is_in_pace else None
 
     def proved(self) -> list[Tick]:
         """The frames that need not wait for the end. Each is returned once. The first waits to show the rate."""

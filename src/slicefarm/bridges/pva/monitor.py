@@ -223,8 +223,17 @@ class Monitor:
             stale = Shot(frame=frame, marks=update.marks, plan=self._timeline.now(), stamp_s=stamp_s)
             self._sequencer.numbering.tick(stale)
         else:
-            frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * queued())
-            self._arrivals.add(Arrival(frame, update.marks, *times_s, when, has_reconnected))
+            frame = Frame(None, update.unique_id, update.pixels.shape)
+            place = self._sure_place(arrival := Arrival(frame, update.marks, *times_s, when, has_reconnected))
+            frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * queued(), place=place)
+            self._arrivals.add(arrival._replace(frame=frame))
+
+    def _sure_place(self, new: Arrival) -> tuple[int, int] | None:
+        """For a restart, which cannot hear what tomoscan said while the frame waited."""
+        waiting = self._arrivals.waiting
+        if len(waiting) > _QUEUED_UPDATES or any(arrival.reconnected for arrival in waiting):
+            return None
+        return self._sequencer.sure_place(new, len(waiting) + 1)
 
 
 def open_context() -> Any:

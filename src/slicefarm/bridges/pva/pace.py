@@ -53,6 +53,13 @@ class Pace:
             self._excuse()
         self.is_broken = bool(self.unproved)
 
+    def would_prove(self, stamp_s: float, steps: int) -> bool:
+        """Whether a frame so many after the last one would be well in pace."""
+        if self.unproved or not self._proved:
+            return False
+        period_s, since_s = statistics.median_low(self._intervals_s), self._proved[-1].stamp_s
+        return stamp_s - since_s < (steps + _CAUGHT_UP) * period_s
+
     def add_late(self, late: Tick) -> None:
         """A frame that was overtaken is in pace if a later one is. Otherwise it shares the fate of the later ones."""
         if not self._proved or late.position > self._proved[-1].position:

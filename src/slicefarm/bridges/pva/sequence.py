@@ -16,6 +16,7 @@ from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Geometry, Refer
 from slicefarm.bridges.pva.acquisition import Acquisition
 from slicefarm.bridges.pva.leftovers import Leftovers
 from slicefarm.bridges.pva.numbering import Numbering, Shot, Tick
+from slicefarm.bridges.pva.order import Arrival
 from slicefarm.bridges.pva.plan import Plan
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 
@@ -95,6 +96,13 @@ class Sequencer:
                 self._place(acquisition, acquisition.proved())
                 self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
             self.heard_nothing_for(0)
+
+    def sure_place(self, new: Arrival, steps: int) -> tuple[int, int] | None:
+        """The scan's number and the index of a later projection, if they hold whatever tomoscan may yet say."""
+        acquisition, scan = self._acquisition, self._assembly.open
+        if not (scan and self._scan and acquisition and acquisition.kind == "projections"):
+            return None
+        return None if (index := acquisition.sure_index(new, steps)) is None else (scan.number, index)
 
     def held(self) -> list[Frame]:
         waiting = self._acquisition.waiting if self._acquisition else []

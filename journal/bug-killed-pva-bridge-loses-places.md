@@ -1,0 +1,15 @@
+# A killed pvAccess bridge left its latest projections without a place
+
+Admitted in the manual, and shown by a model testing the bridges from outside, with `killed_pva_bridge_loses_frames`.
+
+**How it showed.** After SIGKILL at 100 frames a second, three to seven spooled projections went to `aside/crash`, and not to their scan.
+
+**Cause.** Each frame waits for tomoscan's word before it is sorted, and a restart cannot hear that word.
+
+**Fix.** A projection whose id, counter and stamp all carry on a proved acquisition needs no such word. Its place is written into its own file, with its pixels, and the next start uses it.
+A first version also asked that the frame before it had a place. At that rate some frame is always waiting, so none ever got one. The script now passed six runs of six.
+
+**What is left.** Flats, darks, a scan's first and last projections, and those of a camera with no counter still go aside. A bridge that is behind still loses its queue, which [no design can keep](spool-drafts.md#what-no-bridge-can-keep).
+A power cut still takes the unsaved frames of the last 5 s. Syncing sooner was not tried.
+
+**Test.** `tests/bridges/test_pva_kills.py`.

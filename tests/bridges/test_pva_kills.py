@@ -1,0 +1,55 @@
+"""A projection that waits for tomoscan's word has its place in its own file, if that place is certain."""
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.bridges import frame_files
+from slicefarm.bridges.assembly import Frame, Geometry
+from slicefarm.bridges.pixels import Label
+from slicefarm.bridges.pva.order import Arrival
+from slicefarm.bridges.spool import open_spool
+from tests.bridges.beamline import ALL, MODE, Beamline
+from tests.bridges.test_order import FLY, unheard
+from tests.bridges.test_spool import FRAME
+
+
+def foreseen(index, steps, attributes=ALL, **changes):
+    """After 30 projections."""
+    shots = unheard(beamline := Beamline("None", "None", attributes, variables=FLY))
+    for shot in shots[:30]:
+        beamline.sequencer.take(shot)
+    new = Arrival(shots[index].frame, shots[index].marks, shots[index].stamp_s, 0, 0, "", False)
+    return beamline.sequencer.sure_place(new._replace(**changes), steps)
+
+
+def test_a_projection_that_carries_on_a_proved_acquisition_has_its_place():
+    assert foreseen(36, 7) == (1, 36)
+
+
+@pytest.mark.parametrize(
+    ("index", "steps", "changes"),
+    [
+        (36, 6, {}),
+        (99, 70, {}),
+        (36, 7, {"reconnected": True}),
+        (36, 7, {"stamp_s": 1e6}),
+        (36, 7, {"attributes": MODE}),
+    ],
+    ids=["after a gap", "the last", "after a break", "after a lag", "with no counter"],
+)
+def test_any_doubt_leaves_a_frame_without_one(index, steps, changes):
+    assert foreseen(index, steps, **changes) is None
+
+
+@pytest.mark.parametrize("are_known", [False, True])
+async def test_a_start_gives_spooled_projections_the_places_that_their_files_name(tmp_path, are_known):
+    with open_spool(tmp_path, 10**6) as opened:
+        opened.state.assembly.begin("1", "", FRAME.shape, Geometry(angles_deg=(0, 60, 120)), {})
+        for serial, place in enumerate([(1, 1), None, (2, 0)], 1):
+            frame_files.write_file(tmp_path / f"frames/{serial}", replace(FRAME, label=Label(serial, place=place)))
+        opened.protocol_memory = lambda: (b"", [Frame(serial, serial, FRAME.shape) for serial in (1, 2, 3)] * are_known)
+        await opened.save()
+    with open_spool(tmp_path, 10**6) as opened:
+        opened.sort_out_strays()
+        assert opened.state.assembly.open.unsaved() == [("projections", 1, 1)]
+        assert [aside.serial for aside in opened.state.assembly.aside] == [2, 3]

@@ -18,11 +18,9 @@ OPEN_BUGS = {
         Plain("test_copies.py::test_a_slice_that_was_saved_before_its_store_moved_is_saved_again"),
     ],
     "A bridge can lose or strand frames": [
-        *shared(
-            """
-            detectors/killed_pva_bridge_loses_frames
-            """
-        ),
+        Plain("test_detectors.py::test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut"),
+        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
+        Plain("test_detectors.py::test_flats_of_another_exposure_are_not_used_unscaled"),
     ],
     "Two senders can mix one scan": [
         *shared(

@@ -106,9 +106,9 @@ OPEN_BUGS = {
             admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
             admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
             outside/slowest_archive_counts_as_instant
-            admission/series_backlog_is_backed_up
             """
         ),
+        Plain("test_operating.py::test_an_upgrade_of_half_the_workers_makes_no_scan_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"

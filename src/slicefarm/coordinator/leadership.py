@@ -2,7 +2,8 @@
 
 The leader replaces that key's *beat* in every write, on condition that it still holds its previous one. That fences a
 deposed leader, tells whether a timed-out write landed, and keeps a delayed write from landing after later ones. A
-standby takes over when the beat has stood still for a while. Time decides when to try; the ledger decides who leads.
+standby takes over when the beat and the `pulse` have stood still for a while. Time decides when to try; the ledger
+decides who leads.
 
 No standby replaces a beat until it has seen it stand for `_AFTER_STALL_S`. So each write also gives the leader a short
 *read lease*, as in Raft, during which it knows that it leads without asking the ledger.
@@ -29,8 +30,9 @@ from slicefarm.net.loops import Bell
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
+PULSE_KEY = "pulse"
 SILENCE_S = 1.2
-"""A standby takes over after this long without a beat."""
+"""A standby takes over after this long without a beat or a pulse."""
 _AFTER_STALL_S = 0.4
 """When the ledger itself has stalled, the leader gets only this long to write again: its machine may be the cause."""
 READ_LEASE_S = 0.9 * _AFTER_STALL_S
@@ -143,13 +145,13 @@ class Standby:
     async def win(self, hold_back_s: float = 0, is_a_member: Callable[[], bool] = lambda: True) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
-        claim, seen, beats_owed = msgspec.msgpack.encode(mine), None, 0
+        claim, seen, felt, beats_owed = msgspec.msgpack.encode(mine), None, None, 0
         answered_at = due = time.monotonic()
         earliest, may_wait_s = answered_at + hold_back_s, 0.0
         while True:
             with self._complaints.noting("Cannot watch the leader in the ledger"):
                 asked_at = time.monotonic()
-                value = await self._read_beat(may_wait_s)
+                value, pulse = await self._read_beat(may_wait_s)
                 previous_at, answered_at = answered_at, time.monotonic()
                 self.heard_at = answered_at
                 stalled = answered_at - previous_at > _AFTER_STALL_S + may_wait_s
@@ -161,6 +163,8 @@ class Standby:
                     seen, beats_owed = value, max(0, beats_owed - 1)
                     alive_at = answered_at if not beats_owed else previous_at if stalled else -math.inf
                     due = max(due, alive_at + SILENCE_S, answered_at + _AFTER_STALL_S)
+                if pulse != felt:
+                    felt, due = pulse, max(due, answered_at + SILENCE_S)
                 holder = msgspec.msgpack.decode(value, type=Beat) if value else mine
                 # Our own name and address mean an earlier life of ours: we hold its port.
                 has_ended = (holder.coordinator, holder.url) == (self._name, self._url)
@@ -174,14 +178,14 @@ class Standby:
                         return Fence(self._ledger, mine, claimed_at)
             await asyncio.sleep(_POLL_S)
 
-    async def _read_beat(self, may_wait_s: float) -> bytes | None:
+    async def _read_beat(self, may_wait_s: float) -> tuple[bytes | None, bytes | None]:
         try:
-            found = await self._ledger.transact(read=[LEADER_KEY], may_wait_s=may_wait_s)
+            found = await self._ledger.transact(read=[LEADER_KEY, PULSE_KEY], may_wait_s=may_wait_s)
         except Problem as problem:
             self.trouble = problem
             raise
         self.trouble = None
-        return found.values.get(LEADER_KEY)
+        return found.values.get(LEADER_KEY), found.values.get(PULSE_KEY)
 
     def _follow(self, leader: str | None) -> None:
         if leader != self.leader:

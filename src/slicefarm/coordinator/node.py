@@ -23,6 +23,7 @@ from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_stan
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.prober import Prober
+from slicefarm.coordinator.pulse import Pulse
 from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
@@ -64,7 +65,11 @@ async def _run(config: ClusterConfig, node: Node) -> None:
 
         async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, handshake, inner):
             await run_together(
-                take_part(), coordinator.run(), coordinator.forwarder.keep_following(), coordinator.keep_calling()
+                take_part(),
+                coordinator.run(),
+                coordinator.forwarder.keep_following(),
+                coordinator.keep_calling(),
+                Pulse(config, lambda: coordinator.fence).run(),
             )
 
 
@@ -76,6 +81,8 @@ class _Coordinator:
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
         self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at, self._is_prepared)
+        self.fence: Fence | None = None
+        """From the moment that it has won, while the term begins only once the catalog is loaded."""
         self._term: Term | None = None
         self._not_loading = asyncio.Event()
         self._not_loading.set()
@@ -98,7 +105,7 @@ class _Coordinator:
         while True:
             reading_ahead = asyncio.create_task(self._loader.keep_reading_settings(self._config.membership))
             try:
-                fence = await self._standby.win(hold_back_s, self._is_a_member)
+                fence = self.fence = await self._standby.win(hold_back_s, self._is_a_member)
             finally:
                 reading_ahead.cancel()
             log.info("Leading, in term %s.", fence.term, extra={"event": "leading", "term": fence.term})
@@ -107,6 +114,7 @@ class _Coordinator:
             except (DeposedError, Problem) as reason:
                 log.warning("Standing by: %s", reason, extra={"event": "standing_by"})
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
+            self.fence = None
 
     def _is_a_member(self) -> bool:
         return any(node.name == self._name for node in self._config.membership.coordinators)

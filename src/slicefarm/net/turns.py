@@ -2,7 +2,8 @@
 
 A client's request runs in steps, from one `await` to the next. Each step's CPU time is charged to its group. Once a
 group has had its part of this turn of the loop, its steps wait for a later turn, those of the oldest request first. A
-step that took far longer than that is followed by a rest of the same length, up to 0.25 s.
+step that took far longer than that is followed by a rest of the same length, up to 0.25 s. After a longer one
+all groups rest, or their long steps would follow each other with no room for a write to the ledger.
 
 Polls of one scan's status that wait together share one answer. Its making begins after the last of them came, so it is
 as fresh as their own would be. They must have one token, since the leader may refuse that of a standby's client.
@@ -33,7 +34,7 @@ ON_BEHALF_OF = ContextVar[str | None]("on_behalf_of", default=None)
 _TURN_S = 0.002
 """For all groups together."""
 _POLL = re.compile(r"/v1/scans/[^/?]+/[^/?]+")
-_LONGEST_REST_S = 0.25
+_LONGEST_REST_S, _REST_OF_ALL_S = 0.25, 0.1
 _WOKEN_A_TURN = 32
 _LONGEST_WAIT_S = 1.5
 """A refusal costs nearly as much as a poll and brings the next one sooner, so it comes late."""
@@ -55,7 +56,7 @@ class Turns:
     def __init__(self) -> None:
         self._shares: dict[str | None, _Share] = {}
         """Of the groups that ran in the last turn, or are waiting."""
-        self._arrivals = itertools.count()
+        self._arrivals, self._all_rest_until = itertools.count(), 0.0
         self._polls: dict[_Poll, asyncio.Future[web.Response | None]] = {}
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -115,7 +116,9 @@ class Turns:
                 return result
             finally:
                 error = None
-                self._share(group).spent_s += (time.thread_time() - began_s) * len(self._shares)
+                if (took_s := time.thread_time() - began_s) > _LONGEST_REST_S:
+                    self._all_rest_until = asyncio.get_running_loop().time() + _REST_OF_ALL_S
+                self._share(group).spent_s += took_s * len(self._shares)
             try:
                 yield awaited
                 yield from self._wait(group, arrival).__await__()
@@ -124,11 +127,18 @@ class Turns:
 
     async def _wait(self, group: str | None, arrival: int) -> None:
         woken = False
-        while (share := self._share(group)).spent_s > _TURN_S or (share.waiting and not woken):
+        while (
+            (share := self._share(group)).spent_s > _TURN_S
+            or (share.waiting and not woken)
+            or self._rest_of_all_s() > 0
+        ):
             turn = asyncio.get_running_loop().create_future()
             heapq.heappush(share.waiting, (arrival, id(turn), turn))
             await turn
             woken = True
+
+    def _rest_of_all_s(self) -> float:
+        return self._all_rest_until - asyncio.get_running_loop().time()
 
     def _share(self, group: str | None) -> _Share:
         if group not in self._shares:
@@ -138,8 +148,8 @@ class Turns:
 
     def _end_turn(self, group: str | None) -> None:
         loop, share = asyncio.get_running_loop(), self._shares[group]
-        if share.spent_s > 2 * _TURN_S:
-            loop.call_later(min(share.spent_s - 2 * _TURN_S, _LONGEST_REST_S), self._begin_turn, group)
+        if (rest_s := max(min(share.spent_s - 2 * _TURN_S, _LONGEST_REST_S), self._rest_of_all_s())) > 0:
+            loop.call_later(rest_s, self._begin_turn, group)
         else:
             self._begin_turn(group)
 

@@ -58,7 +58,7 @@ class Cluster:
     def some(self):
         return self.rng.sample(list(self.marks), self.rng.randint(1, len(self.marks)))
 
-    async def run(self, names, seconds=20, saves_stamps=True, changes=True):
+    async def run(self, names, seconds=20, saves_stamps=True, changes=True, fresh=()):
         """Starts these nodes, and stops them again. Returns those that were served."""
         served, process = set(), self.rng.getrandbits(32)
         for _ in range(seconds):
@@ -66,7 +66,7 @@ class Cluster:
             for name in self.rng.sample(list(names), len(names)):
                 mark = self.marks[name]
                 said = {"floor": mark.stamp, "token": mark.token, "admitted": mark.admitted, "machine": name}
-                said |= {"process": process, "is_store": name.startswith("store")}
+                said |= {"process": process, "is_store": name.startswith("store"), "is_fresh": name in fresh}
                 put = {} if said["is_store"] else {HEADERS_PREFIX + "g/scan" if changes else LEADER_KEY: b""}
                 with contextlib.suppress(Problem):
                     reply = await self.vetter.apply(
@@ -220,3 +220,25 @@ async def test_if_a_lone_coordinator_changed_scans_and_is_gone_the_others_are_se
     assert not await cluster.run(others)  # This is the twin of a trial with a coordinator alone.
     cluster.marks |= {name: Mark() for name in others}
     assert await cluster.run(others) == {*others}
+
+
+async def test_a_cold_start_on_a_snapshot_serves_none_of_the_nodes_that_missed_what_it_lacks():
+    for seed in SEEDS:
+        cluster = await lived(seed, stores=4)
+        await cluster.settle()
+        snapshot, later = copy.deepcopy(cluster.disk), ["coordinator-0", "store-0", "store-1"]
+        assert await cluster.run(later) == {*later}
+        cluster.disk, early = snapshot, [name for name in cluster.marks if name not in later]
+        for _ in range(2):
+            cluster.restart_ledger()
+            assert not await cluster.run(early, fresh=early), seed
+
+
+@pytest.mark.parametrize(("down", "survivors"), [(1, 0), (2, 1)])
+async def test_a_restart_waits_neither_for_one_store_nor_for_two_if_a_node_has_run_through_it(down, survivors):
+    for seed in SEEDS:
+        cluster = await lived(seed, stores=4)
+        await cluster.settle()
+        cluster.restart_ledger()
+        running = list(cluster.marks)[:-down]
+        assert await cluster.run(running, fresh=running[survivors:]) == {*running}, seed

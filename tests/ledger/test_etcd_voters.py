@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from slicefarm.ledger.backups import serve_without
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 from tests.ledger.rig import ALL, eventually, everything, nothing_lost_under_load, running_rig, write_records
 from tests.ledger.test_etcd_disks import assert_every_member_has, assert_not_served, befall
@@ -119,6 +120,30 @@ async def test_five_members_go_on_without_two_and_then_survive_a_restart_of_the_
             rig.start(1, 2, 3)
             await rig.serving(1, 2, 3)
             rig.start(0, 4)
+
+
+async def test_of_five_members_others_restart_in_turn_while_a_dead_one_still_has_its_vote(tmp_path):
+    with running_rig(tmp_path, 5, ledger_dead_after_s=3600) as rig:
+        await rig.serving()
+        async with nothing_lost_under_load(rig):
+            rig.kill(4)
+            for member in (0, 1):
+                rig.kill(member)
+                rig.start(member)
+                await rig.serving(member)
+            rig.start(4)
+
+
+async def test_five_members_serve_without_two_that_the_operator_names_in_turn(tmp_path):
+    with running_rig(tmp_path, 5) as rig:
+        await rig.serving()
+        async with rig.caller() as ledger:
+            records = await write_records(ledger, "k", 3)
+            rig.kill(*rig.members)
+            rig.start(0, 1, 2)
+            for name in ("ledger-3", "ledger-4"):
+                await serve_without(rig.config, [name])
+            assert await everything(ledger) == records
 
 
 async def test_of_five_members_a_second_may_restart_while_the_first_rejoins(tmp_path):

@@ -63,8 +63,11 @@ def receive(disk, entries):
     (disk.log / f"{1:016x}-{index + 1:016x}.wal").write_bytes(segment)
 
 
+@pytest.mark.parametrize("has_panicked", [False, True])
 @pytest.mark.parametrize("reach", ["log", "database", "snapshot"])
-async def test_a_removed_members_disk_gives_every_write_however_often_it_is_opened(tmp_path, monkeypatch, reach):
+async def test_a_removed_members_disk_gives_every_write_however_often_it_is_opened(
+    tmp_path, monkeypatch, reach, has_panicked
+):
     disk = Disk(tmp_path / "member")
     spawner = Spawner(LedgerNode(name="alone", port=1, data_dir=""), Keys(role="ledger", role_key="x"), disk.etcd_dir)
     async with lone_etcd(leader := Disk(tmp_path / "leader")) as gateway:
@@ -84,6 +87,11 @@ async def test_a_removed_members_disk_gives_every_write_however_often_it_is_open
         async with asyncio.timeout(60), spawner._running(flags, ()) as child:
             await child.process.wait()  # It stops once it has applied its removal.
         assert disk.has_snapshot() == (reach == "snapshot")
+    if has_panicked:
+        with monkeypatch.context() as patch:  # As 0.8.0 opened it.
+            patch.setattr("slicefarm.ledger.etcd.salvage.leave_removed_seat", lambda *_: None)
+            for _ in range(2):
+                assert (await salvage(disk, spawner)).unopenable
 
     async def cut_short(_):
         raise OSError("cut short")

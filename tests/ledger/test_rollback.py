@@ -9,6 +9,7 @@ import pytest
 
 from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
+from slicefarm.ledger.backups import serve_without
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import read_file
@@ -425,3 +426,19 @@ async def test_a_node_of_an_earlier_release_is_given_no_stamp(rig):
     async with node_session(rig.config) as session:
         with pytest.raises(Problem, match=r"a coordinator at 127.0.0.1 runs slicefarm 0.8.0 or earlier"):
             await pool_of(session).request("POST", rig.config.ledgers[0].url, "/txn", sent, {VERSION_HEADER: ""})
+
+
+async def test_a_cold_start_without_two_stores_waits_for_the_operator_s_word(rig):
+    async def refusal():
+        with pytest.raises(Problem) as raised:
+            await coordinator.transact()
+        return raised.value.detail
+
+    async with nodes_of(rig) as (_, _, writer):
+        records = await write_records(writer, "kept", 1)
+    await restart(rig)
+    async with rig.caller("coordinator") as coordinator, asyncio.timeout(TIMEOUT_S):
+        while "serve-without`. Not yet heard: a, b." not in await refusal():
+            pass
+        await serve_without(rig.config, ["b"])
+        assert await everything(coordinator) == records

@@ -1,4 +1,4 @@
-"""What an operator asks of the ledger's members themselves: a backup, and to serve without one that is gone."""
+"""What an operator asks of the ledger's members themselves: a backup, and to serve without a node that is gone."""
 
 import asyncio
 import tempfile
@@ -10,6 +10,7 @@ import aiohttp
 
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.ledger.formats import stamp_folder
+from slicefarm.ledger.protocol import EXCUSED, Request, Txn
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists
@@ -42,17 +43,26 @@ async def back_up(config: ClusterConfig, folder: Path) -> None:
 
 
 async def serve_without(config: ClusterConfig, names: list[str]) -> None:
-    """It waits for the others to start and read their disks."""
+    """Members or stores. It waits for the other members to start and read their disks."""
     give_up_at = time.monotonic() + _STARTING_S
-    async with node_session(config) as session:
-        others = [member for member in config.ledgers if member.name not in names]
+    others = [member for member in config.ledgers if member.name not in names]
+    members = [member.name for member in config.ledgers if member.name in names]
+
+    async def ask(path: str, asked: object) -> None:
         while True:
             try:
-                return await _ask_any(session, others, WITHOUT_PATH, names, type(None), _ANSWER_S)
+                await _ask_any(session, others, path, asked, object, _ANSWER_S)
+                return
             except Problem as problem:
                 if problem.code != "unavailable" or time.monotonic() > give_up_at:
                     raise
             await asyncio.sleep(_AGAIN_S)
+
+    async with node_session(config) as session:
+        if members:
+            await ask(WITHOUT_PATH, members)
+        for store in sorted({*names} - {*members}):
+            await ask("/txn", Request(caller=EXCUSED + store, floor=0, round=0, txn=Txn()))
 
 
 async def _ask_any(

@@ -245,6 +245,7 @@ class Ledger:
                     machine=self._machine,
                     is_node=self._is_node,
                     is_store=self._is_store,
+                    is_fresh=self._served_at == -math.inf,
                     txn=txn,
                 )
                 try:

@@ -24,6 +24,8 @@ RESCUED_KEY = "rescued"
 
 ACCEPTER = ACCEPT_LOSS_FILE + "\0"
 """The ledger stamps the acceptance of a loss as a call by this caller."""
+EXCUSED = "excused\0"
+"""A call by this, followed by a store's name, is the operator's word that a cold start need not wait for that store."""
 
 ROLLED_BACK = "ledger_rolled_back"
 FOREIGN_MARK = "foreign_mark"
@@ -94,6 +96,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     is_node: bool = False
     """A store or a coordinator, by the same."""
     is_store: bool = False
+    is_fresh: bool = False
+    """This process has never been served, so it cannot say that the ledger did not go on without it."""
     may_wait_s: float = 0
     """For another call, to share its commit."""
     txn: Txn

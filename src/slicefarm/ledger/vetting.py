@@ -8,12 +8,15 @@ A ledger that holds the mark may have gone on elsewhere since. So it admits a no
 
 Only marks show that a ledger has gone backwards, so a new generation looks at those of all running nodes first.
 One whose disks were put back from a copy waits for those that are down too.
+
+A snapshot leaves no trace, and nodes that have just started may have been down ever since it was taken. Every frame and
+slice needs stores on two machines. So after a *cold start*, which no node has run through, it waits for all but one.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 import msgspec
@@ -21,7 +24,7 @@ import msgspec
 from slicefarm.ledger import attendance
 from slicefarm.ledger.attendance import Stamps
 from slicefarm.ledger.lineage import BEYOND_ALL_STAMPS, Ancestor, Lineage
-from slicefarm.ledger.protocol import ACCEPTER, Admitted, Reply, Request, Txn, foreign_mark, unproven_history
+from slicefarm.ledger.protocol import ACCEPTER, EXCUSED, Admitted, Reply, Request, Txn, foreign_mark, unproven_history
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.errors import unavailable
 from slicefarm.net.complaints import Complaints
@@ -56,6 +59,7 @@ class _Generation(msgspec.Struct):
     token: str
     began: float
     heard: set[str] = set()
+    is_cold: bool = True
     is_open: bool = False
     """The roll call is over."""
     applicants: dict[str, _Applicant] = {}
@@ -145,6 +149,7 @@ class Vetter:
 
     async def _await_the_others(self, request: Request, lineage: Lineage, generation: _Generation) -> None:
         generation.heard.add(request.caller)
+        generation.is_cold &= request.is_fresh
         missing = [name for name in self._machines if name not in generation.heard]
         if generation.is_open or not missing:
             return
@@ -156,10 +161,22 @@ class Vetter:
                 "The ledger has just started, and waits to hear from other nodes that it has not gone backwards. "
                 + unheard
             )
-        if self._is_unproven(lineage, stamps):
+        if self._is_unproven([each for each in lineage.ancestors if each.is_put_back], stamps):
             refusal = unavailable(
                 "The ledger's files were copied or changed from outside, as by a restore or `chown -R`, and only "
                 f"the nodes' marks can show that it lacks no write. {self._remedy(missing)} {unheard}"
+            )
+            self._complaints.add("Serving no node", refusal)
+            raise refusal
+        if generation.is_cold and self._is_unproven(lineage.ancestors, stamps):
+            self._require_most_stores(missing, stamps, lineage.ancestors[-1].last_stamp)
+
+    def _require_most_stores(self, missing: list[str], stamps: Stamps, started_at: int) -> None:
+        awaited = [name for name in missing if name in self._stores and stamps.get(EXCUSED + name, 0) <= started_at]
+        if self._config.membership.machines(awaited) > 1:
+            refusal = unavailable(
+                "The whole cluster has restarted, and stores that are down may know of writes that the ledger lacks. "
+                f"Start them, or run `slicefarm serve-without`. Not yet heard: {', '.join(awaited)}."
             )
             self._complaints.add("Serving no node", refusal)
             raise refusal
@@ -175,10 +192,9 @@ class Vetter:
             "of the configuration and restart the ledger."
         )
 
-    def _is_unproven(self, lineage: Lineage, stamps: Stamps) -> bool:
-        """Since its disks were put back, no node has been served and no loss accepted. That outlasts restarts."""
-        ends = [each.last_stamp for each in lineage.ancestors if each.is_put_back]
-        return bool(ends) and _last(stamps, [*self._machines, ACCEPTER]) <= ends[-1]
+    def _is_unproven(self, doubted: Sequence[Ancestor], stamps: Stamps) -> bool:
+        """Since the last of these, no node has been served and no loss accepted. That outlasts restarts."""
+        return bool(doubted) and _last(stamps, [*self._machines, ACCEPTER]) <= doubted[-1].last_stamp
 
     def _patience_s(self, heard: set[str], lineage: Lineage) -> float:
         """Nodes that are down are hardly waited for, unless one mark is all that speaks for SQLite's only disk."""

@@ -155,6 +155,17 @@ class Gateway:
         asked = _bounds(span) | {"limit": limit, "revision": revision, "keys_only": keys_only, "serializable": True}
         return await self._post("kv/range", asked, Range)
 
+    async def changes_in(self, span: Span, since: int, revision: int) -> Range:
+        """At most one key that was written after `since`, and the count of all, as of `revision` in this copy."""
+        asked = {
+            "limit": 1,
+            "revision": revision,
+            "min_mod_revision": since + 1,
+            "keys_only": True,
+            "serializable": True,
+        }
+        return await self._post("kv/range", _bounds(span) | asked, Range)
+
     async def seats(self) -> list[Seat]:
         """As far as this member knows. A learner refuses to say."""
         return await self._membership("list", {})

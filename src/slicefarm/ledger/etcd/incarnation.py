@@ -251,9 +251,10 @@ class Incarnation:
                     away_s, passed_s, self._seats if health.leader else [], self._owners, self.peers.own_name, peers
                 )
                 async with asyncio.timeout(_CHANGE_TIMEOUT_S):
-                    for seat in self._seats:
-                        if away_s.get(seat.id, 0) >= self._dead_after_s:
+                    for seat in (seats := self._seats):
+                        if away_s.get(seat.id, 0) >= rules.patience_s(self._dead_after_s, seats, peers):
                             await self.membership.remove(seat.id)
+                            seats = [each for each in seats if each != seat]
                             owner = self._owners.get(seat.peer_url, seat.peer_url)
                             log.warning("%s has stayed away, and lost its vote.", owner)
                     if health.leader:

@@ -46,6 +46,9 @@ _AUDITED_BYTES = 1 << 17
 """At a time. etcd and this process need several times a page's size, and do not give that memory back."""
 _LOOKS, _LOOK_AGAIN_S = 20, 0.05
 
+_Pages = dict[etcd.Span, tuple[int, etcd.Range]]
+"""Each with the revision that it was read at."""
+
 
 class Keyspace:
     def __init__(self, gateway: Gateway) -> None:
@@ -182,19 +185,37 @@ class Keyspace:
     async def dump(self, anchor: Anchor | None = None) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
         await self.check_deletions()
-        return await self._contents_at(await self._last_proven_revision(anchor))
+        return await self._contents_at(await self._last_proven_revision(anchor), {})
 
     async def snapshot(self) -> Contents | None:
-        """The copy of a member that serves, with every write that has ended."""
-        return await self._contents_at((await self.commit_durably([])).header.revision)
+        """The copy of a member that serves, with every write that has ended.
 
-    async def _contents_at(self, revision: int) -> Contents | None:
-        pages = list[etcd.Range]()
+        etcd may drop a revision before all of it is read. The reading then moves on to a later one.
+        """
+        kept: _Pages = {}
+        while True:
+            with _until_compacted():
+                return await self._contents_at((await self.commit_durably([])).header.revision, kept)
 
-        async def keep(_: Unread, page: etcd.Range) -> None:
-            pages.append(page)
+    async def _bring_up_to(self, revision: int, kept: _Pages) -> None:
+        """Reads the pages that are lacking, or have changed."""
 
-        await self._read_all(keep, _READING_LANES, revision)
+        async def drop_changed() -> None:
+            for span, (since, page) in unchecked:
+                changes = await self._gateway.changes_in(span, since, revision)
+                if changes.kvs or changes.count != len(page.kvs):
+                    del kept[span]
+
+        async def keep(span: Unread, page: etcd.Range) -> None:
+            kept[span.start, page.kvs[-1].key + b"\0" if page.more else span.end] = revision, page
+
+        unchecked = iter(list(kept.items()))
+        await _in_lanes(drop_changed, _READING_LANES)
+        await self._read_all(keep, _READING_LANES, revision, spans=Unread().without(kept))
+
+    async def _contents_at(self, revision: int, kept: _Pages) -> Contents | None:
+        await self._bring_up_to(revision, kept)
+        pages = [page for _, page in kept.values()]
         records = {record.key: record for page in pages for record in page.kvs}
         values = unsealed(list(records.values()))
         if FOUNDING not in values:
@@ -219,8 +240,9 @@ class Keyspace:
         revision: int = 0,
         persist: bool = False,
         page_bytes: int = MAX_BYTES,
+        spans: Sequence[Unread] = (Unread(),),
     ) -> None:
-        unread, reading, progress = [Unread()], 0, Bell()
+        unread, reading, progress = list(spans), 0, Bell()
 
         async def lane() -> None:
             nonlocal reading

@@ -90,7 +90,7 @@ class Launcher:
             if starting := [name for name in names if name not in disks and name not in excused]:
                 raise unavailable(f"{starting[0]} has not read its disk. Start it, and try again.")
             raise Problem(409, "conflict", f"The ledger cannot be sure to lose nothing. {obstacle}")
-        self._report = msgspec.structs.replace(self._report, excused=excused)
+        self._report = msgspec.structs.replace(self._report, excused=sorted({*self._report.excused, *excused}))
         return message_response(None)
 
     async def backup(self) -> dict[str, bytes]:

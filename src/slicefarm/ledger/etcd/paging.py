@@ -4,6 +4,7 @@ etcd limits a page only by its number of keys, and walks all keys of the span fo
 the limit follows the sizes of the values, and a span is cut up along the prefixes of its keys.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
@@ -11,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from slicefarm.ledger.etcd.gateway import Range
+from slicefarm.ledger.etcd.gateway import Range, Span
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
 
 _QUICK_TO_WALK = 8 * MAX_KEYS
@@ -22,6 +23,11 @@ class Unread:
     start: bytes = b"\0"
     end: bytes = b"\xff"
     limit: int = 16
+
+    def without(self, read: Iterable[Span]) -> "list[Unread]":
+        """The gaps between these, which lie within it and do not overlap."""
+        bounds = [self.start, *(bound for span in sorted(read) for bound in span), self.end]
+        return [Unread(start, end) for start, end in zip(bounds[::2], bounds[1::2], strict=True) if start < end]
 
     def after(self, page: Range, most_bytes: int = MAX_BYTES) -> "list[Unread]":
         """What is left once its first page is read.

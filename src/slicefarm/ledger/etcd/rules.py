@@ -12,6 +12,7 @@ from slicefarm.ledger.lineage import VOUCHING, Copy, contains, is_guess, may_des
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED, DiskReport, Invitation, Seat, Status
 
 SLOW_SYNC_S = 0.03
+_IN_THE_WAY_S = 2.0
 _TRIES_AT_FOUNDING = 3
 """Others' restarts end a founding too, and a founder with a newer etcd shuts the older ones out."""
 
@@ -307,6 +308,16 @@ def away_s(
     heard = {seat_id for peer in peers.values() for seat_id in [peer.seat_id, *peer.hears.values()]}
     away = [seat.id for seat in seats if owners.get(seat.peer_url) != name and seat.id not in heard]
     return {seat_id: before_s.get(seat_id, -passed_s) + passed_s for seat_id in away}
+
+
+def patience_s(dead_after_s: float, seats: list[Seat], peers: Mapping[str, Status]) -> float:
+    """How long a member may stay away. Nobody can join meanwhile, so each restart of another costs a voter.
+
+    One that is waiting to join therefore cuts it short, unless that leaves too few voters to spare one.
+    """
+    is_in_the_way = any(peer.cluster and peer.seat_id is None for peer in peers.values())
+    is_spare = sum(seat.votes for seat in seats) > 3
+    return min(dead_after_s, _IN_THE_WAY_S) if is_in_the_way and is_spare else dead_after_s
 
 
 def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mapping[str, Status]) -> bool:

@@ -1,4 +1,5 @@
 import asyncio
+import collections
 import types
 
 import pytest
@@ -119,3 +120,12 @@ async def test_a_poll_does_not_get_the_refusal_of_another_token_of_its_group():
     answers = await asyncio.gather(*map(ask, 2 * ["revoked", "main"]))
     assert [answer.status for answer in answers] == [401, 200, 401, 200]
     assert len(asked) == 2
+
+
+async def test_the_long_steps_of_many_groups_leave_the_loop_turns_for_a_write_between_them(clock):
+    shared, turns_after = Turns(), collections.Counter()
+    crowd = asyncio.gather(*(shared.run(group, working(clock, 1, 1)) for group in "abcd"))
+    while not crowd.done():
+        turns_after[clock.now_s] += 1
+        await asyncio.sleep(0)
+    assert min(turns_after[steps] for steps in (1, 2, 3)) > 20

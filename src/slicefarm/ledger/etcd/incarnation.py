@@ -13,6 +13,7 @@ from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.fitness import Fitness
+from slicefarm.ledger.etcd.hanging_up import hang_up_on_the_silent
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.membership import Membership
@@ -250,6 +251,8 @@ class Incarnation:
                 away_s = rules.away_s(
                     away_s, passed_s, self._seats if health.leader else [], self._owners, self.peers.own_name, peers
                 )
+                if any(away_s.values()):
+                    await asyncio.to_thread(hang_up_on_the_silent, self._child.process.pid)
                 async with asyncio.timeout(_CHANGE_TIMEOUT_S):
                     for seat in (seats := self._seats):
                         if away_s.get(seat.id, 0) >= rules.patience_s(self._dead_after_s, seats, peers):

@@ -17,7 +17,7 @@ No entry changes. The flipped bits are a multiple of the CRC's polynomial, so no
 | Cut the log before the removal | Later entries can be committed with its vote, and a snapshot may hold the removal |
 | Write the log anew with new checksums | They chain across segments, so a crash halfway would ruin it |
 
-**Limit.** Files on which an earlier release's salvage has already panicked were not tried. That attempt may have committed the removal of all the others.
+**After a panic.** Files on which a salvage without this fix has panicked twice open as well, with every write. The test has that case too.
 
 **Test.** `tests/ledger/test_removal.py` has the removal in the log, in the database and in a snapshot, with a write after it, and opens each twice. All three panicked before, with etcd 3.4.23.
 They pass with 3.4.23, 3.5.16 and 3.5.30.

@@ -30,3 +30,5 @@ Each gives up one of the proof's premises.
 The older ledger has only true history, so it [erases no scan](wrong-ledger-disks.md). The loss is found at the writer's first call, however much was written and however often the ledger restarted in between.
 From then on nobody is served. If the ledger was restarted after the snapshot, it does not know the writer's token, just as if the writer were on another cluster's disk.
 It then refuses the writer by name, and stops for all once a second machine has such a mark. The two tests `test_a_snapshot_from_*` in `tests/ledger/test_rollback.py` show that.
+
+A cold start without two store machines [now waits](bug-snapshot-serves-the-past.md).

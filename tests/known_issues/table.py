@@ -9,7 +9,7 @@ OPEN_BUGS = {
     "A lost or reverted ledger can strand frames": [
         *shared(
             """
-            suspected/lost_ledger_drops_unfinished_scans suspected/ledger_snapshot_serves_the_past
+            suspected/lost_ledger_drops_unfinished_scans
             """
         ),
     ],
@@ -98,17 +98,14 @@ OPEN_BUGS = {
         *shared(
             """
             recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk
-            suspected/restore_reorders_publications suspected/restored_series_called_unreachable
-            recovery/upgrade_rewrites_who_made_a_scan recovery/serve_without_forgets_the_first
+            recovery/upgrade_rewrites_who_made_a_scan
             """
         ),
     ],
     "A scan or a node can stop": [
-        Script("five_members_stop_with_one_down", timed=True, needs=["etcd"]),
         *shared(
             """
-            leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
-            sectors/departed_store_fails_the_scan history/losing_a_vote_stalls_the_ledger
+            sectors/departed_store_fails_the_scan
             """
         ),
     ],

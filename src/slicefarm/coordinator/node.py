@@ -28,6 +28,7 @@ from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
+from slicefarm.coordinator.upkeep.clearing import keep_clearing
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.joining import join, keep_stamped
@@ -158,6 +159,7 @@ class _Coordinator:
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
                 caretaker.run(),
+                keep_clearing(term),
                 keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),
                 keep_one_for_each(members, archiving, functools.partial(keep_asking_for_archive, farm, stores)),
                 keep_up_with(members, resign_if_gone),

@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import SOFTWARE
+from slicefarm.model.segments import outer_id
 
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is admitted."""
@@ -24,6 +25,7 @@ class Staffing:
     _leaders_engine: str
     engine: str = field(init=False)
     """The one that new scans get. In an upgrade it goes with most workers, or in a tie with the latest to start."""
+    _cleared: set[str] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         self.engine = self._leaders_engine
@@ -42,6 +44,14 @@ class Staffing:
         """The names of the running scans that would be stranded if the remaining workers were upgraded."""
         others = self._engines() - {self.engine}
         return [scan.name for scan in self._catalog.active() if scan.header.engine in others]
+
+    def may_have_ended(self, scan: Queued) -> bool:
+        """It is from before a restore of the ledger, and gets no leases until it is cleared."""
+        is_older = (scan.header.accepted_at or 0) < self._catalog.indexes.restored_at
+        return is_older and outer_id(scan.id) not in self._cleared
+
+    def scan_cleared(self, scan: Queued) -> None:
+        self._cleared.add(scan.id)
 
     def may_get_workers_back(self, scan: Queued) -> bool:
         """One with its engine has been heard lately."""
@@ -68,7 +78,7 @@ class Staffing:
         """Those that get nowhere hold up nobody, so forecasts leave them out."""
         sound = [scan for scan in self._catalog.active() if not (scan.blocked or scan.failures.verdict)]
         too_large = self.too_large(sound)
-        return [scan for scan in sound if not (self.lacks_workers(scan) or scan in too_large)]
+        return [scan for scan in sound if not (self.lacks_workers(scan) or self.may_have_ended(scan) or scan in too_large)]
 
     def lacks_workers(self, scan: Queued) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
@@ -78,6 +88,8 @@ class Staffing:
 
     def lack_of_workers(self, scan: Queued) -> str | None:
         """A draining worker still finishes the rows that it holds."""
+        if self.may_have_ended(scan):
+            return "It may have ended before the ledger was restored. Waiting for `slicefarm rebuild`."
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
         if not (able := [worker for worker in workers if worker.report.engine == scan.header.engine]):
             other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."

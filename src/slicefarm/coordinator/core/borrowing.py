@@ -1,0 +1,41 @@
+"""Where a re-run's frames are among those of its sources.
+
+Finding out walks over every frame. So re-runs that use the same frames share the answer, and a takeover does it once.
+"""
+
+from dataclasses import dataclass
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from slicefarm.coordinator.core.queued import Queued
+from slicefarm.model.recipe import Origin
+from slicefarm.model.records import inputs_digest
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings
+
+
+@dataclass(frozen=True)
+class Borrowed:
+    sources: tuple[Queued, ...]
+    """The original, and any scan that lends flats and darks."""
+    positions: list[dict[int | None, int]]
+    """For each of those, from a frame's position there to that in the re-run."""
+    inputs: str
+
+
+_in_use = WeakValueDictionary[object, Borrowed]()
+
+
+def borrow(origin: Origin, settings: ScanSettings, *sources: Queued) -> Borrowed:
+    """The value keeps its sources alive, so their `id`s stay theirs."""
+    key = *map(settings.count, FRAME_KINDS), msgspec.msgpack.encode(origin.missing_frames), *map(id, sources)
+    if not (borrowed := _in_use.get(key)):
+        first, slots = settings.position("projections", 0), origin.frame_slots(settings)
+        frames = [(sources[-1 if here < first else 0], place) for here, place in enumerate(slots)]
+        positions = [
+            {scan.unsaved.position(place): here for here, (owner, place) in enumerate(frames) if owner is scan}
+            for scan in sources
+        ]
+        inputs = inputs_digest(owner.records[place] for owner, place in frames)
+        borrowed = _in_use[key] = Borrowed(sources, positions, inputs)
+    return borrowed

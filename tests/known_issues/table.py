@@ -3,7 +3,7 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, Script, shared
+from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
     "A lost or reverted ledger can strand frames": [

@@ -258,7 +258,7 @@ def test_after_a_power_cut_two_members_serve_on_the_operator_s_word_and_tokens_k
         succeeds("ready", "--config", folder / "config.toml")
 
 
-def test_an_archived_rerun_that_is_computed_again_before_the_rebuild_returns_to_the_archive(tmp_path):
+def test_a_rerun_that_the_backup_caught_is_not_computed_again_however_late_the_rebuild_comes(tmp_path):
     def status():
         return farm.get("/v1/scans/g/shelved").json()
 
@@ -277,10 +277,33 @@ def test_an_archived_rerun_that_is_computed_again_before_the_rebuild_returns_to_
     lose_ledger(folder, backup)
     (folder / "archive").rename(tmp_path / "unmounted")  # So no audit gets there before the worker.
     with running(folder, coordinators=1) as farm:
-        eventually(lambda: status()["state"] == "complete")
+        farm.run(random_scan("g/behind-it"))
         shutil.rmtree(folder / "archive", ignore_errors=True)
         (tmp_path / "unmounted").rename(folder / "archive")
+        farm.run(random_scan("g/further-behind"))
+        assert not farm.get(path).ok and "slicefarm rebuild" in status()["warnings"][0]
         succeeds("rebuild", "--cluster", farm.file)
         assert status()["archive"]
         eventually(lambda: status()["archive"] == "done" and not farm.cluster()["audits_pending"])
         assert farm.get(path).content == before and not farm.cluster()["lost_scans"]
+
+
+def test_of_two_scans_that_the_backup_caught_only_the_one_that_has_ended_waits_for_the_rebuild(tmp_path):
+    ended, unfinished = random_scan("g/ended"), random_scan("g/unfinished")
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.signal("worker-0", signal.SIGSTOP)
+        farm.accept(ended)
+        farm.send(ended)
+        farm.accept(unfinished)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.signal("worker-0", signal.SIGCONT)
+        farm.check(ended)
+        eventually(lambda: farm.get(scan_path(ended.name)).json()["state"] == "complete")
+        before = farm.get(path := f"{scan_path(ended.name)}/publications").json()
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        farm.send(unfinished)
+        farm.check(unfinished)
+        assert farm.get(path).json()["publications"] == []
+        succeeds("rebuild", "--cluster", farm.file)
+        assert farm.get(path).json() == before

@@ -8,7 +8,7 @@ import typer
 from slicefarm.cli.connecting import Json, answer, connected
 from slicefarm.cli.nodes import ConfigFile
 from slicefarm.cli.reports import printable
-from slicefarm.model.config import load_config, node_named
+from slicefarm.model.config import Node, load_config, node_named
 from slicefarm.model.errors import unavailable
 from slicefarm.net.event_loop import run_loop
 
@@ -40,14 +40,15 @@ async def rebuild(client: "AsyncClient", as_json: Json = False) -> None:
 
 
 def serve_without(
-    config: ConfigFile, names: Annotated[list[str], typer.Argument(metavar="MEMBER...", help="Of the ledger.")]
+    config: ConfigFile, names: Annotated[list[str], typer.Argument(metavar="NODE...", help="Ledger members or stores.")]
 ) -> None:
-    """After a power cut, let the ledger serve without a member that has not come back. Tokens keep working.
+    """After a power cut, let the ledger serve without a node that has not come back. Tokens keep working.
 
-    That is your word that the other members' disks have not been reverted to a snapshot.
+    That is your word that its disks have not been reverted to a snapshot.
     """
     from slicefarm.ledger import backups
 
     cluster = load_config(config)
-    run_loop(backups.serve_without(cluster, [node_named(cluster.ledgers, name).name for name in names]))
+    nodes: list[Node] = [*cluster.ledgers, *cluster.stores]
+    run_loop(backups.serve_without(cluster, [node_named(nodes, name).name for name in names]))
     typer.echo(f"The ledger no longer waits for {' or '.join(names)}, which can rejoin at any time.")

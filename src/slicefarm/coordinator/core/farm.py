@@ -101,8 +101,10 @@ class Farm:
         self.probes = Probes(fleet, config)
         self.admission = Admission(config, fleet, self.probes, notes)
         self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
-        self._leasing = leasing = Leasing(catalog, fleet, config, self.changed, notes, self.counters, self.containing)
         self.staffing = Staffing(catalog, fleet, logbook, engine)
+        self._leasing = leasing = Leasing(
+            catalog, fleet, self.staffing, config, self.changed, notes, self.counters, self.containing
+        )
         self._rescuing = Rescuing(config, catalog, fleet, self.staffing, self.tails, notes)
         self.headway = Headway(fleet, self.staffing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, self.staffing)

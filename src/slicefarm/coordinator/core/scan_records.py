@@ -6,6 +6,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.borrowing import Borrowed, borrow
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication
@@ -40,7 +41,7 @@ class ScanRecords(Queued):
         self.unpublished = set(range(settings.slices))
         self.inputs: str | None = None
         """Known once every frame is saved."""
-        self._borrowed: list[dict[int | None, int]] = []
+        self._borrowed: Borrowed | None = None
         """For each of its `sources`, the positions here by those there."""
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
             self.remember(place, record)
@@ -167,15 +168,10 @@ class ScanRecords(Queued):
 
     def borrow_frames(self, source: Self, lender: Queued | None = None) -> None:
         assert self.origin
-        self.source, self.lender, first = source, lender, self.settings.position("projections", 0)
+        self.source, self.lender = source, lender
         self.feed_id = secrets.token_hex(8)
-        slots = self.origin.frame_slots(self.settings)
-        frames = [(lender if lender and here < first else source, place) for here, place in enumerate(slots)]
-        self._borrowed = [
-            {scan.unsaved.position(place): here for here, (owner, place) in enumerate(frames) if owner is scan}
-            for scan in self.sources
-        ]
-        self.inputs = inputs_digest(owner.records[place] for owner, place in frames)
+        self._borrowed = borrow(self.origin, self.settings, *self.sources)
+        self.inputs = self._borrowed.inputs
 
     def frames_after(self, cursor: int) -> tuple[list[tuple[int, Record]], int]:
         """The feed from this cursor on, and the next cursor.
@@ -185,7 +181,9 @@ class ScanRecords(Queued):
         if not self.source:
             return self.feed[cursor:], len(self.feed)
         frames, next_cursor = list[tuple[int, Record]](), 0
-        for shift, scan, here in zip((0, 32), self.sources, self._borrowed, strict=False):
+        for shift, scan, here in zip(
+            (0, 32), self.sources, self._borrowed.positions if self._borrowed else (), strict=False
+        ):
             frames += (
                 (here[there], record) for there, record in scan.feed[(cursor >> shift) % 2**32 :] if there in here
             )

@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.leases.readers import Readers
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import ask_searchers
 from slicefarm.coordinator.core.leases.spilling import judge_spilling
+from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.leases.standing import deal, queued_volumes
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
@@ -32,6 +33,7 @@ class Leasing:
         self,
         catalog: Catalog,
         fleet: Fleet,
+        staffing: Staffing,
         config: ClusterConfig,
         changed: set[Topic],
         notes: Notes,
@@ -39,6 +41,7 @@ class Leasing:
         containing: Containing,
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
+        self._staffing = staffing
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
         self._slack, self._judge, self._readers = Slack(), Judge(fleet), Readers()
 
@@ -140,7 +143,7 @@ class Leasing:
 
     def grant(self) -> None:
         active = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
-        active += self._volumes_to_watch()
+        active = [scan for scan in (*active, *self._volumes_to_watch()) if not self._staffing.may_have_ended(scan)]
         for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
@@ -189,7 +192,7 @@ class Leasing:
         """It has no leases yet."""
         volume.dealt_s = self._fleet.now_s
         volume.arrival.observe(self._fleet.now_s, len(volume.unsaved), volume.saved_projections)
-        if self._is_passed(volume):
+        if self._is_passed(volume) or self._staffing.may_have_ended(volume):
             return  # It gets only what a round of scheduling leaves.
         for worker, task in deal(volume, self._fleet, self._catalog.leasable):
             worker.leases[task], volume.leased_as_cold = Lease(Progress(task), worker.report), volume.is_cold

@@ -9,6 +9,7 @@ from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.model.events import seq_at_loss
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.segments import outer_id
@@ -47,7 +48,7 @@ class Staffing:
 
     def may_have_ended(self, scan: Queued) -> bool:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
-        is_older = (scan.header.accepted_at or 0) < self._catalog.indexes.restored_at
+        is_older = seq_at_loss(scan.header.accepted_at or 0) < self._catalog.indexes.feed_start
         return is_older and outer_id(scan.id) not in self._cleared
 
     def scan_cleared(self, scan: Queued) -> None:
@@ -78,7 +79,9 @@ class Staffing:
         """Those that get nowhere hold up nobody, so forecasts leave them out."""
         sound = [scan for scan in self._catalog.active() if not (scan.blocked or scan.failures.verdict)]
         too_large = self.too_large(sound)
-        return [scan for scan in sound if not (self.lacks_workers(scan) or self.may_have_ended(scan) or scan in too_large)]
+        return [
+            scan for scan in sound if not (self.lacks_workers(scan) or self.may_have_ended(scan) or scan in too_large)
+        ]
 
     def lacks_workers(self, scan: Queued) -> bool:
         """It is from before an upgrade, and every worker is from after it."""

@@ -4,7 +4,7 @@ Finding out walks over every frame. So re-runs that use the same frames share th
 """
 
 from dataclasses import dataclass
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, ref
 
 import msgspec
 
@@ -16,10 +16,8 @@ from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
 @dataclass(frozen=True)
 class Borrowed:
-    sources: tuple[Queued, ...]
-    """The original, and any scan that lends flats and darks."""
     positions: list[dict[int | None, int]]
-    """For each of those, from a frame's position there to that in the re-run."""
+    """For each source, from a frame's position there to that in the re-run."""
     inputs: str
 
 
@@ -27,8 +25,8 @@ _in_use = WeakValueDictionary[object, Borrowed]()
 
 
 def borrow(origin: Origin, settings: ScanSettings, *sources: Queued) -> Borrowed:
-    """The value keeps its sources alive, so their `id`s stay theirs."""
-    key = *map(settings.count, FRAME_KINDS), msgspec.msgpack.encode(origin.missing_frames), *map(id, sources)
+    """The sources are the original, and any scan that lends flats and darks."""
+    key = *map(settings.count, FRAME_KINDS), msgspec.msgpack.encode(origin.missing_frames), *map(ref, sources)
     if not (borrowed := _in_use.get(key)):
         first, slots = settings.position("projections", 0), origin.frame_slots(settings)
         frames = [(sources[-1 if here < first else 0], place) for here, place in enumerate(slots)]
@@ -37,5 +35,5 @@ def borrow(origin: Origin, settings: ScanSettings, *sources: Queued) -> Borrowed
             for scan in sources
         ]
         inputs = inputs_digest(owner.records[place] for owner, place in frames)
-        borrowed = _in_use[key] = Borrowed(sources, positions, inputs)
+        borrowed = _in_use[key] = Borrowed(positions, inputs)
     return borrowed

@@ -8,7 +8,7 @@ import asyncio
 import logging
 from typing import NoReturn
 
-from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.salvage import manifests_among
 from slicefarm.coordinator.term import Term
@@ -27,7 +27,7 @@ async def keep_clearing(term: Term) -> NoReturn:
                     staffing.scan_cleared(scan)
 
 
-async def _never_ended(term: Term, scan: Queued) -> bool:
+async def _never_ended(term: Term, scan: Stored) -> bool:
     """Or not in a way that a rebuild could bring back. A manifest is on two machines, so one may be silent."""
     fleet, listings = term.farm.fleet, await term.salvage.listings(scan.header)
     archived = await term.salvage.archived(scan.header) if term.farm.catalog.archive_identity else set[str]()

@@ -281,7 +281,7 @@ def test_a_rerun_that_the_backup_caught_is_not_computed_again_however_late_the_r
         shutil.rmtree(folder / "archive", ignore_errors=True)
         (tmp_path / "unmounted").rename(folder / "archive")
         farm.run(random_scan("g/further-behind"))
-        assert not farm.get(path).ok and "slicefarm rebuild" in status()["warnings"][0]
+        assert farm.ask("GET", path).status_code == 409 and "slicefarm rebuild" in status()["warnings"][0]
         succeeds("rebuild", "--cluster", farm.file)
         assert status()["archive"]
         eventually(lambda: status()["archive"] == "done" and not farm.cluster()["audits_pending"])
@@ -292,17 +292,16 @@ def test_of_two_scans_that_the_backup_caught_only_the_one_that_has_ended_waits_f
     ended, unfinished = random_scan("g/ended"), random_scan("g/unfinished")
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
         farm.signal("worker-0", signal.SIGSTOP)
-        farm.accept(ended)
-        farm.send(ended)
-        farm.accept(unfinished)
+        farm.open(ended)
+        farm.send(ended, ended.slots)
+        farm.open(unfinished)
         succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
         farm.signal("worker-0", signal.SIGCONT)
         farm.check(ended)
-        eventually(lambda: farm.get(scan_path(ended.name)).json()["state"] == "complete")
         before = farm.get(path := f"{scan_path(ended.name)}/publications").json()
     lose_ledger(folder, backup)
     with running(folder, coordinators=1) as farm:
-        farm.send(unfinished)
+        farm.send(unfinished, unfinished.slots)
         farm.check(unfinished)
         assert farm.get(path).json()["publications"] == []
         succeeds("rebuild", "--cluster", farm.file)

@@ -6,26 +6,17 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "A lost or reverted ledger can strand frames": [
-        *shared(
-            """
-            suspected/lost_ledger_drops_unfinished_scans
-            """
-        ),
+    "A reverted ledger can serve the past": [
+        Plain("test_ledger.py::test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down"),
     ],
     "Missing copies can wait": [
-        *shared(
-            """
-            outside/rotten_slices_never_recomputed suspected/upgrade_leaves_lost_slices_lost
-            """
-        ),
+        Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
+        Plain("test_copies.py::test_a_slice_that_was_saved_before_its_store_moved_is_saved_again"),
     ],
     "A bridge can lose or strand frames": [
         *shared(
             """
             detectors/killed_pva_bridge_loses_frames
-            detectors/unreachable_lender_blocks_later_scans
-            detectors/series_stopped_early_awaits_closing_flats
             """
         ),
     ],
@@ -42,6 +33,9 @@ OPEN_BUGS = {
             unattended/follow_waits_a_minute_without_theta
             """
         ),
+    ],
+    "A re-run of a series can lose part of its recipe": [
+        Plain("test_series.py::test_a_reruns_volume_keeps_its_recipe_when_the_original_is_deleted"),
     ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
@@ -75,34 +69,8 @@ OPEN_BUGS = {
     "An upgrade can fail a scan": [
         Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
     ],
-    "Advice can fail": [
-        Plain("test_operating.py::test_a_scan_that_has_lost_its_manifest_advises_no_rerun_that_is_refused"),
-    ],
-    "A restore can leave a false state": [
-        *shared(
-            """
-            recovery/rebuild_forgets_deletions suspected/deleted_scan_stays_on_an_old_disk
-            recovery/upgrade_rewrites_who_made_a_scan
-            """
-        ),
-    ],
     "A scan or a node can stop": [
-        *shared(
-            """
-            sectors/departed_store_fails_the_scan
-            """
-        ),
-    ],
-    "A series can get stuck": [
-        *shared(
-            """
-            series/late_frame_deadlocks_the_workers
-            suspected/eight_failed_volumes_end_a_series
-            suspected/volume_lacking_a_frame_cannot_be_made
-            series/preview_keeps_series_from_stalling
-            detectors/client_volumes_never_returns
-            """
-        ),
+        Plain("test_ledger.py::test_five_members_serve_again_once_two_of_three_that_died_together_are_back"),
     ],
     "Views can stall or fail": [
         *shared(
@@ -115,25 +83,15 @@ OPEN_BUGS = {
             """
         ),
     ],
-    "A drain may never end": [
-        *shared(
-            """
-            copies/hung_disk_drain_waits_for_scan copies/detached_disk_never_drains
-            copies/refused_frame_blocks_drain series/refused_frame_blocks_a_drain sectors/drafts_hold_up_a_drain
-            recovery/dead_store_can_never_leave limits/wide_slice_never_drains recovery/refused_leave_drains_a_store
-            """
-        ),
+    "Room can stay taken": [
+        Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
+        Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
     ],
     "Answers can be untrue": [
         *shared(
             """
-            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers series/archived_event_comes_too_early
-            history/archived_event_of_series_is_early series/rerun_counts_frames_never_sent
-            history/rerun_of_series_miscounts_frames series/late_finish_counts_as_missed_deadline
-            history/late_finish_counts_as_missed_deadline history/takeover_gives_series_a_false_tail
+            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers
             viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
-            history/finish_beside_delete_hits_assertion copies/deletion_logs_a_false_restore
-            commands/volume_commands_give_no_reason
             """
         ),
     ],
@@ -143,13 +101,10 @@ OPEN_BUGS = {
     "Accepted scans can be late": [
         *shared(
             """
-            admission/fast_series_delays_others admission/reader_of_later_scan_takes_the_link
-            admission/sectors_take_the_link_unforeseen admission/second_pass_delays_others
-            sectors/second_pass_misses_the_deadline admission/frames_of_zeros_delay_others
-            admission/slow_cold_scan_delays_others admission/series_with_gaps_delays_others
+            admission/series_with_gaps_delays_others
             admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
             admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
-            outside/slowest_archive_counts_as_instant admission/takeover_restarts_a_series
+            outside/slowest_archive_counts_as_instant
             admission/series_backlog_is_backed_up
             """
         ),

@@ -37,7 +37,7 @@ from slicefarm.model.old_formats import (
     forgotten_in_one_key,
     has_stale_summary,
 )
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.recipe import SOFTWARE, CenterSearch
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import (
     ARCHIVE_KEY,
@@ -160,7 +160,7 @@ class Catalog(CatalogView):
         """For a name that is not taken."""
         self.free_names.pop(scan.name, None)
         order = self.next_order()
-        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
+        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, software=SOFTWARE)
         if scan.sources:
             self.unsettled_reruns.add(scan.id)
         for source in scan.sources:
@@ -185,7 +185,8 @@ class Catalog(CatalogView):
         """It is whole."""
         if segment.kind is Kind.FRAMES:
             self.writes.append(Write({whole_key(segment.id): b"whole"}))
-        self.change_phase(segment, "complete")
+        if not segment.header.ended:  # As one from a rebuild has.
+            self.change_phase(segment, "complete")
 
     def bury(self, name: str, deleted: Header) -> None:
         """For a name that is not taken."""
@@ -194,9 +195,12 @@ class Catalog(CatalogView):
 
     def end_errand(self, series: Header) -> None:
         """The blocks of a deleted one go too, even those of segments that no leader has heard of."""
-        del self.errands[series.id]
-        values = [ScanKeys(series.id).everything.removesuffix("/")] * (series.phase == "deleted")
-        self.writes.append(Write({}, [f"{ERRANDS_PREFIX}{series.id}/", *values]))
+        name = self.errands.pop(series.id)
+        if series.phase == "deleted":
+            put, gone = dict[str, bytes](), [ScanKeys(series.id).everything.removesuffix("/")]
+        else:
+            put, gone = self.indexes.change(name, series, series, "archived")
+        self.writes.append(Write(put, [f"{ERRANDS_PREFIX}{series.id}/", *gone]))
 
     def _errand(self, name: str, series: Header) -> dict[str, bytes]:
         self.errands[series.id] = name

@@ -41,6 +41,7 @@ OPEN_BUGS = {
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
+        Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
         Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
@@ -72,28 +73,12 @@ OPEN_BUGS = {
     "A scan or a node can stop": [
         Plain("test_ledger.py::test_five_members_serve_again_once_two_of_three_that_died_together_are_back"),
     ],
-    "Views can stall or fail": [
-        *shared(
-            """
-            viewers/hung_archive_stalls_other_views viewers/hung_disk_stalls_sound_stores_views
-            viewers/cut_off_home_keeps_its_chunks viewers/silent_store_stalls_zarr
-            viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
-            viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
-            outside/conda_python_pins_view_cache
-            """
-        ),
+    "Some of the operator's links cannot be revoked": [
+        Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),
     ],
     "Room can stay taken": [
         Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
         Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
-    ],
-    "Answers can be untrue": [
-        *shared(
-            """
-            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers
-            viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
-            """
-        ),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),

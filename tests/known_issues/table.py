@@ -14,11 +14,9 @@ OPEN_BUGS = {
         Plain("test_copies.py::test_a_slice_that_was_saved_before_its_store_moved_is_saved_again"),
     ],
     "A bridge can lose or strand frames": [
-        *shared(
-            """
-            detectors/killed_pva_bridge_loses_frames
-            """
-        ),
+        Plain("test_detectors.py::test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut"),
+        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
+        Plain("test_detectors.py::test_flats_of_another_exposure_are_not_used_unscaled"),
     ],
     "Two senders can mix one scan": [
         *shared(
@@ -90,9 +88,9 @@ OPEN_BUGS = {
             admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
             admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
             outside/slowest_archive_counts_as_instant
-            admission/series_backlog_is_backed_up
             """
         ),
+        Plain("test_operating.py::test_an_upgrade_of_half_the_workers_makes_no_scan_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"

@@ -3,15 +3,11 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, Script, shared
+from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
     "A reverted ledger can serve the past": [
-        *shared(
-            """
-            suspected/ledger_snapshot_serves_the_past
-            """
-        ),
+        Plain("test_ledger.py::test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down"),
     ],
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
@@ -72,22 +68,8 @@ OPEN_BUGS = {
     "An upgrade can fail a scan": [
         Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
     ],
-    "A restore can leave a false state": [
-        *shared(
-            """
-            suspected/restore_reorders_publications suspected/restored_series_called_unreachable
-            recovery/serve_without_forgets_the_first
-            """
-        ),
-    ],
     "A scan or a node can stop": [
-        Script("five_members_stop_with_one_down", timed=True, needs=["etcd"]),
-        *shared(
-            """
-            leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
-            history/losing_a_vote_stalls_the_ledger
-            """
-        ),
+        Plain("test_ledger.py::test_five_members_serve_again_once_two_of_three_that_died_together_are_back"),
     ],
     "Some of the operator's links cannot be revoked": [
         Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),

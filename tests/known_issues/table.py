@@ -82,14 +82,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Accepted scans can be late": [
-        *shared(
-            """
-            admission/series_with_gaps_delays_others
-            admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
-            admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
-            outside/slowest_archive_counts_as_instant
-            """
-        ),
         Plain("test_operating.py::test_an_upgrade_of_half_the_workers_makes_no_scan_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
@@ -99,7 +91,6 @@ OPEN_BUGS = {
     "Scans that would fit can be refused": [
         *shared(
             """
-            admission/rerun_of_stalled_series_blocks_scans admission/unfinished_series_blocks_other_groups
             overload/slow_worker_never_backed_up
             """
         ),

@@ -14,6 +14,8 @@ Found by a model testing admission from outside.
 Finishing and returning wait for a volume's end, and its tail counts from there. What workers have added to open volumes is taken off, or a slow series would seem to have half a volume of backlog.
 The forecast's steps grow to minutes, and hide whether a volume or a scan ends first. A scan within a step of a volume's end is taken to wait for it.
 
+**Failed attempt.** At first the sums that a lost worker had of overlapping volumes were added to a whole volume's time. That refused four overlapping volumes which fit, and the script's control passed all the same.
+
 **Weighed.** Adding one volume's time to every later scan's tail. That refuses the scans that fit in the gaps.
 
 **Cost.** The three cases are refused unless their deadlines allow for them. So is a scan that would just have missed a volume.

@@ -105,6 +105,10 @@ def test_only_a_few_overlapping_volumes_are_summed_while_their_frames_come(stage
     assert stage.accept("g/a", narrow(687, 15, 600, 3, 128, stride=told["stride"], deadline_s=8))
 
 
+def test_a_few_overlapping_volumes_need_no_longer_deadline_than_one(stage):
+    assert stage.accept("g/a", narrow(687, 15, 600, 21, 128, stride=29, deadline_s=14))
+
+
 def test_a_series_whose_flats_come_last_has_all_its_computing_in_its_tail(stage):
     with pytest.raises(Problem, match="Send the flats first"):
         stage.accept("g/a", narrow(900, 22, 90, deadline_s=8, flats_last=True))

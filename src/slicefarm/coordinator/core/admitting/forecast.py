@@ -208,15 +208,16 @@ class Forecast:
         lag_s = max(ages_s.max(), flow.finish_s - timetable.last_end_s, self.unseen_s[: _step_at(end_s) + 1].max())
         # A late frame leaves all of a volume for its end. That takes the place of the part which is always left.
         one = Forecast.idle().then(replace(demand, timetable=None, acquiring_s=0, saved=1, computed=0, returned=0))
-        summing_s = max(computing_s, *demand.fetching.values())
-        left_s = max(summing_s - timetable.window_s, (1 - demand.early) * computing_s, *demand.returning.values())
+        summing_s, late_s = max(computing_s, *demand.fetching.values()), (1 - demand.early) * computing_s
+        left_s = max(summing_s - timetable.window_s, late_s, *demand.returning.values())
+        tail_s = max(lag_s, one.tail_s, lag_s + one.tail_s - max(left_s, timetable.growing * late_s))
         wanted = np.where(passed < _WHOLE, demand.open_volumes * demand.sums, 0.0)
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - wanted,
             lendable=self._lending(wanted, timetable.next_end_s * bool(timetable.coming) - 2 * demand.redoing_s),
             unseen_s=self.unseen_s + left_s * np.minimum(1, count * _rise_about(whole)),
-            tail_s=float(max(0, lag_s - left_s)) + one.tail_s,
+            tail_s=float(tail_s),
             finish_s=max(saved_s, max(flow.finish_s - left_s, timetable.last_end_s) + one.tail_s),
             waits_s=waits_s | {each: wait_s + waits_s.get(each, 0) for each, wait_s in one.waits_s.items()},
             saving_waits_s=saving_waits_s,

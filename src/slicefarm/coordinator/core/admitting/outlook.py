@@ -31,7 +31,6 @@ from slicefarm.coordinator.core.costs import (
     task_bytes,
 )
 from slicefarm.coordinator.core.fleet import Fleet, Worker
-from slicefarm.coordinator.core.leases.standing import MOST_GROWING
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
 from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
 from slicefarm.coordinator.core.queued import Queued
@@ -218,7 +217,6 @@ class Outlook:
         timetable = Timetable.of(series, one.acquiring_s)
         unsaved = 0 if series.has_stopped else len(series.unsaved) / settings.frames
         one = self._doubted(one, unsaved) if self.bad_data else one
-        growing = min(MOST_GROWING, math.ceil(timetable.window_s / timetable.stride_s)) if timetable.coming else 1
         finishing = 1 if timetable.due > 1 else min(1, (one.computing_s + LOOKAHEAD_S) / timetable.stride_s)
         returned = sum(volume.final_slices for volume in series.open.values()) / settings.slices
         computed = returned + one.early * sum(self._kept(volume) for volume in series.open.values())
@@ -232,7 +230,7 @@ class Outlook:
             saving={supply: cost_s * unsaved for supply, cost_s in one.saving.items()},
             returning={**one.returning, **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_VOLUME)},
             timetable=None if is_like_a_scan else timetable,
-            open_volumes=growing + finishing,
+            open_volumes=timetable.growing + finishing,
         )
 
     def _doubted(self, volume: Demand, unsaved: float) -> Demand:

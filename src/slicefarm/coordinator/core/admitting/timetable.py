@@ -1,5 +1,6 @@
 """When the work of a series' volumes can be done. It comes with their windows, which may overlap or leave gaps."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -53,6 +54,11 @@ class Timetable:
     @property
     def count(self) -> int:
         return self.due + self.coming
+
+    @property
+    def growing(self) -> int:
+        """How many are summed at once."""
+        return max(1, min(self.coming, MOST_GROWING, math.ceil(self.window_s / self.stride_s - _ROUNDING)))
 
     @property
     def last_end_s(self) -> float:

@@ -7,3 +7,5 @@
 **Fix.** None of its own. A running series now stays on the stores, so a segment is archived only with its series, which `rebuild` then adopts whole.
 
 **What stays.** A segment that 0.9.0 archived, of a series that is still running at a restore, was not tried.
+
+**Check.** The script passed. Since `rebuild` brings back a running series' later frames too, it must finish the series at its whole length, and passes then.

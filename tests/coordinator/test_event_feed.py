@@ -2,6 +2,7 @@
 
 import json
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -11,8 +12,10 @@ from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.core import indexes
 from slicefarm.model import events
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import LOSS_KEY, Header
+from slicefarm.model.records import LOSS_KEY, Header, ScanKeys
 from slicefarm.net.server import GROUP
+from tests.coordinator.stage import Stage, settings
+from tests.coordinator.terms import next_term
 
 
 class Leader:
@@ -74,3 +77,17 @@ async def test_a_reader_from_before_a_restore_is_told_so_however_many_events_fol
         seen = await leader.all_events(group)
         assert len(seen) == sum(key.startswith("events/") for key in leader.values) == 4
         assert await leader.all_events(group, seen[0]) == seen[1:]
+
+
+async def test_an_ended_scan_that_cannot_be_loaded_holds_up_no_event():
+    stage, request = Stage(), make_mocked_request("GET", "/v1/events")
+    stage.farm.lifecycle.scan_cancelled(scan := stage.accept("g/a", settings()))
+    stage.accept("g/b", settings())
+    stage.settle()
+    stage.ledger[ScanKeys(scan.id).settings], request[GROUP] = b"damaged", None
+    async with next_term(stage) as term:
+        term.salvage.other_manifest = AsyncMock(return_value=None)
+        feed = json.loads((await get_events(term, request)).body)["events"]
+        with pytest.raises(Problem, match="cannot be loaded"):
+            await term.scan("g/a")
+    assert [each["event"] for each in feed] == ["accepted", "cancelled", "accepted"]

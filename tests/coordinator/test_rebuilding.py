@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -135,3 +135,12 @@ async def test_a_scan_that_a_rebuild_had_halted_goes_on_under_the_next_leader():
         loops.cancel()
         await asyncio.gather(loops, return_exceptions=True)
         assert [each.name for each in term.farm.catalog.active()] == ["g/a"]
+
+
+async def test_a_manifest_that_says_nothing_new_may_be_replaced_during_a_rebuild():
+    own, *_ = (restore := Restore("cancelled")).found.values()
+    async with next_term(restore.stage) as term:
+        await (adopter := restore.adopter(term)).adopt(own)
+        term.salvage.labelled = AsyncMock(return_value=None)
+        await adopter.adopt(own)
+    assert restore.progress == Rebuilt(returned=1)

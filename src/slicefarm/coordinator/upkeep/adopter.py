@@ -42,19 +42,21 @@ class Adopter:
 
     async def adopt(self, found: Found, series: Series | None = None) -> None:
         """A segment needs its `series`."""
-        name, scan, left = found.label.name, await self.read(found), self._progress.left
-        known = None
+        name, scan_id, left = found.label.name, found.label.header.id, self._progress.left
+        known = rival = None
         if entry := await self._term.entry(name):
-            if entry.header.id != scan.id or entry.header.phase == "deleted":
-                left[scan.id] = f"Another scan has taken its name, {name!r}, or it has just been deleted."
+            if entry.header.id != scan_id or entry.header.phase == "deleted":
+                left[scan_id] = f"Another scan has taken its name, {name!r}, or it has just been deleted."
                 return
             await self._term.look_for_frames(known := await self._term.scan(name))
             if not (series and isinstance(known, Segment) and series.is_ahead_of(known)):
                 if known.header.ended and how_far(known) >= found.how_far:
-                    return
-                if await self._has_other_projections(known, scan) or not _is_beginning(known, scan):
-                    left[scan.id] = f"{name!r} has gone on since the ledger was restored."
-                    return
+                    return  # An audit may have dropped that manifest by now.
+                rival = known
+        scan = await self.read(found)
+        if rival and (await self._has_other_projections(rival, scan) or not _is_beginning(rival, scan)):
+            left[scan_id] = f"{name!r} has gone on since the ledger was restored."
+            return
         if any(each and each.header.phase == "deleted" for each in (known, series)):
             return
         self._farm.upkeep.scan_found(scan, found.manifest)

@@ -3,26 +3,20 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, Script, shared
+from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
     "A reverted ledger can serve the past": [
-        *shared(
-            """
-            suspected/ledger_snapshot_serves_the_past
-            """
-        ),
+        Plain("test_ledger.py::test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down"),
     ],
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
         Plain("test_copies.py::test_a_slice_that_was_saved_before_its_store_moved_is_saved_again"),
     ],
     "A bridge can lose or strand frames": [
-        *shared(
-            """
-            detectors/killed_pva_bridge_loses_frames
-            """
-        ),
+        Plain("test_detectors.py::test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut"),
+        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
+        Plain("test_detectors.py::test_flats_of_another_exposure_are_not_used_unscaled"),
     ],
     "Two senders can mix one scan": [
         *shared(
@@ -38,10 +32,14 @@ OPEN_BUGS = {
             """
         ),
     ],
+    "A re-run of a series can lose part of its recipe": [
+        Plain("test_series.py::test_a_reruns_volume_keeps_its_recipe_when_the_original_is_deleted"),
+    ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
+        Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
         Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
@@ -70,60 +68,15 @@ OPEN_BUGS = {
     "An upgrade can fail a scan": [
         Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
     ],
-    "A restore can leave a false state": [
-        *shared(
-            """
-            suspected/restore_reorders_publications suspected/restored_series_called_unreachable
-            recovery/serve_without_forgets_the_first
-            """
-        ),
-    ],
     "A scan or a node can stop": [
-        Script("five_members_stop_with_one_down", timed=True, needs=["etcd"]),
-        *shared(
-            """
-            leader/queued_reruns_keep_cluster_leaderless leader/reruns_of_two_groups_depose_leader
-            history/losing_a_vote_stalls_the_ledger
-            """
-        ),
+        Plain("test_ledger.py::test_five_members_serve_again_once_two_of_three_that_died_together_are_back"),
     ],
-    "A series can get stuck": [
-        *shared(
-            """
-            suspected/eight_failed_volumes_end_a_series
-            suspected/volume_lacking_a_frame_cannot_be_made
-            series/preview_keeps_series_from_stalling
-            detectors/client_volumes_never_returns
-            """
-        ),
-    ],
-    "Views can stall or fail": [
-        *shared(
-            """
-            viewers/hung_archive_stalls_other_views viewers/hung_disk_stalls_sound_stores_views
-            viewers/cut_off_home_keeps_its_chunks viewers/silent_store_stalls_zarr
-            viewers/killed_viewing_parent_never_returns viewers/client_gives_up_on_a_slow_region
-            viewers/crowd_of_viewers_gets_refused limits/archived_wide_slice_cannot_be_read
-            outside/conda_python_pins_view_cache
-            """
-        ),
+    "Some of the operator's links cannot be revoked": [
+        Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),
     ],
     "Room can stay taken": [
         Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
         Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
-    ],
-    "Answers can be untrue": [
-        *shared(
-            """
-            viewers/link_answers_after_410 viewers/convoy_mixes_up_its_answers series/archived_event_comes_too_early
-            history/archived_event_of_series_is_early series/rerun_counts_frames_never_sent
-            history/rerun_of_series_miscounts_frames series/late_finish_counts_as_missed_deadline
-            history/late_finish_counts_as_missed_deadline history/takeover_gives_series_a_false_tail
-            viewers/store_never_refuses_broken_heads viewers/crawling_reader_is_never_dropped
-            history/finish_beside_delete_hits_assertion
-            commands/volume_commands_give_no_reason
-            """
-        ),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
@@ -135,9 +88,9 @@ OPEN_BUGS = {
             admission/overlapping_windows_are_late admission/series_with_flats_last_is_late
             admission/phase_sweep_misses_deadline outside/series_rerun_ignores_slow_archive
             outside/slowest_archive_counts_as_instant
-            admission/series_backlog_is_backed_up
             """
         ),
+        Plain("test_operating.py::test_an_upgrade_of_half_the_workers_makes_no_scan_late"),
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"

@@ -1,10 +1,14 @@
 """A series goes on while it can, then comes to rest, and tells the truth about it."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.blobs.manifests import MANIFEST_MISSING
+from slicefarm.coordinator.api.public import put_rerun, put_scan
 from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
 from slicefarm.model.events import EVENTS_PREFIX, events_in
@@ -12,6 +16,8 @@ from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import MANIFEST_SLOT
 from slicefarm.model.segments import Kind, inner_id, segment_name
+from slicefarm.model.versions import PARTS_OF_SERIES
+from slicefarm.net.calls import handshake_of, node_session
 from tests.coordinator.stage import Stage, record_frames, under
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_segments import WINDOW, acquiring, publish_open_volumes, records_of
@@ -177,3 +183,22 @@ def test_a_rerun_does_not_wait_for_a_segment_whose_manifest_is_lost():
     stage.farm.losses.lost[name] = Absent(1, 0, [MANIFEST_SLOT])
     status = work_off(stage, stage.rerun("g/b", series, stride=segment.extent.stop))
     assert (status.state, status.final_volumes) == ("failed", 1) and "manifest is lost" in status.warnings[0]
+
+
+@pytest.mark.parametrize("what", ["scan", "rerun"])
+async def test_what_older_nodes_would_get_wrong_waits_until_the_upgrade_is_finalised(what):
+    acquiring(stage := Stage(), range(WINDOW))
+    stage.settle()
+    handler, names, body = {
+        "scan": (put_scan, {"name": "b"}, series_settings(10, rows=2, columns=16, earlier_projections=5)),
+        "rerun": (put_rerun, {"name": "a", "rerun": "b"}, Rerun(incomplete=True)),
+    }[what]
+    request = make_mocked_request("PUT", "/", match_info={"group": "g", **names})
+    async with next_term(stage) as term, node_session(stage.config) as session:
+        term.stores = SimpleNamespace(session=session)
+        with patch("slicefarm.coordinator.api.public.read_json", return_value=body):
+            with pytest.raises(Problem, match="slicefarm finalize"):
+                await handler(term, request)
+            handshake_of(session).learn(PARTS_OF_SERIES)
+            stage.wait(1)
+            assert (await handler(term, request)).status == 201

@@ -9,6 +9,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 4   Slices have their nibbles swapped.
 5   The ledger and its callers' marks have a lineage. This is release 0.8.0.
 6   Nodes shake hands, and the ledger holds the cluster version. This is release 0.9.0.
+7   A series may have `earlier_projections`, and incomplete re-runs.
 """
 
 from typing import NamedTuple
@@ -28,7 +29,8 @@ class Span(NamedTuple):
         return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
 
 
-KNOWN = Span(6, 6)
+KNOWN = Span(6, 7)
+PARTS_OF_SERIES = 7
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ from slicefarm.coordinator.core.fleet import LEASE_S
 from slicefarm.coordinator.term import Term
 from slicefarm.ledger.joining import raise_version
 from slicefarm.model.config import Node
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.versions import NodeVersion, Versions
 from slicefarm.net.calls import greet, handshake_of
 from slicefarm.net.server import json_response
@@ -18,6 +18,12 @@ from slicefarm.net.server import json_response
 log = logging.getLogger(__name__)
 
 _ANSWER_S = 1.0
+
+
+def require_version(term: Term, version: int, what: str) -> None:
+    """For something that nodes of the release before it would get wrong."""
+    if handshake_of(term.stores.session).version < version:
+        raise invalid(f"{what} needs cluster version {version}. Upgrade every node, and run `slicefarm finalize`.")
 
 
 async def get_versions(term: Term, _: web.Request) -> web.Response:

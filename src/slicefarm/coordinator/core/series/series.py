@@ -191,7 +191,8 @@ class Series(Queued):
 
     @property
     def is_cold(self) -> bool:
-        return False
+        """No volume is opened before all the flats and darks have come."""
+        return (self.lender or self.source or self).awaits_references()
 
     @property
     def blocked(self) -> bool:
@@ -210,7 +211,15 @@ class Series(Queued):
         return self._course.volumes.limit - self._course.volumes.done
 
     @property
+    def awaits_frames(self) -> bool:
+        """Its own, or those of the series that it follows."""
+        owner = self.source or self
+        return bool(owner.unsaved) and not (owner.header.ended or self.does_without)
+
+    @property
     def volumes_due(self) -> int:
+        if self.does_without:
+            return self.volumes_left
         saved = (self.source or self).course.projections.done
         return max(0, self.declared.windowing.within(saved).count - self._course.volumes.done)
 

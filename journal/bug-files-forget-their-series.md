@@ -10,6 +10,7 @@ differently.
 steps lie before it. No new first angle can give the same sums for every volume. Keeping that number in the reader alone would have made `submit`
 differ from `reconstruct`.
 
-**Cost.** Nodes and clients of 0.9.0 refuse the new setting. Only a part that is exported by this release and then submitted has it.
+**Cost.** The new setting needs cluster version 7, and clients of 0.9.0 cannot read a recipe with it.
+Only a part that is exported by this release and then submitted has it.
 
 **Test.** `tests/export/test_series_faults.py`.

@@ -9,7 +9,6 @@ re-run even with another scan's.
 then the ordinary scan without its share of that list. So its recipe needs no later look at the source. Flats and darks that a lender replaces may be
 lost.
 
-**Cost.** One such re-run can do without 100,000 projections, since the list is one value in the ledger. Nodes of 0.9.0 cannot make these volumes, so
-ask for one after an upgrade is through.
+**Cost.** One such re-run can do without 100,000 projections, since the list is one value in the ledger. Nodes of 0.9.0 cannot make these volumes, so it needs cluster version 7.
 
 **Test.** `tests/coordinator/test_series_endings.py`. `tests/system/test_series_reruns.py` checks the bytes.

@@ -19,7 +19,7 @@ from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, volume_of, wait_s
 from slicefarm.coordinator.api.series import finish_series, get_volume, get_volume_recipe
-from slicefarm.coordinator.api.upgrades import finalize, get_versions
+from slicefarm.coordinator.api.upgrades import finalize, get_versions, require_version
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.queued import Queued
@@ -38,6 +38,7 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.model.summaries import is_shortened
+from slicefarm.model.versions import PARTS_OF_SERIES
 from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
@@ -69,6 +70,8 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
 @_listing_refusals
 async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
+    if settings.earlier_projections:
+        require_version(term, PARTS_OF_SERIES, "A series with earlier_projections")
     dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
     if new and dry_run:
         tail_s = farm.accepting.dry_run_requested(name, settings)
@@ -109,6 +112,7 @@ async def _accept_rerun(
     for each in (sources := [source, lender] if lender else [source]):
         await term.look_for_frames(each)
     if isinstance(source, Series) and asked.incomplete:
+        require_version(term, PARTS_OF_SERIES, "An incomplete re-run of a series")
         await term.series.learn_all_gaps(source)
     if (archived := [each for each in sources if each.header.in_archive]) and not term.farm.config.capacities:
         await term.archive_timer.require_rate(await term.series.with_projections(archived[0]))

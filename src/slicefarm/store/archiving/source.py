@@ -106,6 +106,8 @@ class ArchiveSource(BlobSource):
             except (FileNotFoundError, PermissionError, UnreadableError):
                 self._on_bad_copy(scan_id)
                 found = reader(other)(size, offset)
+            except BlockingIOError:  # A server may be busy with just one object.
+                found = reader(other)(size, offset)
             self._moved_at = getattr(self._thread, "job", _Job()).moved_at = time.monotonic()
             return found
 

@@ -10,6 +10,8 @@
 
 **Fix.** Nothing on a disk is mapped. A step reads the tiles that its rays reach into the process's own memory, checks each, adds to them and writes them back. Kept samples and finished sectors are checked whenever they are read. The checksums stay in memory, so a lost write shows too. Any mismatch is an `OSError`: the worker logs `scratch_failed`, and gives the rows back.
 
+A model that tested this fix from outside found that a preview only logged such a mismatch (`preview_ignores_scratch_damage`). Previews then got 409, and the disk stayed in use. They now give it up too.
+
 **Cost.** Each step copies and hashes its tiles twice. A cut needs one bundle's open cells in memory, so the leader asks for a little more spare memory before it lets a scan spill.
 
-**Tests.** `test_damage_to_any_file_is_noticed` in `tests/worker/test_spilling.py`. Half of `test_random_scans` keeps its sums on disk.
+**Tests.** `test_damage_to_any_file_is_noticed` in `tests/worker/test_spilling.py`. Half of `test_random_scans` keeps its sums on disk. Two tests in `tests/system/test_sectors.py` empty a running worker's files, one of them before a preview.

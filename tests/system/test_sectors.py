@@ -121,6 +121,25 @@ def test_a_disk_that_fails_the_sums_costs_their_scan_only_time(start_farm, tmp_p
     assert not farm.cluster()["counters"].get("failed_tasks")
 
 
+def test_damaged_sums_that_a_preview_finds_are_made_again_at_once(start_farm, tmp_path, monkeypatch):
+    (folder := tmp_path / "scratch").mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    farm = short_of_memory(start_farm, scan := scan_of(**ORDINARY))
+    farm.open(scan)
+    farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
+    eventually(lambda: farm.total("updates") >= scan.updates)
+    summed = farm.total("updates")
+    assert empty_the_nameless_files(folder)
+
+    def previews_until_summed_again():
+        farm.ask("GET", f"{scan_path(scan.name)}/previews/2")
+        return farm.total("updates") > summed
+
+    eventually(previews_until_summed_again)
+    farm.send(scan, CLOSING)
+    farm.check(scan)
+
+
 @pytest.mark.parametrize("recipe", [{}, ORDINARY | {"off_middle": 30}], ids=["plain", "exact-pass"])
 def test_sums_beyond_the_memory_are_added_before_the_last_frame(start_farm, recipe):
     farm = short_of_memory(start_farm, scan := scan_of(**recipe))

@@ -33,7 +33,7 @@ class Surroundings:
         )
         conveyor.orders_received(WorkerOrders("term", [], [news], []))
         computer = types.SimpleNamespace(witness=Witness())
-        self.previewer = Previewer(conveyor, self, computer, self, self, 64, memory_bytes)
+        self.previewer = Previewer(conveyor, self, computer, self, self, 64, memory_bytes, lambda *_: None)
 
     async def fetch(self, scan, rows, positions):
         self.held_bytes += len(positions) * len(rows) * SCAN.row_bytes

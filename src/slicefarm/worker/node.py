@@ -145,7 +145,7 @@ class _Worker:
         stack.callback(self._checker.close)
         self._hops, self._unchecked = Hops(), deque[_Stored]()
         parts = self._conveyor, self._fetcher, self._computer, self._returner
-        self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
+        self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes, self._blame_scratch)
         self._outbox = Outbox(leader, self._news)
         self._parts: list[Part] = []
         self._complaints = Complaints(log)
@@ -393,12 +393,15 @@ class _Worker:
         try:
             await take(step)
         except Exception as error:
-            if not self._conveyor.holds(step.job):
-                return
-            if isinstance(error, OSError) and step.job.scan.spills and self._scratch.folder:
-                self._scratch_failed(error)
-            else:
+            if self._conveyor.holds(step.job) and not self._blame_scratch(step.job, error):
                 self._drop(step.job.task, error)
+
+    def _blame_scratch(self, job: Job[Pixels], error: Exception) -> bool:
+        """Gives up the disk if that has failed the job's sums, and returns whether it has."""
+        if not (isinstance(error, OSError) and job.scan.spills and self._scratch.folder):
+            return False
+        self._scratch_failed(error)
+        return True
 
     def _scratch_failed(self, error: OSError) -> None:
         log.warning("Cannot keep sums in %s: %s.", scratch_folder(), error, extra={"event": "scratch_failed"})

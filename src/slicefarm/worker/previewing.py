@@ -141,10 +141,11 @@ class Previewer:
         leader: LeaderClient,
         cores: int,
         memory_bytes: float,
+        sums_failed: Callable[[Job[Pixels], OSError], object],
     ) -> None:
         self._conveyor, self._fetcher, self._computer = conveyor, fetcher, computer
         self._returner, self._leader, self._cores = returner, leader, cores
-        self._complaints = Complaints(log)
+        self._complaints, self._sums_failed = Complaints(log), sums_failed
         self._under_way: dict[tuple[str, int], tuple[asyncio.Task[None], Job[Pixels] | None]] = {}
         self._room, self._lanes = Room(memory_bytes), asyncio.Semaphore(cores)
         self._cores_paid_at_s = self._link_paid_at_s = 0.0
@@ -213,7 +214,12 @@ class Previewer:
             return None
         async with self._lanes:
             await asyncio.sleep(max(0, self._cores_paid_at_s - time.monotonic()))
-            packed, projections, busy_s = await asyncio.to_thread(pack, make)
+            try:
+                packed, projections, busy_s = await asyncio.to_thread(pack, make)
+            except OSError as error:
+                if order.job:
+                    self._sums_failed(order.job, error)
+                raise
             paid_at_s = max(self._cores_paid_at_s, time.monotonic() - _BURST_S)
             self._cores_paid_at_s = paid_at_s + busy_s / self._cores / _SHARE
         return packed, projections

@@ -12,3 +12,6 @@ Found by a model testing the connectors from outside (`watch_mixes_a_paused_reta
 **Cost.** Files whose first two frames were mended by hand look the same, and need plain `submit`, which makes neither check. A retake that is not written from the start is not noticed, nor is one of a single file that was never sent.
 
 **Tests.** The two on `retake_pauses` in `tests/system/test_watching.py`.
+
+A model that tested this fix had a sound scan refused, whose first data file was copied after its second. The files' times now count only if each projection has one of its own.
+`test_the_first_parts_of_a_stack_may_arrive_last` shows it.

@@ -207,7 +207,7 @@ class BundledArchive(Archive):
             except _NO_DAMAGE:
                 raise
             except OSError:
-                self._objects.is_empty(f"{key}/")  # It fails too, unless the server is up.
+                self._objects.is_empty("0/")  # It fails too, unless the server is up.
             try:
                 return self._read_patiently(key, size, offset)
             except _NO_DAMAGE:

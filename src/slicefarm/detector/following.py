@@ -57,8 +57,10 @@ def half_retaken(path: Path, evidence: str) -> Problem:
 
 
 def _written_s(source: FileScan) -> list[float]:
-    paths = (source.frame("projections", index).stack.path for index in range(source.settings.angles))
-    return [stamp.written_ns / 1e9 for stamp in map(functools.cache(stamp_of), filter(None, paths)) if stamp]
+    """Only if each projection has a file of its own. Copies of a few large files end in any order."""
+    paths = [source.frame("projections", index).stack.path for index in range(source.settings.angles)]
+    stamps = map(stamp_of, filter(None, paths)) if len(set(paths)) == len(paths) else ()
+    return [stamp.written_ns / 1e9 for stamp in stamps if stamp]
 
 
 class _Stillness:

@@ -54,4 +54,5 @@ def test_a_disk_vouches_for_a_deletion_only_on_the_word_of_two_machines_and_neve
     witnesses, archive, vouches
 ):
     deleted = Header("ab", "deleted", 1, "engine", archive=archive, deleted_at=("run", 5))
-    assert bool(inherited(config().membership, "g/a", deleted, witnesses).deleted_at) == vouches
+    tombstone = inherited(config().membership, "g/a", deleted, witnesses)
+    assert bool(tombstone.inherited) == vouches and not tombstone.deleted_at  # So no rebuild deletes data for it.

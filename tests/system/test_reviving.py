@@ -27,6 +27,10 @@ def sidecars_in(folder):
     return [copy for store in folder.glob("store-?") for copy in copies_in(store) if is_sidecar(copy.name)]
 
 
+def rerun(farm, name, as_name):
+    return farm.ask("PUT", f"{scan_path(name)}/reruns/{as_name}", json={"incomplete": True})
+
+
 def send_measured(farm, scan, indexes, angles):
     path = f"{scan_path(scan.name)}/projections/{','.join(map(str, indexes))}"
     headers = {"Slicefarm-Angles": ",".join(repr(angles[index]) for index in indexes)}
@@ -69,8 +73,10 @@ def test_every_acknowledged_frame_returns_with_its_angle_and_no_refused_one_does
         eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["level"] == "ok", patience_s=60)
 
 
-@with_and_without_a_backup
-def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole_segments(tmp_path, is_restored):
+@pytest.mark.parametrize(("is_restored", "is_taken"), [(False, False), (True, False), (False, True)])
+def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole_segments(
+    tmp_path, is_restored, is_taken
+):
     count, late = many.EDGE + 40, many.EDGE + 30
     series = many.random_series(count + 1, rows=64, window=48)
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
@@ -83,9 +89,16 @@ def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole
         farm.wait(series, "stalled")
         eventually(lambda: not farm.cluster()["audits_pending"])
         before, published = farm.status(series), farm.publications(many.volume(series, 100))
+        report = farm.get(f"{scan_path(series.name)}/report").json()
+        assert report["projections"]
     lose_ledger(folder, backup if is_restored else None)
     with running(folder, coordinators=1) as farm:
-        assert rebuild(farm)["left"] == {}
+        if is_taken:
+            farm.open(series)
+        done = rebuild(farm)
+        assert done["left"] == {}
+        (series.name,) = done["renamed"] if is_taken else [series.name]
+        assert farm.get(f"{scan_path(series.name)}/report").json() == report
         assert farm.publications(many.volume(series, 100)) == published
         assert all(farm.status(series)[key] == before[key] for key in ("saved_frames", "projections", "accepted_at"))
         for index in (0, many.EDGE - 1, count - 1):
@@ -103,19 +116,29 @@ def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole
 
 def test_a_scan_of_an_earlier_release_is_declared_by_an_audit_and_returns_although_its_name_is_taken(tmp_path):
     first, second = random_scan("g/rock"), random_scan("g/rock", rows=4)
+    measured = random_scan("g/measured", measured_angles=True)
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
         farm.open(first)
+        farm.open(measured)
         farm.kill("coordinator-0")
-        farm.send(first, first.slots[:9])
+        farm.send(first, first.slots[:-1])
+        assert send_measured(farm, measured, range(5), measured.settings["angles_deg"]).ok
     for sidecar in sidecars_in(folder):
         sidecar.unlink()
     with running(folder, coordinators=1) as farm:
-        eventually(lambda: len(sidecars_in(folder)) == 2)
+        farm.wait(measured, "stalled")
+        eventually(lambda: not farm.cluster()["audits_pending"] and rerun(farm, first.name, "early").ok)
+        eventually(lambda: farm.get("/v1/scans/g/early").json()["state"] == "complete")
     lose_ledger(folder, None)
     with running(folder, coordinators=1) as farm:
         farm.run(second)
         ((first.name, had),) = rebuild(farm)["renamed"].items()
         assert had == second.name
-        farm.send(first, first.slots[9:])
+        assert farm.status(measured)["saved_frames"] == 5
+        farm.wait(first, "stalled")
+        assert rerun(farm, "g/early", "again").ok
+        eventually(lambda: farm.get("/v1/scans/g/again").json()["state"] == "complete")
+        assert farm.slice("g/again", 1).tobytes() == farm.slice("g/early", 1).tobytes()
+        farm.send(first, first.slots[-1:])
         for scan in (first, second):
             farm.check(scan)

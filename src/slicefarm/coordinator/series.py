@@ -55,6 +55,8 @@ class _Term(Protocol):
 
     async def scan(self, name: str) -> Stored: ...
 
+    async def name_of(self, name: str, scan_id: str) -> str: ...
+
     async def look_for_frames(self, scan: Stored) -> None: ...
 
 
@@ -109,8 +111,10 @@ class SeriesShell:
 
     async def _keepers_of(self, volume: Volume) -> tuple[Stored, list[Segment]]:
         """Of its flats and darks, and of its projections."""
-        source = await self._named(volume.header.rerun_of or volume.series.name)
-        references = await self._term.scan(volume.header.flats_from or source.name)
+        origin, name_of = volume.series.origin, self._term.name_of
+        source = await self._named(await name_of(origin.scan, origin.scan_id) if origin else volume.series.name)
+        lender = await name_of(origin.lender, origin.lender_id) if origin and origin.lender else source.name
+        references = await self._term.scan(lender)
         return references, await self.frames_of(source, source.course.projections.segments_of(volume.projections))
 
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:

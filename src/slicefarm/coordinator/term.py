@@ -225,6 +225,14 @@ class Term:
                 raise
             return other, True
 
+    async def name_of(self, name: str, scan_id: str) -> str:
+        """Of a scan that a re-run refers to. After the ledger's loss, another may have taken the name that it had."""
+        if not (entry := await self.entry(name)) or entry.header.id == scan_id:
+            return name
+        for renamed in await self.history.named([scan_id]):
+            return renamed
+        raise Problem(404, "unknown_scan", f"The scan that was called {name!r} is gone, and another has its name.")
+
     async def sources_of(self, scan: Stored) -> tuple[Stored | None, Stored | None]:
         """The scan that holds this one's frames, which may be itself, and any that lends it flats.
 
@@ -232,6 +240,9 @@ class Term:
         """
         source, lender = scan.header.rerun_of, scan.header.flats_from
         try:
+            if origin := scan.origin:
+                source = source and await self.name_of(source, origin.scan_id)
+                lender = lender and await self.name_of(lender, origin.lender_id)
             return await self.scan(source) if source else scan, await self.scan(lender) if lender else None
         except Problem as problem:
             if problem.code not in GONE:

@@ -33,7 +33,9 @@ class Tombstone(msgspec.Struct, frozen=True, array_like=True):
     scan_id: str
     name: str
     deleted_at: LedgerMoment | None
-    """None on a disk that was only told of it, and does not vouch for it."""
+    """None on a disk that was only told of it. A rebuild deletes no data for that."""
+    inherited: LedgerMoment | None = None
+    """The moment instead, if two other machines vouched for it."""
 
 
 class Rebuilt(msgspec.Struct):

@@ -13,8 +13,8 @@ import msgspec
 
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Header
+from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.segments import is_inner
 
 SidecarKind = Literal["declaration", "angles", "winners"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
@@ -27,6 +27,8 @@ class Declaration(msgspec.Struct, frozen=True):
     search: CenterSearch | None = None
     end: int | None = None
     """The projections of a series that has been finished."""
+    checks: list[RowCheck] = []
+    """Of a series' volume 0, once that would not be computed again."""
 
     @classmethod
     def of(cls, name: str, header: Header, settings: ScanSettings) -> "Declaration":
@@ -36,12 +38,13 @@ class Declaration(msgspec.Struct, frozen=True):
 
     @property
     def slot(self) -> str:
-        return f"declaration/{(self.search is not None) + (self.end is not None)}"
+        is_renamed = self.name.endswith(self.header.id)
+        return f"declaration/{(self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed}"
 
 
 def takes_frames(header: Header) -> bool:
-    """Only such a scan has a declaration."""
-    return not (header.ended or header.rerun_of or is_inner(header.id))
+    """Only such a scan or segment has sidecars."""
+    return not (header.ended or header.rerun_of)
 
 
 def is_sidecar(blob_or_slot: str) -> bool:

@@ -92,10 +92,20 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     asked = await read_json(request, Rerun)
     asked.require_one_sweep()
     source, new = await scan_of(term, request), False
+    keeps_lender = asked.flats_from is None
     centered = source if source.origin and keeps_center(source, asked) else None
     asked, source_id = (origin.asked.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
     if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
-        source = await term.scan_or_series(origin.scan) if origin else source
+        source = await term.scan_or_series(await term.name_of(origin.scan, origin.scan_id)) if origin else source
+        if (
+            origin
+            and origin.lender
+            and keeps_lender
+            and (lender := await term.name_of(origin.lender, origin.lender_id)) != origin.lender
+        ):
+            raise Problem(
+                409, "conflict", f"The lender of its flats is now called {lender!r}. Give that as flats_from."
+            )
         new = await _accept_rerun(term, request, name, source, asked, centered)
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):

@@ -42,7 +42,8 @@ class Adopter:
 
     async def adopt(self, found: Found, series: Series | None = None) -> None:
         """A segment needs its `series`."""
-        name, scan_id, left = found.label.name, found.label.header.id, self._progress.left
+        scan_id, left = found.label.header.id, self._progress.left
+        name = segment_name(series.name, scan_id) if series else found.label.name  # A series may be back under another.
         known = rival = None
         if entry := await self._term.entry(name):
             if entry.header.id != scan_id or entry.header.phase == "deleted":
@@ -54,6 +55,7 @@ class Adopter:
                     return  # An audit may have dropped that manifest by now.
                 rival = known
         scan = await self.read(found)
+        scan.name = name
         if rival and (await self._has_other_projections(rival, scan) or not _is_beginning(rival, scan)):
             left[scan_id] = f"{name!r} has gone on since the ledger was restored."
             return

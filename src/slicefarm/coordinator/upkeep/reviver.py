@@ -85,6 +85,8 @@ class Reviver:
             self._farm.lifecycle.search_ended(series, declaration.search)
             await term.settle()
             self._farm.lifecycle.search_settled(series)
+        for check in declaration.checks if declaration else ():
+            self._farm.upkeep.check_found(series, check)
         if declaration and declaration.end is not None:
             try:
                 await term.series.finish(series, declaration.end)

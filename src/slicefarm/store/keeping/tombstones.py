@@ -19,25 +19,36 @@ from slicefarm.model.moments import LedgerMoment
 from slicefarm.net.server import message_response, read_message
 
 T = TypeVar("T")
+_Key = tuple[str, LedgerMoment | None, LedgerMoment | None]
 
 
 class Tombstones:
-    def __init__(self, data_dir: Path, require_served: Callable[[], Awaitable[object]]) -> None:
+    def __init__(
+        self, data_dir: Path, require_served: Callable[[], Awaitable[object]], generation: Callable[[], str] = str
+    ) -> None:
         """`require_served` raises unless the ledger serves this store."""
         self._path, self._require_served, self._thread = data_dir / "tombstones", require_served, ThreadPoolExecutor(1)
-        self._known: set[tuple[str, LedgerMoment | None]] | None = None
+        self._known: set[_Key] | None = None
+        self._generation, self._inherited_in = generation, dict[_Key, str]()
+        """The second has the ledger's generation, for those that this process was given."""
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post("/burials", self._bury), web.post("/tombstones", self._list)]
 
     async def vouch_for(self, erasure: Erasure) -> bool:
-        """Whether this disk has inherited that deletion from those that attended it."""
-        dated = erasure.scan_id, erasure.deleted_at
-        return erasure.deleted_at is not None and await self._run(lambda: dated in self._loaded())
+        """Whether this disk has inherited that deletion, and has erased nothing on the word of others."""
+        known = await self._run(self._loaded)
+        return (erasure.scan_id, None, erasure.deleted_at) in known and (erasure.scan_id, None, None) not in known
+
+    def has_only_late_frames(self, erasure: Erasure) -> bool:
+        """It lacked the scan when it inherited the deletion. In another run of the ledger it may get real copies."""
+        return self._inherited_in.get((erasure.scan_id, None, erasure.deleted_at)) == self._generation()
 
     async def _bury(self, request: web.Request) -> web.Response:
         tombstone = await read_message(request, Tombstone)
         await self._require_served()
+        if tombstone.inherited:
+            self._inherited_in[_key(tombstone)] = self._generation()
         await self._run(lambda: self.add(tombstone))
         return message_response(None)
 
@@ -50,13 +61,13 @@ class Tombstones:
         except OSError as error:
             raise unavailable(f"Cannot use {self._path}: {error.strerror}.") from error
 
-    def _loaded(self) -> set[tuple[str, LedgerMoment | None]]:
+    def _loaded(self) -> set[_Key]:
         if self._known is None:
-            self._known = {(each.scan_id, each.deleted_at) for each in self.read()}
+            self._known = set(map(_key, self.read()))
         return self._known
 
     def add(self, tombstone: Tombstone) -> None:
-        if (key := (tombstone.scan_id, tombstone.deleted_at)) not in (known := self._loaded()):
+        if (key := _key(tombstone)) not in (known := self._loaded()):
             with self._path.open("ab") as file:
                 file.write(b"\n" + msgspec.json.encode(tombstone))  # The last line may be torn.
                 file.flush()
@@ -72,3 +83,7 @@ class Tombstones:
                 with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
                     found.append(msgspec.json.decode(line, type=Tombstone))
         return found
+
+
+def _key(tombstone: Tombstone) -> _Key:
+    return tombstone.scan_id, tombstone.deleted_at, tombstone.inherited

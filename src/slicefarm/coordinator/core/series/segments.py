@@ -96,6 +96,8 @@ class Segments:
                 self._catalog.close_segment(segment)
             self._audits.scan_left(segment.id, segment.size_bytes)
             tally.note_whole(number)
+            if (segment.kind, number) == (Kind.SLICES, 0):
+                self._audits.add(series.id)  # That tells the stores of its report.
             if segment.kind is Kind.FRAMES and not series.header.ended:
                 series.last_frame.not_before(*segment.last_frame.moments)
                 series.course.saved_at = series.last_frame.moments

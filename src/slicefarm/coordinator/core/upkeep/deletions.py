@@ -19,10 +19,10 @@ def speak_for_the_archive(members: Membership, attended: Set[str]) -> bool:
 
 
 def inherited(members: Membership, name: str, deleted: Header, witnesses: Set[str]) -> Tombstone:
-    """For a disk that has neither the scan nor a tombstone of it. With the moment, it counts as having attended.
+    """For a disk that has neither the scan nor a tombstone of it. With the moment, it vouches while it lacks the scan.
 
     That lets no second real machine erase: one that erased on others' word has a tombstone without the moment.
     An archived scan is on no store, so lacking it says nothing.
     """
     is_proven = members.machines(witnesses) >= 2 and not deleted.archive
-    return Tombstone(deleted.id, name, deleted.deleted_at if is_proven else None)
+    return Tombstone(deleted.id, name, None, deleted.deleted_at if is_proven else None)

@@ -12,7 +12,7 @@ from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
-from slicefarm.coordinator.core.series.series import new_scan
+from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.core.upkeep.audits import Audits
@@ -28,6 +28,7 @@ from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import upgraded_settings
 from slicefarm.model.records import Header, Record
+from slicefarm.model.report import RowCheck
 from slicefarm.model.sidecars import Declaration
 
 
@@ -124,6 +125,9 @@ class Upkeep:
         """The ledger had lost that scan, and its name is free. It was admitted once, and so is not judged again."""
         header = declaration.header
         self._catalog.accept(new_scan(declaration.name, header, upgraded_settings(header, declaration.settings, None)))
+
+    def check_found(self, series: Series, check: RowCheck) -> None:
+        self._catalog.record_check(series, check)
 
     def scan_declared(self, scan: Stored) -> None:
         self._catalog.change_header(scan, is_labelled=True)

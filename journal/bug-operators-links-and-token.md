@@ -14,7 +14,10 @@ other, and nodes of 0.9.0 honour it. The client sends no token with any link, an
 **Still open.** The links in redirects that answer the operator's own reads are signed as before, like all links that 0.9.0 made. A token for each
 would make every read write to the ledger.
 
-**Cost.** Each such link leaves a record in the ledger. It ends when the group's tokens all do, as after a restore, and its viewers count against the
-group's share.
+**A failed attempt.** At first a restore ended these links, as it ends every token. But those of 0.9.0 outlast a restore. So a link now works unless it is
+known to be revoked, and each revocation is also left on the stores. A leader collects those whenever a store starts, and `rebuild` does too.
 
-**Tests.** `tests/viewing/test_faults.py` and `tests/test_documents.py`.
+**Cost.** Each such link leaves a record in the ledger, and its viewers count against the group's share. After a restore, a revoked link can work for the
+few seconds until the leader has heard from a store that noted it.
+
+**Tests.** `tests/viewing/test_faults.py`, `tests/viewing/test_restored_links.py` and `tests/test_documents.py`.

@@ -40,7 +40,7 @@ BESIDES_COORDINATORS = {
     ("store", "POST", "/bands"): {"worker"},
     ("store", "POST", "/manifests"): {"store"},
     ("store", "POST", "/remains"): {"store"},
-    **{("store", "POST", f"/{path}"): set() for path in ("rescues", "burials", "tombstones")},
+    **{("store", "POST", f"/{path}"): set() for path in ("rescues", "burials", "tombstones", "revocations")},
     **{("ledger", "POST", f"/{path}"): set() for path in ("backup", "without")},
     ("store", "PUT", "/pairs/ab/slices.0.cd"): {"worker"},
     ("store", "PUT", "/previews/ab/previews.0.cd"): {"worker"},

@@ -10,7 +10,7 @@ from prometheus_client.registry import Collector
 from slicefarm.access.guard import Guard
 from slicefarm.access.proofs import publish_missing
 from slicefarm.access.register import Register
-from slicefarm.access.routes import token_routes
+from slicefarm.access.routes import NoteRevoked, token_routes
 from slicefarm.access.tokens import Holder, unseal_with_any
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
@@ -29,6 +29,7 @@ async def serving_clients(
     max_body_bytes: int,
     figures: Collector,
     handshake: Handshake,
+    note_revoked: NoteRevoked,
     inner: Iterable[Wrapper] = (),
 ) -> AsyncIterator[None]:
     """Adds `/metrics`, with its own `figures`, and the routes for tokens."""
@@ -42,7 +43,7 @@ async def serving_clients(
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
         credentials = config.credentials
         guard = Guard(keys, register, unsealed, handshake, credentials[0] if config.previous_secret else None)
-        routes += token_routes(credentials, register, ledger)
+        routes += token_routes(credentials, register, ledger, note_revoked)
         stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
         async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner, handshake):
             yield

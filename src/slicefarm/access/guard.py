@@ -21,7 +21,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import Holder, Scope, seal, unseal
+from slicefarm.access.tokens import LINK_SALT, Holder, Scope, seal, unseal
 from slicefarm.model.credentials import Credentials, Keys, LinkKey, fingerprint
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import signed_text
@@ -79,7 +79,7 @@ class Guard:
     async def revocable(self, caller: Caller, url: str, scan: str, expires_s: float) -> str:
         """Signs a link that will be handed on. The operator's token cannot be revoked, so its link gets another."""
         if not (holder := caller.holder):
-            fresh = Holder(scan.partition("/")[0], f"link-{secrets.token_hex(8)}", secrets.token_hex(8))
+            fresh = Holder(scan.partition("/")[0], f"link-{secrets.token_hex(8)}", LINK_SALT)
             _, holder = await self._register.issue(fresh, f"The operator's link to {scan}", "read", expires_s)
         return _bound(url, self._links[caller.key], holder)
 

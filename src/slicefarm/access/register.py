@@ -5,6 +5,7 @@ A revocation waits that long before it is answered. So no node accepts the token
 cut off or restarted meanwhile, and a busy token never waits for the ledger.
 
 Nobody knows which revocations were among writes that the ledger has lost. So accepting a loss ends every token.
+The operator's links outlast that, even without a record, since the stores remember which of them were revoked.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import asdict, replace
 
-from slicefarm.access.tokens import TOKENS_PREFIX, TRUST_S, Holder, Scope, TokenRecord
+from slicefarm.access.tokens import LINK_ID, LINK_SALT, TOKENS_PREFIX, TRUST_S, Holder, Scope, TokenRecord
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import LOSS_KEY
@@ -70,7 +71,7 @@ class Register:
 
     async def revoke(self, holder: Holder) -> TokenRecord:
         """Returns once no node accepts the token."""
-        record, _ = await self._read(holder)
+        record, _ = await self._read(holder._replace(salt=LINK_SALT) if LINK_ID.fullmatch(holder.id) else holder)
         if not record:
             raise Problem(404, "unknown_token", f"Group {holder.group!r} has no token {holder.id!r}.")
         if record.revoked_at is None:
@@ -109,7 +110,8 @@ class Register:
 
     async def _read(self, holder: Holder) -> tuple[TokenRecord, Holder] | tuple[None, None]:
         found = (await self._ledger.transact(read=[holder.key, LOSS_KEY])).values
-        value = found.get(holder.key)
+        if not (value := found.get(holder.key)) and holder.salt == LINK_SALT:
+            return TokenRecord(holder.group, holder.id, "A link of the operator's", time.time(), None, "read"), holder
         return (_decode(value, found.get(LOSS_KEY, b"")), holder_in(value)) if value else (None, None)
 
     async def _loss(self) -> bytes:
@@ -123,6 +125,7 @@ def holder_in(value: bytes) -> Holder:
 
 def _decode(value: bytes, loss: bytes) -> TokenRecord:
     record = msgspec.msgpack.decode(value, type=TokenRecord)
-    if loss and record.revoked_at is None and msgspec.msgpack.decode(value, type=_Issue).after_loss != loss:
+    issue = msgspec.msgpack.decode(value, type=_Issue)
+    if loss and record.revoked_at is None and issue.after_loss != loss and issue.salt != LINK_SALT:
         return replace(record, revoked_at=msgspec.msgpack.decode(loss, type=float))
     return record

@@ -2,13 +2,14 @@
 
 import logging
 import secrets
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
 
 from slicefarm.access.proofs import publish
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import Holder, IssuedToken, TokenId, TokenList, TokenRequest, seal
+from slicefarm.access.tokens import LINK_ID, Holder, IssuedToken, TokenId, TokenList, TokenRequest, seal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
@@ -19,8 +20,13 @@ log = logging.getLogger(__name__)
 
 _GROUP_PATH = "/v1/tokens/{group:[^/]+}"
 
+NoteRevoked = Callable[[Holder], Awaitable[None]]
+"""Leaves word of a revoked link outside the ledger."""
 
-def token_routes(credentials: list[Credentials], register: Register, ledger: Ledger) -> list[web.RouteDef]:
+
+def token_routes(
+    credentials: list[Credentials], register: Register, ledger: Ledger, note_revoked: NoteRevoked
+) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
         secret = _callers_secret(request, credentials)
         fresh = _requested_holder(request)._replace(salt=secrets.token_hex(8))
@@ -41,6 +47,8 @@ def token_routes(credentials: list[Credentials], register: Register, ledger: Led
         holder = _requested_holder(request)
         record = await register.revoke(holder)
         _log_change("revoked", holder)
+        if LINK_ID.fullmatch(holder.id):
+            await note_revoked(holder)
         return json_response(record)
 
     async def get_tokens(request: web.Request) -> web.Response:

@@ -6,6 +6,7 @@ whether it is still in force. The ledger never holds the text.
 
 import base64
 import hmac
+import re
 from collections.abc import Iterable
 from typing import Annotated, Literal, NamedTuple
 
@@ -16,6 +17,8 @@ from slicefarm.model.credentials import Key
 TRUST_S = 2.0
 """For how long a node goes by what the ledger said about a token. A revocation is answered only after this long."""
 TOKENS_PREFIX = "tokens/"
+LINK_ID, LINK_SALT = re.compile("link-[0-9a-f]{16}"), "link"
+"""Those of a link that the operator has made. No token has that salt."""
 _SIGNATURE_DIGITS = 64
 
 TokenId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,39}\Z")]
@@ -89,3 +92,9 @@ def named_in(text: str) -> Holder | None:
         return holder if text.isascii() else None
     except ValueError:
         return None
+
+
+def link_id_in(url: str, group: str) -> str | None:
+    """None unless it claims to be a link of the operator's, to a scan of that group."""
+    holders = filter(None, map(named_in, url.split("/")))
+    return next((each.id for each in holders if (each.group, each.salt) == (group, LINK_SALT)), None)

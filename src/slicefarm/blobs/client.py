@@ -192,6 +192,10 @@ class Stores:
     async def bury(self, store: str, tombstone: Tombstone) -> None:
         await self._call(store, "/burials", tombstone, type(None))
 
+    async def revoked_links(self, store: str, more: set[tuple[str, str]]) -> set[tuple[str, str]]:
+        """Their groups and ids, once it has synced those `more`."""
+        return await self._call(store, "/revocations", more, set[tuple[str, str]])
+
     async def list_tombstones(self, store: str) -> list[Tombstone]:
         return await self._call(store, "/tombstones", None, list[Tombstone], _LONG_LIST_TIMEOUT_S)
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from slicefarm.access.tokens import link_id_in
 from slicefarm.cli.connecting import Scan, connected
 from slicefarm.cli.durations import seconds_in
 from slicefarm.cli.nodes import ConfigFile
@@ -75,7 +76,10 @@ async def revoke(
     """Revoke tokens. Once this ends, no node accepts them. The group's scans stay."""
     if bool(ids) == every:
         raise invalid("Give either the ids of tokens, as `slicefarm tokens` lists them, or --all.")
-    if not (known := [each.id for each in await client.tokens(group)]):
+    # A restored ledger may not list a link of the operator's, so its URL is taken too.
+    links = {given: found for given in ids or () if (found := link_id_in(given, group))}
+    ids = [links.get(given, given) for given in ids or ()]
+    if not (known := [*(each.id for each in await client.tokens(group)), *links.values()]):
         raise invalid(f"Group {group!r} has no tokens.")
     # A whole token is taken too, as when one has leaked: its id is the third of its four parts.
     chosen = [given.split(".")[2] if given.count(".") == 3 else given for given in ids or known]

@@ -29,6 +29,7 @@ from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.coordinator.upkeep.clearing import keep_clearing
+from slicefarm.coordinator.upkeep.revocations import note_revoked
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.joining import join, keep_stamped
@@ -58,13 +59,15 @@ async def _run(config: ClusterConfig, node: Node) -> None:
     async with node_session(config) as session, open_ledger(config, node) as ledger:
         coordinator = _Coordinator(config, node.name, session, ledger)
         routes, inner = coordinator.routes(), (coordinator.turns, Bodies())
-        handshake = handshake_of(session)
+        handshake, note = handshake_of(session), functools.partial(note_revoked, Stores(session, config, "tier"))
 
         async def take_part() -> None:
             await join(ledger, handshake, is_coordinator=True)
             await keep_stamped(Path(node.data_dir), handshake)
 
-        async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, handshake, inner):
+        async with serving_clients(
+            config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, handshake, note, inner
+        ):
             await run_together(
                 take_part(),
                 coordinator.run(),

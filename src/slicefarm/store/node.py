@@ -34,6 +34,7 @@ from slicefarm.store.archiving.source import source_for
 from slicefarm.store.joining.parts import PartService
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.housekeeping import keep_measuring, keep_scrubbing
+from slicefarm.store.keeping.revocations import Revocations
 from slicefarm.store.keeping.tombstones import Tombstones
 from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting, keep_timing_link
 from slicefarm.store.measuring.probes import ProbeService
@@ -111,6 +112,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores, ledger, tombstones).routes(),
                 *tombstones.routes(),
+                *Revocations(Path(node.data_dir)).routes(),
                 health_route(lambda: ledger.is_in_touch and not disk.pulse.trouble),
                 *parts.routes(),
                 *bands,

@@ -25,6 +25,7 @@ from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
 from slicefarm.coordinator.upkeep.rejoiner import Rejoiner
 from slicefarm.coordinator.upkeep.reviver import Reviver
+from slicefarm.coordinator.upkeep.revocations import share_revocations
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Rebuilt, Tombstone
 from slicefarm.model.records import Header
@@ -68,6 +69,7 @@ class _Rebuilder:
         term.running_tier()  # The archive is reached through a store that has reported.
         await (rejoiner := Rejoiner(term, self._progress)).run()
         tombstones = await self._ask_all(self._stores.list_tombstones)
+        await share_revocations(term)
         told = {it for some in (rejoiner.tombstones, *tombstones.values()) for it in some}
         graves = {it.scan_id: it for it in told if it.deleted_at}
         await self._bury_all(graves.values())

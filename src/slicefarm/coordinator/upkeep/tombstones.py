@@ -7,6 +7,7 @@ from typing import NoReturn
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.upkeep.deletions import inherited
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.revocations import share_revocations
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.records import HEADERS_PREFIX
 from slicefarm.model.segments import is_inner, outer_id
@@ -24,7 +25,7 @@ async def keep_spreading_tombstones(term: Term) -> NoReturn:
         boots = {store.report.boot for store in fleet.stores.values() if store.report and not store.lost}
         if not boots <= served:
             with complaints.noting("Cannot give the stores their tombstones just now", Exception):
-                served = boots if await spread_tombstones(term) else served
+                served = boots if all([await share_revocations(term), await spread_tombstones(term)]) else served
         served &= boots
         await asyncio.sleep(_LOOK_S if boots == served else _RETRY_S)
 

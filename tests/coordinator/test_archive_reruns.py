@@ -128,3 +128,14 @@ def test_a_refused_rerun_is_told_only_what_it_can_change(short, deadline_s):
         stage.rerun("g/same", source, deadline_s=deadline_s)
     told = raised.value.detail.lower()
     assert "fewer slices" in told and "fps" not in told and ("deadline_s" in told) == (deadline_s < MAX_DEADLINE_S)
+
+
+def test_a_rerun_that_only_borrows_archived_flats_is_judged_for_those_alone():
+    stage, lender, first = rerunning()
+    stage.farm.lifecycle.scan_cancelled(first)
+    stage.finish(source := stage.accept("g/b", settings()))
+    stage.farm.fleet.meters.archive.probed(1e5)
+    with pytest.raises(Problem, match="archive is too slow"):
+        stage.rerun("g/whole", lender)
+    stage.farm.accepting.rerun_requested("g/flats", source, Rerun(flats_from="g/a"), "f" * 16, lender=lender)
+    assert stage.farm.catalog.open["f" * 16].reads_archive

@@ -1,6 +1,7 @@
 """Bugs that take many minutes or a whole machine to show. They run only with SLICEFARM_LONG=1."""
 
 import functools
+import json
 import os
 import re
 import subprocess
@@ -68,3 +69,17 @@ def test_no_scan_that_would_fit_is_refused():
     figures = shift_on_slow_stores()
     with the_bug():
         assert figures.needless_refusals == 0
+
+
+@by_chance
+def test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted():
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:4]))
+    flags = "--rows 48 --columns 1000 --window 300 --fps 1000 --batch 1 --deadline-s 6 --checked 1 --json --stride"
+    for stride in (round(600 * 1.1**step) for step in range(20)):
+        command = ["taskset", "-c", cores, sys.executable, "-m", "benchmarks.series", *flags.split(), str(stride)]
+        done = subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
+        if "would miss its" not in done.stdout + done.stderr:
+            break
+    assert done.returncode == 0, done.stderr
+    with the_bug():
+        assert json.loads(done.stdout.splitlines()[-1])["tails_s"]["worst"] <= 6

@@ -1,0 +1,24 @@
+# Two forecasts that were left as they are
+
+## A scan that fits only if its frames come in order
+
+A model testing overload from outside wrote `slow_worker_never_backed_up`. Its scan has 31 s of computing, 48 s of frames and a deadline of 15 s, and is refused.
+The scan in `frame_resent_last` is declared in the same way, has less work, and must be refused: its first frame comes last, and frames are added in order.
+So no rule of admission passes both scripts. Only sums whose bytes do not depend on the order would.
+
+The refusal hid whether a slow worker is relieved. With 420 projections at 20 a second and a deadline of 30 s, the scan is accepted. One worker then ran a quarter of the time, and would have ended about 40 s after the last frame.
+It was backed up, and the tail was 8.7 s, in one run.
+
+## A fast series on shared cores
+
+One had a tail of 6.2 s against 6, [before its sender was counted](admitting-series-and-small-scans.md). It did not show again in these single runs of `benchmarks.series`, on four cores of a busy machine, with a deadline of 6 s.
+Each stride was the one that a refusal advised, or less.
+
+| Frames | Seconds | Stride | Worst tail, s |
+|---|---|---|---|
+| 48 x 1,000 at 1 kHz | 20 | 1,009 | 1.6 |
+| The same | 20 | 824 | 0.6 |
+| The same | 50 | 1,035 | 1.5 |
+| 64 x 128 at 2 kHz | 20 | 109 | 2.4 |
+
+The margin of 1.5 still rests on few layouts, so `test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted` may fail.

@@ -3,6 +3,7 @@
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import MAX_DEADLINE_S
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_progress import play

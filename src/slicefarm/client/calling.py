@@ -14,7 +14,7 @@ from slicefarm.client.access import Access, load_access
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import scan_name
+from slicefarm.model.scan import FrameKind, scan_name, slot
 from slicefarm.net.connections import Bytes
 from slicefarm.net.pool import Pool
 from slicefarm.net.tls import trusting
@@ -73,6 +73,12 @@ def scan_path(scan: str) -> str:
     if not slash:
         raise invalid(f"A scan is named GROUP/NAME, such as g01/tooth, not {scan!r}.")
     return f"/v1/scans/{quote(scan_name(group, name))}"
+
+
+def frame_path(scan: str, kind: FrameKind, index: int) -> str:
+    """A volume's flats and darks are its series'."""
+    owner = whole_path(scan, "Reading projections") if kind == "projections" else scan_path(_VOLUME.sub(r"\1", scan))
+    return f"{owner}/{slot(kind, index)}"
 
 
 def whole_path(scan: str, what: str) -> str:

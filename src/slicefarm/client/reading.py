@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs.parts import Assembly
-from slicefarm.client.calling import scan_path, short_waits
+from slicefarm.client.calling import frame_path, scan_path, short_waits
 from slicefarm.client.early import EarlyParts, rest_of_slice
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.packed import Fetcher
@@ -23,7 +23,7 @@ from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.model.api import PartLinks, ScanStatus
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.scan import FrameKind, ScanSettings, slot, volume_name
+from slicefarm.model.scan import FrameKind, ScanSettings, volume_name
 from slicefarm.net.pool import Answer
 from slicefarm.net.tasks import all_of
 
@@ -151,7 +151,7 @@ class Reading(Scans):
 
     async def frame(self, scan: str, kind: FrameKind, index: int, settings: ScanSettings) -> NDArray[Any]:
         """A saved frame, (row, column). `settings` are those of the scan's recipe. Raises 409 `not_saved`."""
-        body = (await self._endpoints.ask("GET", f"{scan_path(scan)}/{slot(kind, index)}")).body
+        body = (await self._endpoints.ask("GET", frame_path(scan, kind, index))).body
         return np.frombuffer(body, np.dtype(settings.dtype).newbyteorder("<")).reshape(settings.rows, settings.columns)
 
     async def _when_final(self, scan: str, what: str, wait_s: float, **options: Any) -> Answer:

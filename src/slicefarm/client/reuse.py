@@ -13,7 +13,7 @@ from slicefarm.client.asynchronous import AsyncClient
 from slicefarm.model.errors import invalid
 from slicefarm.model.flips import LEFT_TO_RIGHT, require_same_flips
 from slicefarm.model.recipe import Recipe, lent_note, without_center_doubts
-from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, series_name
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 from slicefarm.net.tasks import all_of
 
 _AT_ONCE = 8
@@ -65,7 +65,7 @@ class Reuse:
         async def copy() -> None:
             for kind, lender, index in frames:
                 if only is None or (kind, index) in only:
-                    pixels = await client.frame(series_name(self.holder(lender)), kind, index, settings)
+                    pixels = await client.frame(self.holder(lender), kind, index, settings)
                     await client.put_frame(scan, kind, index, pixels)
 
         await all_of(copy() for _ in range(_AT_ONCE))

@@ -30,7 +30,7 @@ from slicefarm.detector.stream import stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.metadata import joined
-from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings, series_name
+from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
 from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
 from slicefarm.sources.files.comparison import Guard
 from slicefarm.sources.files.file_scan import FileScan
@@ -164,7 +164,7 @@ async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: R
     used = {kind: settings.used(kind) for kind in reuse.lenders}
     some = {kind: numbers[:: len(numbers) // _VETTED + 1] for kind, numbers in used.items()}
     lent = {
-        kind: np.array([await client.frame(series_name(reuse.holder(lender)), kind, k, settings) for k in some[kind]])
+        kind: np.array([await client.frame(reuse.holder(lender), kind, k, settings) for k in some[kind]])
         for kind, lender in reuse.lenders.items()
     }
     settings = settings.without({kind: set(range(settings.count(kind))).difference(some[kind]) for kind in some})

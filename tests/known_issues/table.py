@@ -56,7 +56,6 @@ OPEN_BUGS = {
     "The page can mislead about a series": [
         Plain("test_page.py::test_a_volumes_warning_is_shown"),
         Plain("test_page.py::test_the_rerun_that_is_advised_for_a_stalled_series_awaits_no_more_frames"),
-        Plain("test_page.py::test_what_is_offered_for_a_volume_that_lacks_a_frame_is_accepted"),
         Plain("test_page.py::test_a_volume_that_is_out_of_reach_says_so_in_the_status_that_colours_its_rows"),
         Plain("test_page.py::test_a_sweep_is_of_the_volume_on_show"),
         Plain("test_page.py::test_a_long_narrow_scan_without_a_centre_gets_cuts_while_it_runs"),

@@ -7,7 +7,6 @@ import re
 from urllib.parse import unquote
 
 import numpy as np
-import pytest
 from playwright.sync_api import expect
 
 from tests.known_issues.expecting import open_bug, the_bug
@@ -16,6 +15,7 @@ from tests.system.scans import random_scan
 from tests.system.test_reruns import rerun
 from tests.system.test_series import begin, finish, random_series, send, volume
 from tests.waiting import eventually
+from tests.web.test_stalled_series import press, show, stalled
 
 
 def complete(farm, series):
@@ -24,27 +24,6 @@ def complete(farm, series):
     assert finish(farm, series, count).ok
     farm.wait(series)
     return series
-
-
-def stalled(farm, sent):
-    begin(farm, series := random_series(48))
-    send(farm, series, sent)
-    eventually(lambda: farm.status(series)["saved_frames"] == len(sent) + 4)
-    farm.wait(series, "stalled")
-    return series
-
-
-def show(visitor, farm, series, number):
-    page = visitor.open(farm, series.name, f"?volume={number}")
-    expect(page.get_by_label("Recipe")).to_contain_text(f"Volume {number}")
-    return page
-
-
-def press(page, button):
-    """The cluster's answer to what the button asks for."""
-    with page.expect_response(lambda reply: "/reruns/" in reply.url and reply.status != 503) as answer:
-        page.get_by_role("button", name=button).click()
-    return answer.value
 
 
 def made_by(page, button):
@@ -80,15 +59,6 @@ def test_the_rerun_that_is_advised_for_a_stalled_series_awaits_no_more_frames(st
         status = farm.get(scan_path(made_by(page, "Re-run"))).json()
         with the_bug():
             assert status["volumes"] == 2
-
-
-@open_bug
-@pytest.mark.parametrize("button", ["Re-run", "Sweep"])
-def test_what_is_offered_for_a_volume_that_lacks_a_frame_is_accepted(start_farm, visitor, button):
-    series = stalled(farm := start_farm(stall_after_s=1), [index for index in range(48) if index != 17])
-    reply = press(show(visitor, farm, series, 1), button)
-    with the_bug():
-        assert reply.ok
 
 
 @open_bug

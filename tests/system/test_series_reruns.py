@@ -53,7 +53,7 @@ def test_each_call_takes_a_volume_or_says_why_not(farm, client, tmp_path):
     for call in client.report, client.cancel, client.archive, client.delete, lambda it: client.rerun(it, "a", Rerun()):
         with pytest.raises(Problem, match=f"whole series. Name '{series.name}'"):
             call(volume)
-    assert client.is_saved(volume, "flats", 1)
+    assert np.array_equal(client.frame(volume, "flats", 1, client.recipe(volume).settings), series.frames["flats"][1])
     succeeds("sweep", volume, "--width", 1, "--out", tmp_path / "out", "--keep-as", swept, "--cluster", farm.file)
     assert client.recipe(swept).settings.windowing.projections_of(0) == range(12, 24)
 

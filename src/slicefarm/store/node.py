@@ -108,7 +108,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                 intake.gate.step,
             )
             bands = BandService(writer.recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
-            tombstones = Tombstones(Path(node.data_dir), ledger.require_served)
+            tombstones = Tombstones(Path(node.data_dir), ledger.require_served, lambda: ledger.last_call[0])
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores, ledger, tombstones).routes(),
                 *tombstones.routes(),

@@ -46,7 +46,8 @@ async def spread_tombstones(term: Term) -> bool:
         return True
     async for name, header in term.history.indexed(HEADERS_PREFIX):
         if header.phase == "deleted" and not is_inner(header.id):
-            witnesses = {store for store in had if Tombstone(header.id, name, header.deleted_at) in had[store]}
+            dated = Tombstone(header.id, name, header.deleted_at), Tombstone(header.id, name, None, header.deleted_at)
+            witnesses = {store for store in had if not had[store].isdisjoint(dated)}
             for store in [store for store, ids in passed.items() if header.id not in ids]:
                 ids = passed.pop(store)
                 with complaints.noting(f"Store {store} takes no tombstones"):  # Its disk may be read-only.
